@@ -1,0 +1,148 @@
+package io.cedarline.common.codec;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes what {@link BinaryWriter} encodes. One thread owns an instance. */
+public final class BinaryReader {
+  private final ByteBuffer buffer;
+
+  public BinaryReader(byte[] source) {
+    this(source, 0, source.length);
+  }
+
+  public BinaryReader(byte[] source, int offset, int length) {
+    buffer = ByteBuffer.wrap(source, offset, length);
+  }
+
+  private ByteBuffer require(int byteCount) {
+    if (byteCount < 0 || buffer.remaining() < byteCount) {
+      throw new CorruptDataException(
+          "expected " + byteCount + " more bytes, but " + buffer.remaining() + " remain");
+    }
+    return buffer;
+  }
+
+  /** Returns the next byte, from 0 to 255. */
+  public int readByte() {
+    return require(1).get() & 0xff;
+  }
+
+  public boolean readBoolean() {
+    int value = readByte();
+    if (value > 1) {
+      throw new CorruptDataException("invalid boolean " + value);
+    }
+    return value == 1;
+  }
+
+  public int readInt() {
+    return require(Integer.BYTES).getInt();
+  }
+
+  public long readLong() {
+    return require(Long.BYTES).getLong();
+  }
+
+  public double readDouble() {
+    return Double.longBitsToDouble(readLong());
+  }
+
+  public long readVarLong() {
+    long value = 0;
+    for (int shift = 0; shift < Long.SIZE; shift += 7) {
+      int next = readByte();
+      value |= (long) (next & 0x7f) << shift;
+      if (next < 0x80) {
+        return value;
+      }
+    }
+    throw new CorruptDataException("variable-length integer exceeds 10 bytes");
+  }
+
+  /** Reads a variable-length integer that must fit in an {@code int}. */
+  public int readVarInt() {
+    long value = readVarLong();
+    if (value != (int) value) {
+      throw new CorruptDataException("value " + value + " does not fit in 32 bits");
+    }
+    return (int) value;
+  }
+
+  public UUID readUuid() {
+    return new UUID(readLong(), readLong());
+  }
+
+  /** Reads the length of an array or list, which cannot exceed the remaining bytes. */
+  public int readLength() {
+    int length = readVarInt();
+    require(length);
+    return length;
+  }
+
+  public byte[] readRawBytes(int length) {
+    require(length);
+    byte[] value = new byte[length];
+    buffer.get(value);
+    return value;
+  }
+
+  public byte[] readBytes() {
+    return readRawBytes(readLength());
+  }
+
+  public String readString() {
+    int length = readLength();
+    int offset = buffer.position();
+    buffer.position(offset + length);
+    return new String(buffer.array(), offset, length, UTF_8);
+  }
+
+  public byte @Nullable [] readNullableBytes() {
+    return readBoolean() ? readBytes() : null;
+  }
+
+  public @Nullable String readNullableString() {
+    return readBoolean() ? readString() : null;
+  }
+
+  public <T> @Nullable T readNullable(Function<BinaryReader, T> decoder) {
+    return readBoolean() ? decoder.apply(this) : null;
+  }
+
+  public <T> List<T> readList(Function<BinaryReader, T> decoder) {
+    int count = readLength();
+    List<T> values = new ArrayList<>(count);
+    for (int i = 0; i < count; i++) {
+      values.add(decoder.apply(this));
+    }
+    return Collections.unmodifiableList(values);
+  }
+
+  /** Reads a one-byte format version and checks that this build can decode it. */
+  public void expectVersion(String formatName, int expectedVersion) {
+    int version = readByte();
+    if (version != expectedVersion) {
+      throw new CorruptDataException(
+          formatName + " has format version " + version + ", expected " + expectedVersion);
+    }
+  }
+
+  /** Checks that all input was consumed. */
+  public void expectEnd() {
+    if (buffer.hasRemaining()) {
+      throw new CorruptDataException(buffer.remaining() + " unexpected trailing bytes");
+    }
+  }
+
+  public int getRemainingByteCount() {
+    return buffer.remaining();
+  }
+}

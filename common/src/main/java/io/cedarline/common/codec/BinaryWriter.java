@@ -1,0 +1,122 @@
+package io.cedarline.common.codec;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.UUID;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes values, big-endian, into a growing array. One thread owns an instance. */
+public final class BinaryWriter {
+  private ByteBuffer buffer;
+
+  public BinaryWriter() {
+    this(128);
+  }
+
+  public BinaryWriter(int initialCapacity) {
+    buffer = ByteBuffer.allocate(initialCapacity);
+  }
+
+  private ByteBuffer reserve(int byteCount) {
+    if (buffer.remaining() < byteCount) {
+      int position = buffer.position();
+      int capacity = Math.max(Math.addExact(position, byteCount), buffer.capacity() * 2);
+      buffer = ByteBuffer.wrap(Arrays.copyOf(buffer.array(), capacity)).position(position);
+    }
+    return buffer;
+  }
+
+  public BinaryWriter writeByte(int value) {
+    reserve(1).put((byte) value);
+    return this;
+  }
+
+  public BinaryWriter writeBoolean(boolean value) {
+    return writeByte(value ? 1 : 0);
+  }
+
+  public BinaryWriter writeInt(int value) {
+    reserve(Integer.BYTES).putInt(value);
+    return this;
+  }
+
+  public BinaryWriter writeLong(long value) {
+    reserve(Long.BYTES).putLong(value);
+    return this;
+  }
+
+  public BinaryWriter writeDouble(double value) {
+    return writeLong(Double.doubleToRawLongBits(value));
+  }
+
+  /** Writes seven bits per byte, low bits first. A negative value takes ten bytes. */
+  public BinaryWriter writeVarLong(long value) {
+    long rest = value;
+    while ((rest & ~0x7fL) != 0) {
+      writeByte((int) (rest & 0x7f) | 0x80);
+      rest >>>= 7;
+    }
+    return writeByte((int) rest);
+  }
+
+  public BinaryWriter writeUuid(UUID value) {
+    return writeLong(value.getMostSignificantBits()).writeLong(value.getLeastSignificantBits());
+  }
+
+  /** Writes {@code length} bytes without a length prefix. */
+  public BinaryWriter writeRawBytes(byte[] source, int offset, int length) {
+    reserve(length).put(source, offset, length);
+    return this;
+  }
+
+  /** Writes a length prefix and the bytes. */
+  public BinaryWriter writeBytes(byte[] value) {
+    return writeVarLong(value.length).writeRawBytes(value, 0, value.length);
+  }
+
+  public BinaryWriter writeString(String value) {
+    return writeBytes(value.getBytes(UTF_8));
+  }
+
+  public BinaryWriter writeNullableBytes(byte @Nullable [] value) {
+    return value == null ? writeBoolean(false) : writeBoolean(true).writeBytes(value);
+  }
+
+  public BinaryWriter writeNullableString(@Nullable String value) {
+    return value == null ? writeBoolean(false) : writeBoolean(true).writeString(value);
+  }
+
+  public <T> BinaryWriter writeNullable(@Nullable T value, BiConsumer<T, BinaryWriter> encoder) {
+    writeBoolean(value != null);
+    if (value != null) {
+      encoder.accept(value, this);
+    }
+    return this;
+  }
+
+  /** Writes a count and the elements. {@code encoder} must write at least one byte for each. */
+  public <T> BinaryWriter writeList(Collection<T> values, BiConsumer<T, BinaryWriter> encoder) {
+    writeVarLong(values.size());
+    for (T value : values) {
+      encoder.accept(value, this);
+    }
+    return this;
+  }
+
+  public int size() {
+    return buffer.position();
+  }
+
+  /** Returns the written bytes without copying. The view is valid until the next write. */
+  public ByteBuffer toByteBuffer() {
+    return ByteBuffer.wrap(buffer.array(), 0, size());
+  }
+
+  public byte[] toByteArray() {
+    return Arrays.copyOf(buffer.array(), size());
+  }
+}

@@ -1,0 +1,12 @@
+package io.cedarline.common.codec;
+
+/** Stored or received bytes do not follow their format, or fail their checksum. */
+public final class CorruptDataException extends RuntimeException {
+  public CorruptDataException(String message) {
+    super(message);
+  }
+
+  public CorruptDataException(String message, Throwable cause) {
+    super(message, cause);
+  }
+}

@@ -1,0 +1,21 @@
+package io.cedarline.common.error;
+
+/**
+ * An HTTP status and the {@code error.type} that goes with it. A type that only one module raises
+ * is declared in that module.
+ */
+public record ErrorType(int status, String name) {
+  public static final ErrorType ILLEGAL_ARGUMENT = new ErrorType(400, "illegal_argument_exception");
+  public static final ErrorType PARSING = new ErrorType(400, "parsing_exception");
+  public static final ErrorType MAPPER_PARSING = new ErrorType(400, "mapper_parsing_exception");
+  public static final ErrorType VALIDATION =
+      new ErrorType(400, "action_request_validation_exception");
+  public static final ErrorType INDEX_NOT_FOUND = new ErrorType(404, "index_not_found_exception");
+  public static final ErrorType RESOURCE_NOT_FOUND =
+      new ErrorType(404, "resource_not_found_exception");
+  public static final ErrorType CONTENT_TOO_LONG = new ErrorType(413, "content_too_long_exception");
+  public static final ErrorType REJECTED = new ErrorType(429, "rejected_execution_exception");
+  public static final ErrorType INTERNAL = new ErrorType(500, "internal_server_error");
+  public static final ErrorType NO_QUORUM = new ErrorType(503, "no_quorum_exception");
+  public static final ErrorType OUTCOME_UNKNOWN = new ErrorType(504, "outcome_unknown_exception");
+}

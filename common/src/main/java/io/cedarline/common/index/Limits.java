@@ -1,0 +1,12 @@
+package io.cedarline.common.index;
+
+/** The documented limits on client input. */
+public final class Limits {
+  public static final int MAX_REQUEST_BYTES = 100 << 20;
+  public static final int MAX_DOCUMENT_BYTES = 4 << 20;
+  public static final int MAX_ID_BYTES = 512;
+  public static final int MAX_IDEMPOTENCY_KEY_BYTES = 255;
+  public static final int MAX_JSON_DEPTH = 100;
+
+  private Limits() {}
+}

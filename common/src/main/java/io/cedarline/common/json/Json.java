@@ -1,0 +1,81 @@
+package io.cedarline.common.json;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonLocation;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.index.Limits;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+
+/** Parses and writes JSON. Thread-safe. */
+public final class Json {
+  /**
+   * Refuses duplicate keys, trailing tokens and deep nesting. Decimals stay exact, so that a
+   * partial update does not round the fields that it leaves alone.
+   */
+  public static final JsonMapper MAPPER =
+      JsonMapper.builder(
+              JsonFactory.builder()
+                  .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+                  .streamReadConstraints(
+                      StreamReadConstraints.builder()
+                          .maxNestingDepth(Limits.MAX_JSON_DEPTH)
+                          .build())
+                  .build())
+          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+          .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+          .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
+          .build();
+
+  private Json() {}
+
+  /**
+   * Parses user input that must be one JSON object.
+   *
+   * @param errorType the type of the exception that malformed input raises
+   * @param subject what the bytes are, for the error message, such as {@code "request body"}
+   */
+  public static ObjectNode parseObject(byte[] bytes, ErrorType errorType, String subject) {
+    JsonNode root;
+    try {
+      root = MAPPER.readTree(bytes);
+    } catch (IOException | NumberFormatException e) {
+      throw new CedarlineException(
+          errorType, "failed to parse " + subject + ": " + describeFailure(e), e);
+    }
+    if (root instanceof ObjectNode object) {
+      return object;
+    }
+    throw new CedarlineException(errorType, subject + " must be a JSON object");
+  }
+
+  /** Returns a parser's message with its line and column, and without an excerpt of the input. */
+  public static String describeFailure(Exception failure) {
+    if (!(failure instanceof JsonProcessingException parseFailure)) {
+      return String.valueOf(failure.getMessage());
+    }
+    JsonLocation location = parseFailure.getLocation();
+    return location == null
+        ? parseFailure.getOriginalMessage()
+        : "%s at line %d, column %d"
+            .formatted(
+                parseFailure.getOriginalMessage(), location.getLineNr(), location.getColumnNr());
+  }
+
+  public static byte[] toBytes(Object value) {
+    try {
+      return MAPPER.writeValueAsBytes(value);
+    } catch (JsonProcessingException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

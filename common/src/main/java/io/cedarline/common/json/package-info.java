@@ -1,0 +1,2 @@
+/** The one JSON configuration that every module shares. */
+package io.cedarline.common.json;

@@ -1,0 +1,10 @@
+package io.cedarline.common.runtime;
+
+/** The two clocks of a node. Thread-safe. No safety property may depend on either. */
+public interface Clock {
+  /** Returns monotonic time, for timeouts. Values compare only within one process. */
+  long getNanoTime();
+
+  /** Returns wall-clock time, which may jump in either direction. */
+  long getEpochMillis();
+}

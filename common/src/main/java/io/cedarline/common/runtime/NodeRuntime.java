@@ -1,0 +1,24 @@
+package io.cedarline.common.runtime;
+
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+
+/** The source of time, randomness and threads for one node. Thread-safe. */
+public interface NodeRuntime {
+  Clock getClock();
+
+  /** Returns a new generator, for use by one thread at a time. */
+  RandomGenerator createRandom();
+
+  /** Returns a new event loop, which runs until the node stops. */
+  EventLoop createEventLoop(String name);
+
+  /** Returns a shared pool. A task that throws is a fatal error of the node. */
+  Executor getExecutor(WorkerPool pool);
+
+  /** Returns the number of processors that this node should size its parallelism for. */
+  int getProcessorCount();
+
+  /** Stops the node, because its state can no longer be trusted. */
+  void reportFatalError(String message, Throwable cause);
+}

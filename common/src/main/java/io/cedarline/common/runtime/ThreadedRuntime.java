@@ -1,0 +1,178 @@
+package io.cedarline.common.runtime;
+
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
+import java.util.random.RandomGenerator;
+
+/** The production runtime: system clocks and daemon threads. */
+public final class ThreadedRuntime implements NodeRuntime, AutoCloseable {
+  private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final Clock SYSTEM_CLOCK =
+      new Clock() {
+        @Override
+        public long getNanoTime() {
+          return System.nanoTime();
+        }
+
+        @Override
+        public long getEpochMillis() {
+          return System.currentTimeMillis();
+        }
+      };
+
+  private final int processorCount;
+  private final BiConsumer<String, Throwable> fatalErrorHandler;
+  private final SecureRandom seedSource = new SecureRandom();
+  private final List<ExecutorService> services = new CopyOnWriteArrayList<>();
+  private final Map<WorkerPool, Executor> pools = new EnumMap<>(WorkerPool.class);
+  private final ScheduledThreadPoolExecutor timers;
+  private volatile boolean closed;
+
+  public ThreadedRuntime(int processorCount, BiConsumer<String, Throwable> fatalErrorHandler) {
+    this.processorCount = processorCount;
+    this.fatalErrorHandler = fatalErrorHandler;
+    timers =
+        new ScheduledThreadPoolExecutor(
+            1, createThreadFactory("timer"), new ThreadPoolExecutor.DiscardPolicy());
+    timers.setRemoveOnCancelPolicy(true);
+    timers.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+    services.add(timers);
+    for (WorkerPool pool : WorkerPool.values()) {
+      pools.put(pool, createPool(pool.name(), computeThreadCount(pool)));
+    }
+  }
+
+  private int computeThreadCount(WorkerPool pool) {
+    return switch (pool) {
+      case LOG -> 2;
+      case READ -> Math.max(2, processorCount / 4);
+      case INDEXING -> Math.max(2, processorCount);
+      case SEARCH -> processorCount;
+      case BACKGROUND -> Math.max(4, processorCount / 4);
+    };
+  }
+
+  private static ThreadFactory createThreadFactory(String name) {
+    return Thread.ofPlatform().daemon().name(name + "-", 0).factory();
+  }
+
+  private Executor createPool(String name, int threadCount) {
+    ExecutorService service =
+        new ThreadPoolExecutor(
+            threadCount,
+            threadCount,
+            0,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            createThreadFactory(name),
+            new ThreadPoolExecutor.DiscardPolicy());
+    services.add(service);
+    return task -> service.execute(() -> runGuarded(name, task));
+  }
+
+  private void runGuarded(String executorName, Runnable task) {
+    if (closed) {
+      return;
+    }
+    try {
+      task.run();
+    } catch (Throwable failure) {
+      reportFatalError("a task failed on executor [" + executorName + "]", failure);
+    }
+  }
+
+  @Override
+  public Clock getClock() {
+    return SYSTEM_CLOCK;
+  }
+
+  @Override
+  public RandomGenerator createRandom() {
+    return new SplittableRandom(seedSource.nextLong()).split();
+  }
+
+  @Override
+  public EventLoop createEventLoop(String name) {
+    return new ThreadEventLoop(createPool(name, 1));
+  }
+
+  @Override
+  public Executor getExecutor(WorkerPool pool) {
+    return Objects.requireNonNull(pools.get(pool));
+  }
+
+  @Override
+  public int getProcessorCount() {
+    return processorCount;
+  }
+
+  @Override
+  public void reportFatalError(String message, Throwable cause) {
+    if (!closed) {
+      fatalErrorHandler.accept(message, cause);
+    }
+  }
+
+  /** Drops queued tasks and waits for running ones, without interrupting their file I/O. */
+  @Override
+  public void close() {
+    closed = true;
+    services.forEach(ExecutorService::shutdown);
+    try {
+      for (ExecutorService service : services) {
+        if (!service.awaitTermination(SHUTDOWN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
+          throw new IllegalStateException("a task still runs after " + SHUTDOWN_TIMEOUT);
+        }
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private final class ThreadEventLoop implements EventLoop {
+    private final Executor thread;
+
+    ThreadEventLoop(Executor thread) {
+      this.thread = thread;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      thread.execute(task);
+    }
+
+    @Override
+    public Timer schedule(Duration delay, Runnable task) {
+      AtomicBoolean cancelled = new AtomicBoolean();
+      Runnable guardedTask =
+          () -> {
+            if (!cancelled.get()) {
+              task.run();
+            }
+          };
+      Future<?> future =
+          timers.schedule(() -> execute(guardedTask), delay.toNanos(), TimeUnit.NANOSECONDS);
+      return () -> {
+        cancelled.set(true);
+        future.cancel(false);
+      };
+    }
+  }
+}

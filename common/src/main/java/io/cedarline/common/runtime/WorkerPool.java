@@ -1,0 +1,15 @@
+package io.cedarline.common.runtime;
+
+/** The thread pools for work that blocks or takes long. Submitters bound their own backlog. */
+public enum WorkerPool {
+  /** Writes and syncs the log. Nothing else may delay it. */
+  LOG,
+  /** Reads log segments for feeds and lagging followers, and documents for gets. */
+  READ,
+  /** Updates, refreshes and commits search indices. */
+  INDEXING,
+  /** Executes searches. */
+  SEARCH,
+  /** Checkpoints, copies and housekeeping scans. */
+  BACKGROUND
+}

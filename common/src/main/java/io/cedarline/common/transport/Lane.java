@@ -1,0 +1,15 @@
+package io.cedarline.common.transport;
+
+/** A class of traffic with its own connections, so that one class cannot delay another. */
+public enum Lane {
+  /** Raft messages. This lane also has its own threads. */
+  REPLICATION,
+  /** Replica copies. */
+  COPY,
+  /** Forwarded writes and gets. */
+  WRITE,
+  SEARCH,
+  FEED,
+  /** Metadata, health and administration. */
+  CONTROL
+}

@@ -1,0 +1,36 @@
+package io.cedarline.common.transport;
+
+import io.cedarline.common.id.NodeId;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Sends messages between nodes. Thread-safe.
+ *
+ * <p>Handlers and future callbacks run on I/O threads and must not block. Messages to the local
+ * node may be passed by reference, so they must be immutable. One-way messages may be lost,
+ * delayed, duplicated or reordered; a request reaches its handler at most once.
+ */
+public interface Transport {
+  /** Serves one message type. The result is discarded for a one-way message. */
+  @FunctionalInterface
+  interface Handler<Q, R> {
+    CompletableFuture<R> handle(NodeId sender, Q request);
+  }
+
+  NodeId getLocalNode();
+
+  /** Records that {@code node} listens at {@code address}, given as {@code host:port}. */
+  void setAddress(NodeId node, String address);
+
+  <Q, R> void register(Rpc<Q, R> rpc, Handler<Q, R> handler);
+
+  /** Sends a one-way message, or drops it if the peer is unreachable or its backlog is full. */
+  <Q> void send(NodeId target, Rpc<Q, ?> rpc, Q message);
+
+  /**
+   * Sends a request. The future fails with the handler's {@code CedarlineException}, with one of
+   * type {@code INTERNAL} for any other failure of the handler, or with {@link TransportException}.
+   */
+  <Q, R> CompletableFuture<R> request(NodeId target, Rpc<Q, R> rpc, Q request, Duration timeout);
+}
