@@ -1,0 +1,80 @@
+package io.cedarline.raft;
+
+import io.cedarline.common.codec.BinaryReader;
+import io.cedarline.common.codec.BinaryWriter;
+import io.cedarline.common.id.ReplicaId;
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The members of a group. Both lists are sorted, free of duplicates, and disjoint. */
+public record Membership(List<ReplicaId> voters, List<ReplicaId> learners) {
+  public Membership {
+    voters = voters.stream().distinct().sorted().toList();
+    learners = learners.stream().distinct().sorted().toList();
+    if (voters.isEmpty()) {
+      throw new IllegalArgumentException("a membership needs at least one voter");
+    }
+    if (learners.stream().anyMatch(voters::contains)) {
+      throw new IllegalArgumentException(
+          "voters " + voters + " and learners " + learners + " overlap");
+    }
+  }
+
+  public static Membership ofVoters(Collection<ReplicaId> voters) {
+    return new Membership(List.copyOf(voters), List.of());
+  }
+
+  /** Layout: the list of voters, then the list of learners. */
+  public static Membership read(BinaryReader input) {
+    return new Membership(input.readList(ReplicaId::read), input.readList(ReplicaId::read));
+  }
+
+  public void write(BinaryWriter output) {
+    output.writeList(voters, ReplicaId::write).writeList(learners, ReplicaId::write);
+  }
+
+  public boolean isVoter(ReplicaId replica) {
+    return voters.contains(replica);
+  }
+
+  public boolean isLearner(ReplicaId replica) {
+    return learners.contains(replica);
+  }
+
+  public boolean contains(ReplicaId replica) {
+    return isVoter(replica) || isLearner(replica);
+  }
+
+  /** Returns the voters, then the learners. */
+  public List<ReplicaId> getMembers() {
+    return Stream.concat(voters.stream(), learners.stream()).toList();
+  }
+
+  /** Returns the number of voters that form a majority. */
+  public int getQuorumSize() {
+    return voters.size() / 2 + 1;
+  }
+
+  /** Returns this membership with {@code replica} added as, or promoted to, a voter. */
+  public Membership withVoter(ReplicaId replica) {
+    return new Membership(include(voters, replica), exclude(learners, replica));
+  }
+
+  /** Returns this membership with {@code replica} added as, or demoted to, a learner. */
+  public Membership withLearner(ReplicaId replica) {
+    return new Membership(exclude(voters, replica), include(learners, replica));
+  }
+
+  public Membership without(ReplicaId replica) {
+    return new Membership(exclude(voters, replica), exclude(learners, replica));
+  }
+
+  private static List<ReplicaId> include(List<ReplicaId> replicas, ReplicaId replica) {
+    return Stream.concat(replicas.stream(), Stream.of(replica)).toList();
+  }
+
+  private static List<ReplicaId> exclude(List<ReplicaId> replicas, ReplicaId replica) {
+    return replicas.stream().filter(other -> !other.equals(replica)).toList();
+  }
+}

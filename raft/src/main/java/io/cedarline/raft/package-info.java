@@ -1,0 +1,5 @@
+/**
+ * Raft as a state machine without threads or I/O. A driver feeds it messages, ticks and fsync
+ * completions, and carries out the writes and sends that it requests.
+ */
+package io.cedarline.raft;
