@@ -1,0 +1,16 @@
+package io.cedarline.shard;
+
+import io.cedarline.common.index.IndexDefinition;
+import java.util.concurrent.CompletableFuture;
+
+/** Lets shard leaders agree on the types of new dynamic fields. Thread-safe. */
+@FunctionalInterface
+public interface MappingRegistry {
+  /**
+   * Stores {@code proposed} if the definition of the same index and generation (active, or pending
+   * in a rollover) is at the preceding version. Completes with the definition of that generation
+   * that is then current, whether or not it is the proposed one. Fails within a bounded time if the
+   * metadata group has no leader or the generation no longer exists.
+   */
+  CompletableFuture<IndexDefinition> compareAndSet(IndexDefinition proposed);
+}

@@ -1,0 +1,73 @@
+package io.cedarline.shard;
+
+import io.cedarline.common.id.ShardId;
+import io.cedarline.shard.command.ShardCommand;
+import io.cedarline.shard.consumer.FeedState;
+import io.cedarline.shard.event.EventPage;
+import io.cedarline.shard.mutation.ClientMutation;
+import io.cedarline.shard.mutation.WriteOutcome;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One local replica of a shard. Thread-safe; no method blocks. Futures may complete on the
+ * replica's event loop, so their callbacks must be short.
+ *
+ * <p>Every future can fail with {@code NotLeaderException} or {@link ShardUnavailableException},
+ * which both mean that nothing was appended.
+ */
+public interface ShardReplica {
+  ShardId getShardId();
+
+  /**
+   * Evaluates and commits {@code mutations} on the leader. All must hash into this shard's range.
+   * They are admitted or shed together, and those with one id are logged in one entry, in order.
+   *
+   * <p>Fails with a {@code CedarlineException} of type {@code OUTCOME_UNKNOWN} if the replica
+   * stopped leading or split after it appended some: retry with the same keys. Any other {@code
+   * CedarlineException}, such as 429, means that nothing was appended.
+   */
+  CompletableFuture<List<WriteOutcome>> write(List<ClientMutation> mutations);
+
+  /** Completes once the leader has applied {@code command}. Fails as {@link #write} does. */
+  CompletableFuture<Void> execute(ShardCommand command);
+
+  /** Reads documents linearizably, on any replica that can reach a quorum. */
+  CompletableFuture<List<Optional<Document>>> getDocuments(List<String> documentIds);
+
+  /**
+   * Completes once this replica has applied everything that was committed before the call, so that
+   * {@link #getFeedState} and {@link #getStatus} are at least that recent.
+   */
+  CompletableFuture<Void> awaitCommittedState();
+
+  /**
+   * Completes once this replica's search views cover everything that was committed before the call.
+   * With {@code immediate} it refreshes now; otherwise it waits for the next periodic refresh.
+   *
+   * <p>For the refresh API, first execute {@link ShardCommand.Refresh}: a replica that cannot be
+   * reached then serves no older view once {@code index.search.max_staleness} has passed.
+   */
+  CompletableFuture<Void> awaitSearchable(boolean immediate);
+
+  /** Returns the latest applied feed state. It may lag on a follower or a deposed leader. */
+  FeedState getFeedState();
+
+  /**
+   * Reads committed events from {@code fromSequence}, on any replica. The page covers at most
+   * {@code maxEventCount} sequence numbers and about {@code maxByteCount} bytes, and at least one
+   * sequence number if {@code fromSequence} is below this replica's next one; otherwise it is empty
+   * and ends at {@code fromSequence}. Fails with {@code HistoryTrimmedException} below the trim
+   * floor.
+   */
+  CompletableFuture<EventPage> readEvents(long fromSequence, int maxEventCount, int maxByteCount);
+
+  /** Returns the size of the log from the entry that holds {@code fromSequence} to the end. */
+  CompletableFuture<Long> measureRetainedBytes(long fromSequence);
+
+  /** Returns whether this replica believes that it leads and can evaluate writes. */
+  boolean isLeader();
+
+  ShardStatus getStatus();
+}

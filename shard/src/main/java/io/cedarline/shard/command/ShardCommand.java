@@ -1,0 +1,86 @@
+package io.cedarline.shard.command;
+
+import io.cedarline.common.codec.BinaryReader;
+import io.cedarline.common.codec.BinaryWriter;
+import io.cedarline.common.codec.Codec;
+import io.cedarline.common.codec.CorruptDataException;
+import io.cedarline.common.id.RangePositions;
+import io.cedarline.common.index.IndexDefinition;
+import io.cedarline.shard.consumer.ConsumerRegistration;
+import java.util.List;
+import java.util.UUID;
+
+/** A command for a shard leader. Repeating a command, or delivering one late, is harmless. */
+public sealed interface ShardCommand {
+  Codec<ShardCommand> CODEC = new Codec<>(ShardCommand::write, ShardCommand::read);
+
+  /**
+   * Sets the first definition, or replaces the active or pending definition of the same generation
+   * if that has a lower version.
+   */
+  record UpdateDefinition(IndexDefinition definition) implements ShardCommand {}
+
+  /** Replaces the set of consumers if {@code version} is higher. Known ones keep their position. */
+  record SetConsumers(long version, List<ConsumerRegistration> consumers) implements ShardCommand {}
+
+  /**
+   * Raises a consumer's acknowledged positions inside the shard's range. Fails with a 400 if one is
+   * beyond the log, and with a 404 if the shard does not know the consumer.
+   */
+  record Acknowledge(UUID consumerUuid, RangePositions positions) implements ShardCommand {}
+
+  /** Makes every replica refresh its search view when it applies this entry. */
+  record Refresh() implements ShardCommand {}
+
+  /** Splits the shard in two. Fails with a 409 during a membership change or a rollover. */
+  record Split() implements ShardCommand {}
+
+  /**
+   * Starts to build {@code definition} beside the active generation, unless the shard has already
+   * seen this generation or a later one. A generation number is never reused, even after an abort.
+   */
+  record BeginRollover(IndexDefinition definition) implements ShardCommand {}
+
+  /** Makes the pending {@code generation} the active one, and drops the old one. */
+  record FinishRollover(int generation) implements ShardCommand {}
+
+  /** Drops the pending {@code generation}, and prevents it from beginning later. */
+  record AbortRollover(int generation) implements ShardCommand {}
+
+  /** Starts an anti-entropy round, unless {@code round} is not above the last one started. */
+  record StartRepair(long round) implements ShardCommand {}
+
+  static ShardCommand read(BinaryReader input) {
+    int tag = input.readByte();
+    return switch (tag) {
+      case 1 -> new UpdateDefinition(IndexDefinition.read(input));
+      case 2 -> new SetConsumers(input.readVarLong(), input.readList(ConsumerRegistration::read));
+      case 3 -> new Acknowledge(input.readUuid(), RangePositions.read(input));
+      case 4 -> new Refresh();
+      case 5 -> new Split();
+      case 6 -> new BeginRollover(IndexDefinition.read(input));
+      case 7 -> new FinishRollover(input.readVarInt());
+      case 8 -> new AbortRollover(input.readVarInt());
+      case 9 -> new StartRepair(input.readVarLong());
+      default -> throw new CorruptDataException("unknown shard command tag " + tag);
+    };
+  }
+
+  default void write(BinaryWriter output) {
+    switch (this) {
+      case UpdateDefinition update -> update.definition.write(output.writeByte(1));
+      case SetConsumers set -> {
+        output.writeByte(2).writeVarLong(set.version);
+        output.writeList(set.consumers, ConsumerRegistration::write);
+      }
+      case Acknowledge acknowledge ->
+          acknowledge.positions.write(output.writeByte(3).writeUuid(acknowledge.consumerUuid));
+      case Refresh _ -> output.writeByte(4);
+      case Split _ -> output.writeByte(5);
+      case BeginRollover begin -> begin.definition.write(output.writeByte(6));
+      case FinishRollover finish -> output.writeByte(7).writeVarLong(finish.generation);
+      case AbortRollover abort -> output.writeByte(8).writeVarLong(abort.generation);
+      case StartRepair start -> output.writeByte(9).writeVarLong(start.round);
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Commands that change a shard's own state through its log. */
+package io.cedarline.shard.command;

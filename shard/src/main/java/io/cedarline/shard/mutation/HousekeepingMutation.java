@@ -1,0 +1,30 @@
+package io.cedarline.shard.mutation;
+
+import io.cedarline.shard.event.Origin;
+
+/** A mutation that a shard leader starts by itself. It has no wire form and no client origin. */
+public sealed interface HousekeepingMutation extends Mutation {
+  /** Deletes the document if its current version has expired. */
+  record Expire(String documentId) implements HousekeepingMutation {
+    @Override
+    public Origin getOrigin() {
+      return Origin.EXPIRY;
+    }
+  }
+
+  /** Restates a document that the shard inherited in a split. */
+  record ReshardCopy(String documentId) implements HousekeepingMutation {
+    @Override
+    public Origin getOrigin() {
+      return Origin.RESHARD;
+    }
+  }
+
+  /** Restates a document after a rollover. */
+  record RolloverCopy(String documentId) implements HousekeepingMutation {
+    @Override
+    public Origin getOrigin() {
+      return Origin.ROLLOVER;
+    }
+  }
+}

@@ -1,0 +1,85 @@
+package io.cedarline.shard.mutation;
+
+import io.cedarline.common.codec.BinaryReader;
+import io.cedarline.common.codec.BinaryWriter;
+import io.cedarline.common.codec.Codec;
+import io.cedarline.common.codec.CorruptDataException;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.id.ShardId;
+import io.cedarline.shard.event.EventId;
+import io.cedarline.shard.event.EventType;
+import org.jspecify.annotations.Nullable;
+
+/** The answer to one mutation. All but {@link Refused} are final for the mutation's key. */
+public sealed interface WriteOutcome {
+  Codec<WriteOutcome> CODEC = new Codec<>(WriteOutcome::write, WriteOutcome::read);
+
+  /**
+   * The write is committed as one event, whose sequence number is the document's {@code _seq_no}.
+   *
+   * @param type {@code CREATE}, {@code UPDATE} or {@code DELETE}
+   * @param source the resulting document, if an update asked for it
+   */
+  record Saved(EventType type, EventId eventId, long version, byte @Nullable [] source)
+      implements WriteOutcome {}
+
+  /** An update with {@code detect_noop} changed nothing. */
+  record Noop(long sequence, long version, byte @Nullable [] source) implements WriteOutcome {}
+
+  /** A delete found no document. */
+  record NotFound() implements WriteOutcome {}
+
+  /** No attempt with this key and fingerprint was or will be applied. */
+  record Failed(ErrorType type, String reason) implements WriteOutcome {
+    public CedarlineException toException() {
+      return new CedarlineException(type, reason);
+    }
+  }
+
+  /** This attempt was not logged. It says nothing about other attempts with the same key. */
+  record Refused(ErrorType type, String reason) implements WriteOutcome {
+    public CedarlineException toException() {
+      return new CedarlineException(type, reason);
+    }
+  }
+
+  static WriteOutcome read(BinaryReader input) {
+    int tag = input.readByte();
+    return switch (tag) {
+      case 1 ->
+          new Saved(
+              EventType.fromCode(input.readByte()),
+              new EventId(ShardId.read(input), input.readVarLong()),
+              input.readVarLong(),
+              input.readNullableBytes());
+      case 2 -> new Noop(input.readVarLong(), input.readVarLong(), input.readNullableBytes());
+      case 3 -> new NotFound();
+      case 4 -> new Failed(readErrorType(input), input.readString());
+      case 5 -> new Refused(readErrorType(input), input.readString());
+      default -> throw new CorruptDataException("unknown outcome tag " + tag);
+    };
+  }
+
+  default void write(BinaryWriter output) {
+    switch (this) {
+      case Saved saved -> {
+        output.writeByte(1).writeByte(saved.type.getCode());
+        saved.eventId.shard().write(output);
+        output.writeVarLong(saved.eventId.sequence()).writeVarLong(saved.version);
+        output.writeNullableBytes(saved.source);
+      }
+      case Noop noop -> {
+        output.writeByte(2).writeVarLong(noop.sequence).writeVarLong(noop.version);
+        output.writeNullableBytes(noop.source);
+      }
+      case NotFound _ -> output.writeByte(3);
+      case Failed failed -> failed.toException().write(output.writeByte(4));
+      case Refused refused -> refused.toException().write(output.writeByte(5));
+    }
+  }
+
+  private static ErrorType readErrorType(BinaryReader input) {
+    return new ErrorType(input.readVarInt(), input.readString());
+  }
+}
