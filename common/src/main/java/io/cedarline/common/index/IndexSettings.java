@@ -1,0 +1,259 @@
+package io.cedarline.common.index;
+
+import static io.cedarline.common.index.Setting.Mutability.DYNAMIC;
+import static io.cedarline.common.index.Setting.Mutability.FIXED;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.function.Function.identity;
+import static java.util.stream.Collectors.toUnmodifiableMap;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.IntNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.json.Json;
+import io.cedarline.common.runtime.TimeValues;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.function.Predicate;
+
+/**
+ * A typed, validated view of {@link IndexDefinition#settingsJson}, with defaults. Immutable.
+ * Invalid input raises {@code illegal_argument_exception}. The search module validates the contents
+ * of {@code index.analysis}.
+ */
+public final class IndexSettings {
+  public static final int MAX_SHARD_COUNT = 1024;
+
+  private static final String ANALYSIS_PREFIX = "index.analysis.";
+
+  private static final Setting<Integer> SHARD_COUNT =
+      Setting.ofInteger("index.number_of_shards", 1, 1, MAX_SHARD_COUNT, FIXED);
+  private static final Setting<Integer> REPLICA_COUNT =
+      Setting.ofInteger("index.number_of_replicas", 2, 0, 63, DYNAMIC);
+  private static final Setting<Optional<Duration>> REFRESH_INTERVAL =
+      Setting.ofDynamic("index.refresh_interval", "1s", IndexSettings::parseInterval);
+  private static final Setting<Integer> MAX_RESULT_WINDOW =
+      Setting.ofInteger("index.max_result_window", 10_000, 1, 1_000_000, DYNAMIC);
+  private static final Setting<Integer> MAX_NGRAM_DIFF =
+      Setting.ofInteger("index.max_ngram_diff", 1, 0, 255, FIXED);
+  private static final Setting<Integer> MAX_SHINGLE_DIFF =
+      Setting.ofInteger("index.max_shingle_diff", 3, 0, 32, FIXED);
+  private static final Setting<Integer> TOTAL_FIELDS_LIMIT =
+      Setting.ofInteger("index.mapping.total_fields.limit", 1000, 1, 100_000, DYNAMIC);
+  // Each level of a mapping takes two levels of JSON, of which Limits.MAX_JSON_DEPTH are allowed.
+  private static final Setting<Integer> DEPTH_LIMIT =
+      Setting.ofInteger("index.mapping.depth.limit", 20, 1, 40, DYNAMIC);
+  private static final Setting<Duration> MAX_STALENESS =
+      Setting.ofDynamic("index.search.max_staleness", "5s", Setting::parsePositiveDuration);
+  private static final Setting<Duration> IDEMPOTENCY_RETENTION =
+      Setting.ofDynamic("index.idempotency.retention", "24h", Setting::parsePositiveDuration);
+  private static final Setting<Boolean> IDEMPOTENCY_REQUIRED =
+      Setting.ofDynamic("index.idempotency.required", "false", Setting::parseBoolean);
+  private static final Setting<Optional<String>> EXPIRY_FIELD =
+      Setting.ofDynamic(
+          "index.expiry.field", "", (_, text) -> Optional.of(text).filter(name -> !name.isEmpty()));
+  private static final Setting<Duration> EXPIRY_AFTER =
+      Setting.ofDynamic("index.expiry.after", "0s", TimeValues::parse);
+  private static final Setting<Duration> EXPIRY_INTERVAL =
+      Setting.ofDynamic("index.expiry.interval", "10s", Setting::parsePositiveDuration);
+  private static final Setting<Optional<Duration>> REPAIR_INTERVAL =
+      Setting.ofDynamic("index.repair.interval", "24h", IndexSettings::parseInterval);
+  private static final Setting<Long> FEED_RETENTION_BYTES =
+      Setting.ofDynamic("index.feed.retention_bytes", "64mb", Setting::parseByteSize);
+
+  private static final Map<String, Setting<?>> SETTINGS =
+      List.<Setting<?>>of(
+              SHARD_COUNT,
+              REPLICA_COUNT,
+              REFRESH_INTERVAL,
+              MAX_RESULT_WINDOW,
+              MAX_NGRAM_DIFF,
+              MAX_SHINGLE_DIFF,
+              TOTAL_FIELDS_LIMIT,
+              DEPTH_LIMIT,
+              MAX_STALENESS,
+              IDEMPOTENCY_RETENTION,
+              IDEMPOTENCY_REQUIRED,
+              EXPIRY_FIELD,
+              EXPIRY_AFTER,
+              EXPIRY_INTERVAL,
+              REPAIR_INTERVAL,
+              FEED_RETENTION_BYTES)
+          .stream()
+          .collect(toUnmodifiableMap(Setting::key, identity()));
+
+  /** The settings of an index that was created without any. */
+  public static final IndexSettings DEFAULT = parse(Json.MAPPER.createObjectNode());
+
+  private final ObjectNode flatSettings = Json.MAPPER.createObjectNode();
+  private final ObjectNode nestedSettings;
+  private final Map<String, Object> parsedValues;
+
+  private IndexSettings(SortedMap<String, JsonNode> leaves) {
+    for (String key : leaves.keySet()) {
+      if (!SETTINGS.containsKey(key) && !key.startsWith(ANALYSIS_PREFIX)) {
+        throw SettingsTree.createError("unknown setting [" + key + "]");
+      }
+    }
+    leaves.values().removeIf(JsonNode::isNull);
+    for (Setting<?> setting : List.of(SHARD_COUNT, REPLICA_COUNT)) {
+      leaves.putIfAbsent(setting.key(), flatSettings.textNode(setting.defaultText()));
+    }
+    flatSettings.setAll(leaves);
+    nestedSettings = SettingsTree.nest(flatSettings);
+    parsedValues =
+        SETTINGS.keySet().stream()
+            .sorted()
+            .map(key -> Objects.requireNonNull(SETTINGS.get(key)))
+            .collect(toUnmodifiableMap(Setting::key, setting -> setting.read(flatSettings)));
+  }
+
+  /** Parses a user's settings, nested or dotted, with or without the {@code index.} prefix. */
+  public static IndexSettings parse(JsonNode settings) {
+    return new IndexSettings(SettingsTree.flatten(settings));
+  }
+
+  /** Parses the output of {@link #toJson}. Callers on a hot path keep the result. */
+  public static IndexSettings fromJson(String settingsJson) {
+    return parse(
+        Json.parseObject(settingsJson.getBytes(UTF_8), ErrorType.ILLEGAL_ARGUMENT, "settings"));
+  }
+
+  private static Optional<Duration> parseInterval(String key, String text) {
+    return text.equals("-1")
+        ? Optional.empty()
+        : Optional.of(Setting.parsePositiveDuration(key, text));
+  }
+
+  /** Applies {@code changes} to dynamic settings. A null value restores the default. */
+  public IndexSettings update(JsonNode changes) {
+    return applyChanges(changes, IndexSettings::isDynamic);
+  }
+
+  /** Like {@link #update}, for a new generation: all but the shard count may change. */
+  public IndexSettings updateForRollover(JsonNode changes) {
+    return applyChanges(changes, key -> !key.equals(SHARD_COUNT.key()));
+  }
+
+  /** Returns the settings after a reshard. */
+  public IndexSettings withShardCount(int shardCount) {
+    return applyChanges(
+        Json.MAPPER.createObjectNode().set(SHARD_COUNT.key(), IntNode.valueOf(shardCount)),
+        _ -> true);
+  }
+
+  private static boolean isDynamic(String key) {
+    Setting<?> setting = SETTINGS.get(key);
+    return setting == null ? !key.startsWith(ANALYSIS_PREFIX) : setting.mutability() == DYNAMIC;
+  }
+
+  private IndexSettings applyChanges(JsonNode changes, Predicate<String> isChangeable) {
+    SortedMap<String, JsonNode> leaves = SettingsTree.flatten(flatSettings);
+    for (Map.Entry<String, JsonNode> change : SettingsTree.flatten(changes).entrySet()) {
+      String key = change.getKey();
+      if (!isChangeable.test(key) && !change.getValue().equals(leaves.get(key))) {
+        String endpoint = key.equals(SHARD_COUNT.key()) ? "_reshard" : "_rollover";
+        throw SettingsTree.createError(
+            "cannot update non dynamic setting [" + key + "]; use [" + endpoint + "]");
+      }
+      if (change.getValue().isNull()) {
+        leaves.keySet().removeIf(existingKey -> existingKey.startsWith(key + "."));
+      }
+      leaves.put(key, change.getValue());
+    }
+    return new IndexSettings(leaves);
+  }
+
+  /** Returns the value for {@link IndexDefinition#settingsJson}: flat, sorted, with text values. */
+  public String toJson() {
+    return flatSettings.toString();
+  }
+
+  /** Returns the explicit settings as {@code {"index": {...}}}, the form that the API returns. */
+  public ObjectNode toNestedJson() {
+    return nestedSettings.deepCopy();
+  }
+
+  // The constructor stores under each key the result of that key's Setting<T>.
+  @SuppressWarnings("unchecked")
+  private <T> T get(Setting<T> setting) {
+    return (T) Objects.requireNonNull(parsedValues.get(setting.key()));
+  }
+
+  public int getShardCount() {
+    return get(SHARD_COUNT);
+  }
+
+  /** Returns {@code number_of_replicas}: the copies of each shard besides the first. */
+  public int getReplicaCount() {
+    return get(REPLICA_COUNT);
+  }
+
+  /** Returns the refresh interval, or empty if it is {@code -1}. */
+  public Optional<Duration> getRefreshInterval() {
+    return get(REFRESH_INTERVAL);
+  }
+
+  public int getMaxResultWindow() {
+    return get(MAX_RESULT_WINDOW);
+  }
+
+  /** Returns a copy of the nested {@code index.analysis} object, or a missing node. */
+  public JsonNode getAnalysis() {
+    return nestedSettings.path("index").path("analysis").deepCopy();
+  }
+
+  public int getMaxNgramDiff() {
+    return get(MAX_NGRAM_DIFF);
+  }
+
+  public int getMaxShingleDiff() {
+    return get(MAX_SHINGLE_DIFF);
+  }
+
+  public int getTotalFieldsLimit() {
+    return get(TOTAL_FIELDS_LIMIT);
+  }
+
+  public int getDepthLimit() {
+    return get(DEPTH_LIMIT);
+  }
+
+  public Duration getMaxStaleness() {
+    return get(MAX_STALENESS);
+  }
+
+  public Duration getIdempotencyRetention() {
+    return get(IDEMPOTENCY_RETENTION);
+  }
+
+  public boolean isIdempotencyRequired() {
+    return get(IDEMPOTENCY_REQUIRED);
+  }
+
+  public Optional<String> getExpiryField() {
+    return get(EXPIRY_FIELD);
+  }
+
+  public Duration getExpiryAfter() {
+    return get(EXPIRY_AFTER);
+  }
+
+  public Duration getExpiryInterval() {
+    return get(EXPIRY_INTERVAL);
+  }
+
+  /** Returns the interval of scheduled repair, or empty if it is {@code -1}. */
+  public Optional<Duration> getRepairInterval() {
+    return get(REPAIR_INTERVAL);
+  }
+
+  /** Returns the history that each shard keeps beyond what its consumers hold. */
+  public long getFeedRetentionBytes() {
+    return get(FEED_RETENTION_BYTES);
+  }
+}
