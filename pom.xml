@@ -13,6 +13,7 @@
   <!-- A module depends only on modules listed before it. -->
   <modules>
     <module>common</module>
+    <module>http</module>
     <module>raft</module>
     <module>storage</module>
     <module>replication</module>
@@ -63,6 +64,11 @@
       <dependency>
         <groupId>io.cedarline</groupId>
         <artifactId>cedarline-common</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.cedarline</groupId>
+        <artifactId>cedarline-http</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

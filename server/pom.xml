@@ -16,8 +16,8 @@
       <artifactId>cedarline-cluster</artifactId>
     </dependency>
     <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-codec-http</artifactId>
+      <groupId>io.cedarline</groupId>
+      <artifactId>cedarline-http</artifactId>
     </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,22 @@
+package io.cedarline.common.text;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+
+/** Strict UTF-8 decoding. Lenient decoding would map different inputs to one id or key. */
+public final class Utf8 {
+  private Utf8() {}
+
+  /** Decodes {@code bytes}, or throws an error of {@code errorType} that names {@code subject}. */
+  public static String decode(byte[] bytes, ErrorType errorType, String subject) {
+    try {
+      return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
+    } catch (CharacterCodingException e) {
+      throw new CedarlineException(errorType, subject + " is not valid UTF-8", e);
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Small operations on user-supplied text. */
+package io.cedarline.common.text;

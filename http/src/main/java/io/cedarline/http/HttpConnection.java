@@ -1,0 +1,266 @@
+package io.cedarline.http;
+
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.util.ReferenceCountUtil;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Serves the requests of one connection, one at a time. The next request starts only when the
+ * socket has taken the previous response, so pipelined requests take effect and are answered in
+ * order, and a client that does not read holds one response. The channel's thread owns all state.
+ */
+final class HttpConnection extends ChannelInboundHandlerAdapter {
+  private static final Logger logger = LoggerFactory.getLogger(HttpConnection.class);
+  private static final ErrorType REQUEST_TIMEOUT = new ErrorType(408, "request_timeout_exception");
+
+  /** What all connections of a server share. */
+  record Services(
+      Router router, BrowserGuard guard, ByteBudget budget, int maxBodyBytes, Executor workers) {}
+
+  /** A request whose body is still arriving. */
+  private record Upload(RequestHead head, ResponseFormat format, BodyBuffer body) {}
+
+  private final Services services;
+  private final Channel channel;
+  private final ResponseWriter writer;
+
+  /** Input that arrived while busy. Reading stops meanwhile, so it holds one read at most. */
+  private final Queue<HttpObject> backlog = new ArrayDeque<>();
+
+  private @Nullable Upload upload;
+  private boolean busy;
+  private boolean draining;
+  private boolean inputClosed;
+
+  /** True while the rest of a refused request's body is being dropped. */
+  private boolean discarding;
+
+  HttpConnection(Services services, Channel channel) {
+    this.services = services;
+    this.channel = channel;
+    writer = new ResponseWriter(channel, services.budget());
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    backlog.add((HttpObject) message);
+    drainBacklog();
+  }
+
+  private void drainBacklog() {
+    if (draining) {
+      return;
+    }
+    draining = true;
+    try {
+      while (channel.isActive() && !backlog.isEmpty() && (!busy || discarding)) {
+        process(backlog.remove());
+      }
+    } finally {
+      draining = false;
+    }
+    if (inputClosed && !busy) {
+      channel.close();
+    } else {
+      channel.config().setAutoRead(backlog.isEmpty());
+    }
+  }
+
+  private void process(HttpObject message) {
+    try {
+      if (message.decoderResult().isFailure()) {
+        String reason = "invalid HTTP request: " + message.decoderResult().cause().getMessage();
+        abort(new CedarlineException(ErrorType.ILLEGAL_ARGUMENT, reason));
+      } else if (message instanceof HttpRequest request) {
+        startRequest(request);
+      } else if (message instanceof HttpContent content) {
+        receiveContent(content);
+      }
+    } finally {
+      ReferenceCountUtil.release(message);
+    }
+  }
+
+  private void startRequest(HttpRequest request) {
+    ResponseFormat format = ResponseFormat.PLAIN;
+    boolean expectsContinue = HttpUtil.is100ContinueExpected(request);
+    try {
+      services.guard().check(request.headers());
+      RequestTarget target = RequestTarget.parse(request.uri());
+      format = ResponseFormat.parse(target.parameters(), request.headers());
+      RequestHead head = RequestHead.of(request, target, services.router());
+      long length = HttpUtil.getContentLength(request, -1L);
+      upload =
+          new Upload(
+              head, format, new BodyBuffer(services.budget(), services.maxBodyBytes(), length));
+    } catch (CedarlineException e) {
+      discarding = true;
+      if (expectsContinue) {
+        // The client may or may not send the body now, so the next request cannot be located.
+        HttpUtil.setKeepAlive(request, false);
+      }
+      sendResponse(request, format.apply(ErrorResponses.createResponse(e)));
+      return;
+    }
+    if (expectsContinue) {
+      channel.writeAndFlush(
+          new DefaultFullHttpResponse(
+              HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE, Unpooled.EMPTY_BUFFER));
+    }
+  }
+
+  private void receiveContent(HttpContent content) {
+    boolean isLast = content instanceof LastHttpContent;
+    Upload current = upload;
+    if (current == null) {
+      discarding = !isLast;
+      return;
+    }
+    try {
+      current.body().append(content.content());
+    } catch (CedarlineException e) {
+      dropUpload();
+      discarding = !isLast;
+      sendResponse(
+          current.head().message(), current.format().apply(ErrorResponses.createResponse(e)));
+      return;
+    }
+    if (isLast) {
+      upload = null;
+      dispatch(current);
+    }
+  }
+
+  private void dispatch(Upload request) {
+    busy = true;
+    if (request.head().gzipped() || request.body().size() > BodyBuffer.LARGE_BODY_BYTES) {
+      services.workers().execute(() -> runHandler(request, services.workers()));
+    } else {
+      runHandler(request, channel.eventLoop());
+    }
+  }
+
+  private void runHandler(Upload request, Executor executor) {
+    CompletableFuture<RestResponse> result;
+    try {
+      RequestHead head = request.head();
+      if (head.gzipped() && request.body().size() > 0) {
+        request.body().inflate();
+      }
+      byte[] body = request.body().takeContent();
+      if (body.length > 0) {
+        head.checkBodyAllowed();
+      }
+      result = head.match().route().handler().handle(new RestRequest(head, body, executor));
+    } catch (RuntimeException | StackOverflowError e) {
+      result = CompletableFuture.failedFuture(e);
+    }
+    result
+        .exceptionally(ErrorResponses::createResponse)
+        .thenCompose(response -> formatResponse(response, request.format()))
+        .exceptionally(ErrorResponses::createResponse)
+        .thenAcceptAsync(
+            response -> {
+              request.body().release();
+              sendResponse(request.head().message(), response);
+            },
+            this::runOnChannelThread);
+  }
+
+  private CompletableFuture<RestResponse> formatResponse(
+      RestResponse response, ResponseFormat format) {
+    if (format.equals(ResponseFormat.PLAIN)) {
+      return response.toFuture();
+    }
+    boolean isLarge = response.body().length > BodyBuffer.LARGE_BODY_BYTES;
+    Executor executor = isLarge ? services.workers() : this::runOnChannelThread;
+    return CompletableFuture.supplyAsync(() -> format.apply(response), executor);
+  }
+
+  private void runOnChannelThread(Runnable task) {
+    if (channel.eventLoop().inEventLoop()) {
+      task.run();
+    } else {
+      channel.eventLoop().execute(task);
+    }
+  }
+
+  private void sendResponse(@Nullable HttpRequest request, RestResponse response) {
+    busy = true;
+    writer.write(
+        request,
+        response,
+        () -> {
+          busy = false;
+          drainBacklog();
+        });
+  }
+
+  /** Ends the connection, with {@code error} unless the current request already has a response. */
+  private void abort(CedarlineException error) {
+    dropUpload();
+    if (discarding) {
+      channel.close();
+    } else {
+      sendResponse(null, ErrorResponses.createResponse(error));
+    }
+  }
+
+  private void dropUpload() {
+    if (upload != null) {
+      upload.body().release();
+      upload = null;
+    }
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof ChannelInputShutdownEvent) {
+      inputClosed = true;
+      drainBacklog();
+    } else if (event instanceof IdleStateEvent) {
+      if (upload != null) {
+        abort(new CedarlineException(REQUEST_TIMEOUT, "the request body stopped arriving"));
+      } else if (writer.isStalled()) {
+        channel.close();
+      }
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    dropUpload();
+    backlog.forEach(ReferenceCountUtil::release);
+    backlog.clear();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (!(cause instanceof IOException)) {
+      logger.warn("closing the connection from {}", channel.remoteAddress(), cause);
+    }
+    channel.close();
+  }
+}

@@ -1,0 +1,118 @@
+package io.cedarline.http;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.handler.timeout.IdleStateHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Serves the routes of a {@link Router} over HTTP/1.1. Thread-safe. */
+public final class HttpServer implements AutoCloseable {
+  private static final int MAX_LINE_BYTES = 16 << 10;
+  private static final int MAX_CHUNK_BYTES = 64 << 10;
+
+  private final HttpServerConfig config;
+  private final EventLoopGroup ioThreads;
+
+  /** Its queue is bounded by the connection limit: a connection has one request in progress. */
+  private final ExecutorService workers;
+
+  private final HttpConnection.Services services;
+  private final AtomicInteger connectionCount = new AtomicInteger();
+  private final InetSocketAddress address;
+
+  /** Starts listening. */
+  public HttpServer(HttpServerConfig config, Router router) throws IOException {
+    this.config = config;
+    ioThreads =
+        new MultiThreadIoEventLoopGroup(
+            config.threadCount(),
+            new DefaultThreadFactory("http", true),
+            NioIoHandler.newFactory());
+    workers =
+        Executors.newFixedThreadPool(
+            config.threadCount(), new DefaultThreadFactory("http-worker", true));
+    ByteBudget budget = new ByteBudget(config.maxInFlightBytes());
+    services =
+        new HttpConnection.Services(
+            router,
+            new BrowserGuard(config.address().getAddress().isLoopbackAddress()),
+            budget,
+            (int) Math.min(config.maxBodyBytes(), budget.getMaxLargeBytes()),
+            workers);
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(ioThreads)
+            .channel(NioServerSocketChannel.class)
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    acceptConnection(channel);
+                  }
+                })
+            .bind(config.address())
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      close();
+      throw new IOException(
+          "cannot listen on " + config.address() + ": " + binding.cause().getMessage(),
+          binding.cause());
+    }
+    address = (InetSocketAddress) binding.channel().localAddress();
+  }
+
+  private void acceptConnection(Channel channel) {
+    channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
+    if (connectionCount.incrementAndGet() > config.maxConnectionCount()) {
+      channel.close();
+      return;
+    }
+    HttpDecoderConfig decoderConfig =
+        new HttpDecoderConfig()
+            .setMaxInitialLineLength(MAX_LINE_BYTES)
+            .setMaxHeaderSize(MAX_LINE_BYTES)
+            .setMaxChunkSize(MAX_CHUNK_BYTES);
+    long stallMillis = config.stallTimeout().toMillis();
+    channel
+        .pipeline()
+        .addLast(
+            new IdleStateHandler(0, 0, stallMillis, TimeUnit.MILLISECONDS),
+            new HttpRequestDecoder(decoderConfig),
+            new HttpResponseEncoder(),
+            new HttpConnection(services, channel));
+  }
+
+  public InetSocketAddress getAddress() {
+    return address;
+  }
+
+  /** Returns the bytes that request bodies and unsent responses hold now. */
+  public long getInFlightBytes() {
+    return services.budget().getUsedBytes();
+  }
+
+  /** Closes all connections, without waiting for requests in progress. */
+  @Override
+  public void close() {
+    ioThreads.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
+    workers.shutdown();
+  }
+}

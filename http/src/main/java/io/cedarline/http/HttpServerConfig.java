@@ -1,0 +1,49 @@
+package io.cedarline.http;
+
+import io.cedarline.common.index.Limits;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+
+/**
+ * Where a server listens, and its limits.
+ *
+ * @param address port 0 selects a free port
+ * @param insecure allows an address other than loopback
+ * @param maxBodyBytes applies both before and after gzip inflation
+ * @param maxInFlightBytes for all request bodies and unsent responses together
+ * @param stallTimeout closes a connection that stops sending its body or reading its response
+ */
+public record HttpServerConfig(
+    InetSocketAddress address,
+    boolean insecure,
+    int threadCount,
+    int maxBodyBytes,
+    long maxInFlightBytes,
+    int maxConnectionCount,
+    Duration stallTimeout) {
+
+  public HttpServerConfig {
+    if (address.isUnresolved()) {
+      throw new IllegalArgumentException("cannot resolve host [" + address.getHostString() + "]");
+    }
+    if (!insecure && !address.getAddress().isLoopbackAddress()) {
+      throw new IllegalArgumentException(
+          "host ["
+              + address.getHostString()
+              + "] is not a loopback address, and connections have no TLS or authentication;"
+              + " pass --insecure to listen on it anyway");
+    }
+  }
+
+  /** Returns the default limits. Parsed bodies take several times their size, hence heap / 8. */
+  public static HttpServerConfig of(InetSocketAddress address, boolean insecure, int threadCount) {
+    return new HttpServerConfig(
+        address,
+        insecure,
+        threadCount,
+        Limits.MAX_REQUEST_BYTES,
+        Runtime.getRuntime().maxMemory() / 8,
+        16_384,
+        Duration.ofSeconds(30));
+  }
+}

@@ -1,0 +1,89 @@
+package io.cedarline.http;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.json.Json;
+import io.cedarline.common.text.Utf8;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** A complete, routed request. Immutable, provided that nobody modifies the body. */
+public final class RestRequest {
+  private final RequestHead head;
+  private final byte[] body;
+  private final Executor executor;
+
+  RestRequest(RequestHead head, byte[] body, Executor executor) {
+    this.head = head;
+    this.body = body;
+    this.executor = executor;
+  }
+
+  public Method getMethod() {
+    return Method.valueOf(head.message().method().name());
+  }
+
+  /** Returns a path parameter that every template of the route has. */
+  public String getPathParameter(String name) {
+    return Objects.requireNonNull(findPathParameter(name), name);
+  }
+
+  public @Nullable String findPathParameter(String name) {
+    return head.match().pathParameters().get(name);
+  }
+
+  public QueryParameters getParameters() {
+    return head.target().parameters();
+  }
+
+  /** Returns a header, decoded as UTF-8. Several values for it raise a 400. */
+  public @Nullable String findHeader(String name) {
+    List<String> values = head.message().headers().getAll(name);
+    if (values.isEmpty()) {
+      return null;
+    }
+    String subject = "header [" + name + "]";
+    if (values.size() > 1) {
+      throw new CedarlineException(
+          ErrorType.ILLEGAL_ARGUMENT, subject + " has more than one value");
+    }
+    return Utf8.decode(values.getFirst().getBytes(ISO_8859_1), ErrorType.ILLEGAL_ARGUMENT, subject);
+  }
+
+  public boolean hasBody() {
+    return body.length > 0;
+  }
+
+  /** Returns the body, inflated and without a byte order mark. It is not copied. */
+  public byte[] getBody() {
+    return body;
+  }
+
+  /** Returns the body, or raises a 400 if there is none. */
+  public byte[] requireBody() {
+    if (!hasBody()) {
+      throw new CedarlineException(ErrorType.PARSING, "request body is required");
+    }
+    return body;
+  }
+
+  /** Parses the body as one JSON object. A missing body is an empty object. */
+  public ObjectNode parseJsonBody() {
+    return hasBody()
+        ? Json.parseObject(body, ErrorType.PARSING, "request body")
+        : Json.MAPPER.createObjectNode();
+  }
+
+  /**
+   * Returns the executor that the handler was called on. Build the response on it, with {@code
+   * thenApplyAsync}, to keep that work off replication and transport threads.
+   */
+  public Executor getExecutor() {
+    return executor;
+  }
+}

@@ -1,0 +1,69 @@
+package io.cedarline.http;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * An endpoint.
+ *
+ * {@snippet :
+ * router.add(
+ *     Route.of(GET, POST)
+ *         .at("/_count", "/{index}/_count")
+ *         .withParameters("q")
+ *         .withBody()
+ *         .handledBy(this::countDocuments));
+ * }
+ */
+public record Route(
+    List<Method> methods,
+    List<String> paths,
+    Set<String> parameters,
+    boolean acceptsBody,
+    RestHandler handler) {
+
+  public static Builder of(Method... methods) {
+    return new Builder(List.of(methods));
+  }
+
+  /** Collects the parts of a route. */
+  public static final class Builder {
+    private final List<Method> methods;
+    private final List<String> paths = new ArrayList<>();
+    private final Set<String> parameters = new HashSet<>(ResponseFormat.PARAMETERS);
+    private boolean acceptsBody;
+
+    private Builder(List<Method> methods) {
+      this.methods = methods;
+    }
+
+    /** Adds path templates, in which {@code {name}} matches one segment. */
+    public Builder at(String... templates) {
+      paths.addAll(List.of(templates));
+      return this;
+    }
+
+    /** Declares query parameters. A request with any other gets a 400. */
+    public Builder withParameters(String... names) {
+      return withParameters(List.of(names));
+    }
+
+    public Builder withParameters(Collection<String> names) {
+      parameters.addAll(names);
+      return this;
+    }
+
+    /** Allows a JSON or NDJSON body. Without this, a request with a body gets a 400. */
+    public Builder withBody() {
+      acceptsBody = true;
+      return this;
+    }
+
+    public Route handledBy(RestHandler handler) {
+      return new Route(methods, List.copyOf(paths), Set.copyOf(parameters), acceptsBody, handler);
+    }
+  }
+}
