@@ -1,0 +1,71 @@
+package io.cedarline.replication;
+
+import io.cedarline.common.id.NodeId;
+import io.cedarline.common.id.ReplicaId;
+import io.cedarline.common.id.ShardId;
+import io.cedarline.raft.Membership;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+
+/** All replicas of one node. Thread-safe; futures complete on the host's own threads. */
+public interface ReplicationHost {
+  /** Recovers and opens every local replica. Call it once, before any other method that acts. */
+  CompletableFuture<Void> start(
+      StateMachineFactory metadataFactory, StateMachineFactory shardFactory);
+
+  DiskIncarnation getIncarnation();
+
+  /**
+   * Creates this node's member of a new group, in which every voter has the replica number 0. It is
+   * safe to call repeatedly, and from stale metadata: nothing happens if the member exists or ever
+   * existed on this disk, or if {@code assignee} names another disk. If {@code assignee} names an
+   * earlier run on this disk, the member starts suspect. The first of {@code voters} campaigns at
+   * once.
+   *
+   * @param assignee this node's {@link #getIncarnation} as known when the group was defined
+   */
+  CompletableFuture<Void> createInitialMember(
+      ShardId shardId, List<NodeId> voters, DiskIncarnation assignee);
+
+  /**
+   * Asks {@code leader} to add this node as a learner under a new identity, and copies the group.
+   * The future completes when the copy is installed. It fails if this node is already a member, or
+   * holds an overlapping range.
+   */
+  CompletableFuture<Void> joinGroup(ShardId shardId, NodeId leader);
+
+  /**
+   * Promotes one learner or removes one member, on the leader. The future completes when the change
+   * is applied. It fails if the membership is not {@code expected}, or if a split is pending.
+   */
+  CompletableFuture<Void> changeMembership(
+      ShardId shardId, Membership expected, Membership updated);
+
+  /** Starts a leadership transfer, if the local replica leads. */
+  void transferLeadership(ShardId shardId, ReplicaId target);
+
+  /**
+   * Deletes the local replica if it has this identity. The caller must know that the removal of
+   * {@code replicaId} is committed in all of the range.
+   */
+  CompletableFuture<Void> deleteReplica(ShardId shardId, ReplicaId replicaId);
+
+  /** Deletes every local replica of an index whose deletion is committed. */
+  CompletableFuture<Void> deleteIndex(UUID indexUuid);
+
+  /** Declares that the disk lost nothing. Yields the groups whose replica was suspect. */
+  CompletableFuture<List<ShardId>> trustDisk();
+
+  /** Returns the status of every local replica, ordered by shard id. */
+  List<ReplicaStatus> getStatuses();
+
+  /**
+   * Registers a callback for changes of the set of replicas, or of a replica's state, leader,
+   * membership or suspect flag. It runs on any thread and must not block.
+   */
+  void addStatusListener(Runnable listener);
+
+  /** Stops every replica and closes its state machine. The caller then closes the stores. */
+  CompletableFuture<Void> close();
+}
