@@ -1,0 +1,176 @@
+package io.cedarline.search.fetch;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.common.codec.BinaryReader;
+import io.cedarline.common.codec.BinaryWriter;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.json.Json;
+import io.cedarline.common.text.Wildcards;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@code _source} option of a search, get or update. Patterns match a field's dotted path, and
+ * {@code *} also matches dots. A pattern that matches an object matches everything inside it.
+ *
+ * @param enabled false if the response has no source at all
+ * @param includes the fields to return; empty means all
+ * @param excludes the fields to omit, which take precedence over {@code includes}
+ */
+public record SourceFilter(boolean enabled, List<String> includes, List<String> excludes) {
+  public static final SourceFilter ALL = new SourceFilter(true, List.of(), List.of());
+  public static final SourceFilter NONE = new SourceFilter(false, List.of(), List.of());
+
+  private static final int MAX_PATTERN_COUNT = 1024;
+
+  public SourceFilter {
+    if (includes.size() + excludes.size() > MAX_PATTERN_COUNT) {
+      throw new CedarlineException(
+          ErrorType.ILLEGAL_ARGUMENT, "[_source] has more than " + MAX_PATTERN_COUNT + " patterns");
+    }
+    includes = List.copyOf(includes);
+    excludes = List.copyOf(excludes);
+  }
+
+  /** Parses a boolean, a pattern, an array of patterns, or an object with includes and excludes. */
+  public static SourceFilter parse(JsonNode value) {
+    if (value.isBoolean()) {
+      return value.booleanValue() ? ALL : NONE;
+    }
+    if (!value.isObject()) {
+      return new SourceFilter(true, parsePatterns(value), List.of());
+    }
+    List<String> includes = List.of();
+    List<String> excludes = List.of();
+    for (Map.Entry<String, JsonNode> entry : value.properties()) {
+      switch (entry.getKey()) {
+        case "includes", "include" -> includes = parsePatterns(entry.getValue());
+        case "excludes", "exclude" -> excludes = parsePatterns(entry.getValue());
+        default ->
+            throw new CedarlineException(
+                ErrorType.PARSING, "[_source] does not support [" + entry.getKey() + "]");
+      }
+    }
+    return new SourceFilter(true, includes, excludes);
+  }
+
+  private static List<String> parsePatterns(JsonNode value) {
+    List<String> patterns = new ArrayList<>();
+    for (JsonNode pattern : value.isArray() ? value : List.of(value)) {
+      if (!pattern.isTextual()) {
+        throw new CedarlineException(
+            ErrorType.PARSING, "[_source] expects field patterns, found " + pattern.getNodeType());
+      }
+      patterns.add(pattern.textValue());
+    }
+    return patterns;
+  }
+
+  /**
+   * Parses the URL parameters {@code _source}, {@code _source_includes} and {@code
+   * _source_excludes}. Returns null if all are absent.
+   */
+  public static @Nullable SourceFilter parseParameters(
+      @Nullable String source, @Nullable String includes, @Nullable String excludes) {
+    if (source == null && includes == null && excludes == null) {
+      return null;
+    }
+    if ("false".equals(source)) {
+      return NONE;
+    }
+    String included = includes != null || "true".equals(source) ? includes : source;
+    return new SourceFilter(true, splitPatterns(included), splitPatterns(excludes));
+  }
+
+  private static List<String> splitPatterns(@Nullable String text) {
+    return text == null
+        ? List.of()
+        : Arrays.stream(text.split(",")).map(String::strip).filter(s -> !s.isEmpty()).toList();
+  }
+
+  public static SourceFilter read(BinaryReader input) {
+    return new SourceFilter(
+        input.readBoolean(),
+        input.readList(BinaryReader::readString),
+        input.readList(BinaryReader::readString));
+  }
+
+  public void write(BinaryWriter output) {
+    output.writeBoolean(enabled);
+    output.writeList(includes, (pattern, out) -> out.writeString(pattern));
+    output.writeList(excludes, (pattern, out) -> out.writeString(pattern));
+  }
+
+  /** Returns the selected part of {@code source}, or null if the source is not {@code enabled}. */
+  public byte @Nullable [] apply(byte[] source) {
+    if (!enabled) {
+      return null;
+    }
+    if (includes.isEmpty() && excludes.isEmpty()) {
+      return source;
+    }
+    ObjectNode root = Json.parseObject(source, ErrorType.INTERNAL, "stored source");
+    return Json.toBytes(filterObject(root, "", includes.isEmpty()));
+  }
+
+  private ObjectNode filterObject(JsonNode object, String pathPrefix, boolean parentIncluded) {
+    ObjectNode result = Json.MAPPER.createObjectNode();
+    for (Map.Entry<String, JsonNode> entry : object.properties()) {
+      String path = pathPrefix + entry.getKey();
+      if (matchesPathOrAncestor(excludes, path, pathPrefix.length())) {
+        continue;
+      }
+      boolean included =
+          parentIncluded || matchesPathOrAncestor(includes, path, pathPrefix.length());
+      JsonNode value = filterValue(entry.getValue(), path, included);
+      if (value != null) {
+        result.set(entry.getKey(), value);
+      }
+    }
+    return result;
+  }
+
+  private @Nullable JsonNode filterValue(JsonNode value, String path, boolean included) {
+    if (!value.isContainerNode() || (included && excludes.isEmpty())) {
+      return included ? value : null;
+    }
+    JsonNode filtered =
+        value.isObject()
+            ? filterObject(value, path + ".", included)
+            : filterArray(value, path, included);
+    return included || !filtered.isEmpty() ? filtered : null;
+  }
+
+  private ArrayNode filterArray(JsonNode array, String path, boolean included) {
+    ArrayNode result = Json.MAPPER.createArrayNode();
+    for (JsonNode element : array) {
+      JsonNode filtered = filterValue(element, path, included);
+      boolean emptied = filtered != null && filtered.isEmpty() && !element.isEmpty();
+      if (filtered != null && !emptied) {
+        result.add(filtered);
+      }
+    }
+    return result;
+  }
+
+  /** A key that contains dots, from {@code keyOffset} in {@code path}, has implicit ancestors. */
+  private static boolean matchesPathOrAncestor(List<String> patterns, String path, int keyOffset) {
+    for (String pattern : patterns) {
+      for (int dot = path.indexOf('.', keyOffset); dot >= 0; dot = path.indexOf('.', dot + 1)) {
+        if (Wildcards.matches(pattern, path.substring(0, dot))) {
+          return true;
+        }
+      }
+      if (Wildcards.matches(pattern, path)) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

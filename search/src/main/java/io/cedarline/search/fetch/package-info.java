@@ -1,0 +1,2 @@
+/** Selects the parts of a document that a response returns. */
+package io.cedarline.search.fetch;
