@@ -1,0 +1,35 @@
+package io.cedarline.cluster;
+
+import io.cedarline.common.id.NodeId;
+import io.cedarline.replication.ReplicationSettings;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The configuration of a node. Nothing in it forms a cluster; see {@code ClusterNode.bootstrap}.
+ *
+ * @param address the transport address that other nodes use, as {@code host:port}
+ * @param httpAddress the address that clients use, as {@code host:port}
+ * @param zone the failure domain; nodes of one zone form one row
+ * @param seeds names and transport addresses of some nodes of the cluster, usually the metadata
+ *     voters; may include this node
+ * @param dataDirectory the node uses its subdirectories {@code metadata} and {@code replication}
+ * @param maxInFlightWriteBytes the size of the writes that this node coordinates at once, beyond
+ *     which it answers 429
+ */
+public record ClusterConfig(
+    String address,
+    String httpAddress,
+    @Nullable String zone,
+    SortedMap<NodeId, String> seeds,
+    Path dataDirectory,
+    ReplicationSettings replication,
+    long maxInFlightWriteBytes) {
+
+  public ClusterConfig {
+    seeds = Collections.unmodifiableSortedMap(new TreeMap<>(seeds));
+  }
+}

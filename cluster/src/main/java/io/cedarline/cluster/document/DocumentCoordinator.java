@@ -1,0 +1,36 @@
+package io.cedarline.cluster.document;
+
+import io.cedarline.cluster.state.IndexMetadata;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The public document API of a node. Thread-safe; no method blocks. It validates ids, keys and
+ * sizes, derives ids, keys and fingerprints, and creates a missing index on the first write. Writes
+ * and gets report errors per item; their futures fail only on an internal error.
+ */
+public interface DocumentCoordinator {
+  Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
+
+  CompletableFuture<WriteResult> write(WriteItem item, RefreshPolicy refresh, Duration timeout);
+
+  /**
+   * Completes with one result per item, in order.
+   *
+   * @param requestKey the {@code Idempotency-Key} header, which covers items without a key
+   */
+  CompletableFuture<List<WriteResult>> writeBulk(
+      List<WriteItem> items, @Nullable String requestKey, RefreshPolicy refresh, Duration timeout);
+
+  /** Reads documents linearizably, and completes with one result per item, in order. */
+  CompletableFuture<List<GetResult>> getDocuments(List<GetItem> items, Duration timeout);
+
+  /**
+   * Completes, with the number of replicas that confirmed, once no search can miss a write to
+   * {@code index} that was acknowledged before the call. A replica that does not confirm delays it
+   * by {@code index.search.max_staleness}. Fails if a shard has no leader within {@code timeout}.
+   */
+  CompletableFuture<Integer> refresh(IndexMetadata index, Duration timeout);
+}

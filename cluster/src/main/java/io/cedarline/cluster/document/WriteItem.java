@@ -1,0 +1,20 @@
+package io.cedarline.cluster.document;
+
+import io.cedarline.shard.mutation.Operation;
+import io.cedarline.shard.mutation.Precondition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One write, as the client sent it.
+ *
+ * @param index the name of an index or alias
+ * @param documentId null if the coordinator is to derive it
+ * @param idempotencyKey the header of a single write, or the {@code idempotency_key} of a bulk
+ *     action
+ */
+public record WriteItem(
+    String index,
+    @Nullable String documentId,
+    Operation operation,
+    @Nullable Precondition precondition,
+    @Nullable String idempotencyKey) {}

@@ -1,0 +1,44 @@
+package io.cedarline.cluster.health;
+
+import io.cedarline.cluster.state.ClusterState;
+import io.cedarline.common.id.NodeId;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The health of the cluster at one moment, as one node sees it.
+ *
+ * @param reachableNodes the nodes that answered, in name order
+ * @param metadataProblem why the metadata group has no leader, or null
+ * @param shards the shards of the requested indices, by index name and range
+ */
+public record ClusterHealth(
+    ClusterState state,
+    List<NodeId> reachableNodes,
+    @Nullable NodeId metadataLeader,
+    @Nullable String metadataProblem,
+    List<ShardHealth> shards) {
+
+  public HealthStatus getStatus() {
+    return metadataLeader == null ? HealthStatus.RED : getWorstStatus(shards);
+  }
+
+  public static HealthStatus getWorstStatus(List<ShardHealth> shards) {
+    return shards.stream()
+        .map(ShardHealth::status)
+        .max(Comparator.naturalOrder())
+        .orElse(HealthStatus.GREEN);
+  }
+
+  public List<ShardHealth> getShards(String indexName) {
+    return shards.stream().filter(shard -> shard.indexName().equals(indexName)).toList();
+  }
+
+  public long countCopies(ShardHealth.State copyState) {
+    return shards.stream()
+        .flatMap(shard -> shard.copies().stream())
+        .filter(copy -> copy.state() == copyState)
+        .count();
+  }
+}

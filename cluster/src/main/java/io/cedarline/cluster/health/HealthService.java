@@ -1,0 +1,23 @@
+package io.cedarline.cluster.health;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/** Asks every node for its replicas, so it also works without a metadata majority. Thread-safe. */
+public interface HealthService {
+  /**
+   * Completes with the current health of the indices that {@code expression} names, or {@code
+   * _all}. Fails with a 404 for an unknown name, and with a 503 if this node belongs to no cluster
+   * yet.
+   */
+  CompletableFuture<ClusterHealth> getHealth(String expression);
+
+  /**
+   * Polls until {@code condition} holds or {@code timeout} passes, and completes with the last
+   * result in either case. It also waits through the failures of {@link #getHealth}, and fails only
+   * if the last poll did.
+   */
+  CompletableFuture<ClusterHealth> awaitHealth(
+      String expression, Predicate<ClusterHealth> condition, Duration timeout);
+}

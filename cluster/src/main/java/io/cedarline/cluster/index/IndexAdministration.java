@@ -1,0 +1,33 @@
+package io.cedarline.cluster.index;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Changes indices and aliases. Thread-safe. Each call is atomic, and a 4xx changes nothing. Read
+ * indices through {@code MetadataClient.resolve} and {@code IndexNames}.
+ */
+public interface IndexAdministration {
+  /**
+   * Creates an index, and completes with whether all its shards took writes within {@code timeout}
+   * ({@code shards_acknowledged}).
+   *
+   * @param body the request body: optional {@code settings}, {@code mappings} and {@code aliases}
+   */
+  CompletableFuture<Boolean> createIndex(String name, ObjectNode body, Duration timeout);
+
+  /** Deletes the indices that {@code expression} names. Fails with a 409 if one has consumers. */
+  CompletableFuture<Void> deleteIndices(
+      String expression, boolean ignoreUnavailable, Duration timeout);
+
+  /** Merges {@code mappings}, and completes once every shard validates writes against them. */
+  CompletableFuture<Void> putMappings(String expression, ObjectNode mappings, Duration timeout);
+
+  /** Changes dynamic settings, and completes once every shard has logged them. */
+  CompletableFuture<Void> updateSettings(String expression, ObjectNode settings, Duration timeout);
+
+  /** Applies all {@code actions} in one step. */
+  CompletableFuture<Void> updateAliases(List<AliasAction> actions, Duration timeout);
+}

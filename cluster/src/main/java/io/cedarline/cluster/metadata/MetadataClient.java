@@ -1,0 +1,59 @@
+package io.cedarline.cluster.metadata;
+
+import io.cedarline.cluster.state.ClusterState;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** A node's access to the cluster state. Thread-safe; no method blocks. */
+public interface MetadataClient {
+  /** The metadata group has no reachable leader, and the request changed nothing. */
+  ErrorType NO_LEADER = new ErrorType(503, "cluster_manager_not_discovered_exception");
+
+  Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
+
+  /** How long {@link #resolve} waits for the metadata leader. */
+  Duration RESOLVE_TIMEOUT = Duration.ofSeconds(3);
+
+  /** Returns this node's durable copy, which may lag. It is one volatile read. */
+  ClusterState getState();
+
+  /**
+   * Calls {@code listener} with the current state and after each change, in order, on the node's
+   * control loop. Versions may be skipped.
+   */
+  void addListener(Consumer<ClusterState> listener);
+
+  /** Declares a command type, whose simple name must be unique. Call before the node starts. */
+  void registerCommand(Class<? extends MetadataCommand> type);
+
+  /**
+   * Applies {@code command} at most once, through retries and leader changes. Completes with a
+   * state that includes it, once every reachable node has it. Fails with the command's own
+   * exception, with {@link #NO_LEADER}, or with {@code OUTCOME_UNKNOWN}.
+   */
+  CompletableFuture<ClusterState> submit(MetadataCommand command, Duration timeout);
+
+  /**
+   * Completes with a state that includes everything committed before the call, or fails with {@link
+   * #NO_LEADER}.
+   */
+  CompletableFuture<ClusterState> readLatestState(Duration timeout);
+
+  /**
+   * Applies {@code lookup} to the local state. If it raises a 404, this node may merely lag, so
+   * {@code lookup} is applied again to the latest state.
+   */
+  default <T> CompletableFuture<T> resolve(Function<ClusterState, T> lookup) {
+    try {
+      return CompletableFuture.completedFuture(lookup.apply(getState()));
+    } catch (CedarlineException e) {
+      return e.getType().status() == 404
+          ? readLatestState(RESOLVE_TIMEOUT).thenApply(lookup)
+          : CompletableFuture.failedFuture(e);
+    }
+  }
+}

@@ -1,0 +1,18 @@
+package io.cedarline.cluster.metadata;
+
+import io.cedarline.cluster.state.ClusterState;
+
+/**
+ * A change to the cluster state. An implementation is a public record that maps to JSON, and is
+ * registered on every node with {@link MetadataClient#registerCommand}.
+ */
+public interface MetadataCommand {
+  /**
+   * Returns the next state. Only the metadata leader calls this, one command at a time, so the
+   * result need not be deterministic. A {@code CedarlineException} rejects the command, and reaches
+   * the caller of {@link MetadataClient#submit}.
+   *
+   * @param epochMillis the leader's wall-clock time
+   */
+  ClusterState apply(ClusterState state, long epochMillis);
+}

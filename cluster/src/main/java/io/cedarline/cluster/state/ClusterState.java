@@ -1,0 +1,117 @@
+package io.cedarline.cluster.state;
+
+import static java.util.Collections.unmodifiableNavigableMap;
+
+import io.cedarline.common.id.HashRange;
+import io.cedarline.common.id.NodeId;
+import io.cedarline.common.id.ShardId;
+import io.cedarline.feed.ConsumerConfig;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.UUID;
+
+/**
+ * One version of the cluster's metadata. Immutable. {@link ClusterStateBuilder} derives the next.
+ *
+ * @param version 0 until the metadata group has committed its first state
+ * @param routes the shards of all indices, whose ranges cover each index exactly once, and {@link
+ *     ShardId#METADATA}
+ * @param deletedIndices the version at which each recently deleted index was deleted
+ */
+public record ClusterState(
+    UUID clusterUuid,
+    long version,
+    NavigableMap<NodeId, NodeMetadata> nodes,
+    NavigableMap<String, IndexMetadata> indices,
+    NavigableMap<ShardId, ShardRoute> routes,
+    NavigableMap<String, Alias> aliases,
+    NavigableMap<String, ConsumerConfig> consumers,
+    NavigableMap<String, Task> tasks,
+    NavigableMap<UUID, Long> deletedIndices) {
+
+  /** The state of a node that belongs to no cluster. */
+  public static final ClusterState EMPTY =
+      new ClusterState(
+          new UUID(0, 0),
+          0,
+          new TreeMap<>(),
+          new TreeMap<>(),
+          new TreeMap<>(),
+          new TreeMap<>(),
+          new TreeMap<>(),
+          new TreeMap<>(),
+          new TreeMap<>());
+
+  public ClusterState {
+    nodes = unmodifiableNavigableMap(new TreeMap<>(nodes));
+    indices = unmodifiableNavigableMap(new TreeMap<>(indices));
+    routes = unmodifiableNavigableMap(new TreeMap<>(routes));
+    aliases = unmodifiableNavigableMap(new TreeMap<>(aliases));
+    consumers = unmodifiableNavigableMap(new TreeMap<>(consumers));
+    tasks = unmodifiableNavigableMap(new TreeMap<>(tasks));
+    deletedIndices = unmodifiableNavigableMap(new TreeMap<>(deletedIndices));
+  }
+
+  /** Returns whether this state belongs to a cluster. */
+  public boolean isFormed() {
+    return !clusterUuid.equals(EMPTY.clusterUuid);
+  }
+
+  public ClusterStateBuilder toBuilder() {
+    return new ClusterStateBuilder(this);
+  }
+
+  public boolean isLive(NodeId node) {
+    NodeMetadata metadata = nodes.get(node);
+    return metadata != null && metadata.live();
+  }
+
+  public Optional<IndexMetadata> findIndex(UUID indexUuid) {
+    return indices.values().stream().filter(index -> index.uuid().equals(indexUuid)).findFirst();
+  }
+
+  /** Returns the route of the shard that holds {@code hash}, or empty for an unknown index. */
+  public Optional<ShardRoute> findRoute(UUID indexUuid, long hash) {
+    ShardId narrowest = new ShardId(indexUuid, new HashRange(hash, hash + 1));
+    return Optional.ofNullable(routes.floorEntry(narrowest))
+        .map(Map.Entry::getValue)
+        .filter(route -> route.shardId().overlaps(narrowest));
+  }
+
+  /** Returns the routes of an index in range order, or an empty list for an unknown index. */
+  public List<ShardRoute> getRoutes(UUID indexUuid) {
+    return getRoutes(indexUuid, HashRange.ALL);
+  }
+
+  /** Returns the routes of an index that overlap {@code range}, in range order. */
+  public List<ShardRoute> getRoutes(UUID indexUuid, HashRange range) {
+    Optional<ShardRoute> first = findRoute(indexUuid, range.start());
+    if (first.isEmpty()) {
+      return List.of();
+    }
+    ShardId bounds = new ShardId(indexUuid, range);
+    List<ShardRoute> overlapping = new ArrayList<>();
+    for (ShardRoute route : routes.tailMap(first.get().shardId(), true).values()) {
+      if (!route.shardId().overlaps(bounds)) {
+        break;
+      }
+      overlapping.add(route);
+    }
+    return overlapping;
+  }
+
+  /** Returns the consumers of an index, ordered by name. */
+  public List<ConsumerConfig> getConsumers(UUID indexUuid) {
+    return consumers.values().stream().filter(each -> each.indexUuid().equals(indexUuid)).toList();
+  }
+
+  public List<Task> getRunningTasks(UUID indexUuid) {
+    return tasks.values().stream()
+        .filter(task -> !task.isCompleted() && task.indexUuid().equals(indexUuid))
+        .toList();
+  }
+}

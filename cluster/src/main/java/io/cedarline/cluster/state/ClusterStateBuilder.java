@@ -1,0 +1,146 @@
+package io.cedarline.cluster.state;
+
+import io.cedarline.common.id.NodeId;
+import io.cedarline.common.id.ShardId;
+import io.cedarline.feed.ConsumerConfig;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.UUID;
+
+/** Edits a copy of a {@link ClusterState}, keeping its version. One thread owns an instance. */
+public final class ClusterStateBuilder {
+  static final int MAX_DELETED_INDEX_COUNT = 1000;
+  static final int MAX_COMPLETED_TASK_COUNT = 200;
+
+  private final ClusterState base;
+  private final NavigableMap<NodeId, NodeMetadata> nodes;
+  private final NavigableMap<String, IndexMetadata> indices;
+  private final NavigableMap<ShardId, ShardRoute> routes;
+  private final NavigableMap<String, Alias> aliases;
+  private final NavigableMap<String, ConsumerConfig> consumers;
+  private final NavigableMap<String, Task> tasks;
+  private final NavigableMap<UUID, Long> deletedIndices;
+
+  ClusterStateBuilder(ClusterState base) {
+    this.base = base;
+    nodes = new TreeMap<>(base.nodes());
+    indices = new TreeMap<>(base.indices());
+    routes = new TreeMap<>(base.routes());
+    aliases = new TreeMap<>(base.aliases());
+    consumers = new TreeMap<>(base.consumers());
+    tasks = new TreeMap<>(base.tasks());
+    deletedIndices = new TreeMap<>(base.deletedIndices());
+  }
+
+  public ClusterStateBuilder putNode(NodeMetadata node) {
+    nodes.put(node.id(), node);
+    return this;
+  }
+
+  public ClusterStateBuilder removeNode(NodeId node) {
+    nodes.remove(node);
+    return this;
+  }
+
+  public ClusterStateBuilder putIndex(IndexMetadata index) {
+    indices.put(index.name(), index);
+    return this;
+  }
+
+  /** Removes an index with its routes and alias memberships, and tells nodes to delete its data. */
+  public ClusterStateBuilder removeIndex(IndexMetadata index) {
+    indices.remove(index.name());
+    routes.keySet().removeIf(shardId -> shardId.indexUuid().equals(index.uuid()));
+    for (Alias alias : List.copyOf(aliases.values())) {
+      putAlias(
+          alias.name(),
+          alias.members().stream().filter(each -> !each.indexName().equals(index.name())).toList());
+    }
+    deletedIndices.put(index.uuid(), base.version() + 1);
+    if (deletedIndices.size() > MAX_DELETED_INDEX_COUNT) {
+      deletedIndices.remove(
+          Collections.min(deletedIndices.entrySet(), Map.Entry.comparingByValue()).getKey());
+    }
+    return this;
+  }
+
+  public ClusterStateBuilder putRoute(ShardRoute route) {
+    routes.put(route.shardId(), route);
+    return this;
+  }
+
+  /** Replaces the route of a shard with those of its two children. */
+  public ClusterStateBuilder splitRoute(ShardRoute parent) {
+    routes.remove(parent.shardId());
+    parent.split().forEach(this::putRoute);
+    return this;
+  }
+
+  /** Sets the members of an alias, or removes the alias if {@code members} is empty. */
+  public ClusterStateBuilder putAlias(String name, List<Alias.Member> members) {
+    if (members.isEmpty()) {
+      aliases.remove(name);
+    } else {
+      aliases.put(name, new Alias(name, members));
+    }
+    return this;
+  }
+
+  /**
+   * Adds or replaces a consumer. If the set of consumers changes, shard leaders log the new one.
+   */
+  public ClusterStateBuilder putConsumer(ConsumerConfig consumer) {
+    ConsumerConfig previous = consumers.put(consumer.name(), consumer);
+    if (previous != null && previous.registration().equals(consumer.registration())) {
+      return this;
+    }
+    if (previous != null) {
+      raiseConsumerSetVersion(previous);
+    }
+    raiseConsumerSetVersion(consumer);
+    return this;
+  }
+
+  public ClusterStateBuilder removeConsumer(String name) {
+    ConsumerConfig removed = consumers.remove(name);
+    if (removed != null) {
+      raiseConsumerSetVersion(removed);
+    }
+    return this;
+  }
+
+  private void raiseConsumerSetVersion(ConsumerConfig consumer) {
+    putIndex(
+        Objects.requireNonNull(indices.get(consumer.indexName())).withNextConsumerSetVersion());
+  }
+
+  /** Adds or replaces a task, and drops the oldest completed tasks beyond the retained count. */
+  public ClusterStateBuilder putTask(Task task) {
+    tasks.put(task.id(), task);
+    List<Task> dropped =
+        tasks.values().stream()
+            .filter(each -> each.isCompleted() && !each.id().equals(task.id()))
+            .sorted(
+                Comparator.comparingLong((Task each) -> Objects.requireNonNull(each.endMillis()))
+                    .reversed())
+            .skip(MAX_COMPLETED_TASK_COUNT - 1)
+            .toList();
+    dropped.forEach(each -> tasks.remove(each.id()));
+    return this;
+  }
+
+  public ClusterState build() {
+    return build(base.clusterUuid(), base.version());
+  }
+
+  /** Only the metadata group and the bootstrap assign {@code clusterUuid} and {@code version}. */
+  public ClusterState build(UUID clusterUuid, long version) {
+    return new ClusterState(
+        clusterUuid, version, nodes, indices, routes, aliases, consumers, tasks, deletedIndices);
+  }
+}

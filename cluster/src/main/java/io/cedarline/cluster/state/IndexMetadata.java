@@ -1,0 +1,76 @@
+package io.cedarline.cluster.state;
+
+import io.cedarline.common.index.IndexDefinition;
+import io.cedarline.common.index.IndexSettings;
+import java.util.Optional;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An index.
+ *
+ * @param definition the generation that searches use
+ * @param pendingDefinition the generation that a rollover is building, or null
+ * @param lastGeneration the highest generation ever begun; an aborted one is not reused
+ * @param consumerSetVersion rises whenever a consumer of this index is created or deleted
+ * @param lastRepairMillis when the last repair started, or else when the index was created
+ */
+public record IndexMetadata(
+    IndexDefinition definition,
+    @Nullable IndexDefinition pendingDefinition,
+    int lastGeneration,
+    long consumerSetVersion,
+    long creationMillis,
+    long lastRepairMillis) {
+
+  public static IndexMetadata create(IndexDefinition definition, long epochMillis) {
+    return new IndexMetadata(
+        definition, null, definition.generation(), 0, epochMillis, epochMillis);
+  }
+
+  public String name() {
+    return definition.name();
+  }
+
+  public UUID uuid() {
+    return definition.uuid();
+  }
+
+  /** Parses the active settings. Callers on a hot path keep the result. */
+  public IndexSettings parseSettings() {
+    return IndexSettings.fromJson(definition.settingsJson());
+  }
+
+  /** Returns the active or pending definition of {@code generation}. */
+  public Optional<IndexDefinition> findDefinition(int generation) {
+    return definition.generation() == generation
+        ? Optional.of(definition)
+        : Optional.ofNullable(pendingDefinition).filter(each -> each.generation() == generation);
+  }
+
+  public IndexMetadata withDefinitions(IndexDefinition active, @Nullable IndexDefinition pending) {
+    int highest = Math.max(lastGeneration, pending == null ? 0 : pending.generation());
+    return new IndexMetadata(
+        active, pending, highest, consumerSetVersion, creationMillis, lastRepairMillis);
+  }
+
+  public IndexMetadata withLastRepair(long epochMillis) {
+    return new IndexMetadata(
+        definition,
+        pendingDefinition,
+        lastGeneration,
+        consumerSetVersion,
+        creationMillis,
+        epochMillis);
+  }
+
+  IndexMetadata withNextConsumerSetVersion() {
+    return new IndexMetadata(
+        definition,
+        pendingDefinition,
+        lastGeneration,
+        consumerSetVersion + 1,
+        creationMillis,
+        lastRepairMillis);
+  }
+}

@@ -1,0 +1,48 @@
+package io.cedarline.cluster.state;
+
+import io.cedarline.common.id.NodeId;
+import io.cedarline.common.id.ReplicaId;
+import io.cedarline.common.id.ShardId;
+import io.cedarline.raft.Membership;
+import java.util.List;
+
+/**
+ * Where a group was last known to be. The group's own log is the authority, so a route may lag.
+ *
+ * @param membershipIndex the log index at which {@code membership} was known to be committed
+ * @param initialMembers the members that create the group, the intended leader first; empty after a
+ *     split or a membership change
+ */
+public record ShardRoute(
+    ShardId shardId,
+    Membership membership,
+    long membershipIndex,
+    List<InitialMember> initialMembers) {
+
+  public ShardRoute {
+    initialMembers = List.copyOf(initialMembers);
+  }
+
+  public static ShardRoute createInitial(ShardId shardId, List<InitialMember> members) {
+    Membership membership =
+        Membership.ofVoters(
+            members.stream().map(member -> new ReplicaId(member.node(), 0)).toList());
+    return new ShardRoute(shardId, membership, 0, members);
+  }
+
+  /** Returns the nodes of the voters, then those of the learners. */
+  public List<NodeId> getNodes() {
+    return membership.getMembers().stream().map(ReplicaId::node).distinct().toList();
+  }
+
+  public List<NodeId> getVoterNodes() {
+    return membership.voters().stream().map(ReplicaId::node).distinct().toList();
+  }
+
+  /** Returns the routes that replace this one when the shard splits. */
+  public List<ShardRoute> split() {
+    return shardId.getChildren().stream()
+        .map(child -> new ShardRoute(child, membership, membershipIndex, List.of()))
+        .toList();
+  }
+}

@@ -1,0 +1,100 @@
+package io.cedarline.cluster.state;
+
+import io.cedarline.common.id.NodeId;
+import io.cedarline.common.id.ShardId;
+import io.cedarline.feed.ConsumerConfig;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.UUID;
+
+/**
+ * The difference between two cluster states. It maps to JSON, and is the only stored and
+ * transmitted form of a state: a complete state is its difference from {@link ClusterState#EMPTY}.
+ *
+ * @param baseVersion the version that this delta applies to, or 0 for a complete state
+ */
+public record StateDelta(
+    UUID clusterUuid,
+    long baseVersion,
+    long version,
+    Changes<NodeId, NodeMetadata> nodes,
+    Changes<String, IndexMetadata> indices,
+    Changes<ShardId, ShardRoute> routes,
+    Changes<String, Alias> aliases,
+    Changes<String, ConsumerConfig> consumers,
+    Changes<String, Task> tasks,
+    Changes<UUID, Long> deletedIndices) {
+
+  /** One new or changed map entry. */
+  public record Put<K, V>(K key, V value) {}
+
+  /** The difference between two maps. */
+  public record Changes<K, V>(List<Put<K, V>> puts, List<K> removals) {
+    static <K, V> Changes<K, V> between(Map<K, V> before, Map<K, V> after) {
+      List<Put<K, V>> puts = new ArrayList<>();
+      after.forEach(
+          (key, value) -> {
+            if (!value.equals(before.get(key))) {
+              puts.add(new Put<>(key, value));
+            }
+          });
+      return new Changes<>(
+          puts, before.keySet().stream().filter(key -> !after.containsKey(key)).toList());
+    }
+
+    NavigableMap<K, V> applyTo(NavigableMap<K, V> before) {
+      NavigableMap<K, V> after = new TreeMap<>(before);
+      removals.forEach(after::remove);
+      puts.forEach(put -> after.put(put.key, put.value));
+      return after;
+    }
+  }
+
+  /** Returns the complete form of {@code state}. */
+  public static StateDelta of(ClusterState state) {
+    return between(ClusterState.EMPTY, state);
+  }
+
+  /** Version 0 is not unique across nodes, so a delta from it is a complete state. */
+  public static StateDelta between(ClusterState before, ClusterState after) {
+    ClusterState base = before.version() == 0 ? ClusterState.EMPTY : before;
+    return new StateDelta(
+        after.clusterUuid(),
+        base.version(),
+        after.version(),
+        Changes.between(base.nodes(), after.nodes()),
+        Changes.between(base.indices(), after.indices()),
+        Changes.between(base.routes(), after.routes()),
+        Changes.between(base.aliases(), after.aliases()),
+        Changes.between(base.consumers(), after.consumers()),
+        Changes.between(base.tasks(), after.tasks()),
+        Changes.between(base.deletedIndices(), after.deletedIndices()));
+  }
+
+  public boolean canApplyTo(ClusterState state) {
+    return baseVersion == 0
+        || (baseVersion == state.version() && clusterUuid.equals(state.clusterUuid()));
+  }
+
+  public ClusterState applyTo(ClusterState state) {
+    if (!canApplyTo(state)) {
+      throw new IllegalStateException(
+          "a delta from version %d of cluster %s does not apply to version %d of cluster %s"
+              .formatted(baseVersion, clusterUuid, state.version(), state.clusterUuid()));
+    }
+    ClusterState base = baseVersion == 0 ? ClusterState.EMPTY : state;
+    return new ClusterState(
+        clusterUuid,
+        version,
+        nodes.applyTo(base.nodes()),
+        indices.applyTo(base.indices()),
+        routes.applyTo(base.routes()),
+        aliases.applyTo(base.aliases()),
+        consumers.applyTo(base.consumers()),
+        tasks.applyTo(base.tasks()),
+        deletedIndices.applyTo(base.deletedIndices()));
+  }
+}
