@@ -1,0 +1,222 @@
+package io.cedarline.raft;
+
+import io.cedarline.common.id.ReplicaId;
+import io.cedarline.raft.LogEntry.MembershipChange;
+import io.cedarline.raft.LogEntry.NoOp;
+import io.cedarline.raft.LogEntry.Payload;
+import io.cedarline.raft.RaftMessage.Append;
+import io.cedarline.raft.RaftMessage.AppendResponse;
+import io.cedarline.raft.RaftMessage.ReadRequest;
+import io.cedarline.raft.RaftMessage.TimeoutNow;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Appends, replicates and commits the entries of one term. */
+final class Leader implements Role {
+  /** How many election timeouts the leader's own fsync may stall while followers commit. */
+  private static final int STALLED_WRITE_TIMEOUTS = 2;
+
+  private final ReplicaState state;
+  private final TrackedLog log;
+  private final Map<ReplicaId, FollowerProgress> followers = new TreeMap<>();
+  private final ReadRounds readRounds;
+  private final long termStartIndex;
+  private long lastEpoch;
+
+  private @Nullable ReplicaId transferTarget;
+  private int transferTicks;
+  private boolean timeoutNowDue;
+
+  private long durableIndexAtLastTick;
+  private int stalledWriteTicks;
+
+  Leader(ReplicaState state) {
+    this.state = state;
+    log = state.log;
+    readRounds = new ReadRounds(state);
+    updateFollowers(log.getMembership());
+    termStartIndex = append(new NoOp());
+  }
+
+  @Override
+  public RoleType getType() {
+    return RoleType.LEADER;
+  }
+
+  @Override
+  public ReplicaId getLeader() {
+    return state.id;
+  }
+
+  @Override
+  public boolean hasActiveLeader() {
+    return true;
+  }
+
+  long getTermStartIndex() {
+    return termStartIndex;
+  }
+
+  boolean isTransferring() {
+    return transferTarget != null;
+  }
+
+  List<FollowerStatus> getFollowerStatuses() {
+    return followers.values().stream().map(FollowerProgress::getStatus).toList();
+  }
+
+  long append(Payload payload) {
+    long index = log.getLastIndex() + 1;
+    log.append(List.of(new LogEntry(state.getTerm(), index, payload)));
+    return index;
+  }
+
+  private boolean hasCommittedInTerm() {
+    return log.getCommitIndex() >= termStartIndex;
+  }
+
+  /** Without a commit in this term, an earlier leader's competing change could still win. */
+  boolean canChangeMembership() {
+    return hasCommittedInTerm() && log.isMembershipCommitted() && !isTransferring();
+  }
+
+  long changeMembership(Membership next) {
+    MembershipRules.checkChange(log.getMembership(), next, state.id);
+    updateFollowers(next);
+    return append(new MembershipChange(next));
+  }
+
+  private void updateFollowers(Membership membership) {
+    followers.keySet().retainAll(membership.getMembers());
+    for (ReplicaId member : membership.getMembers()) {
+      if (!member.equals(state.id)) {
+        followers.computeIfAbsent(
+            member, _ -> new FollowerProgress(state, member, () -> ++lastEpoch));
+      }
+    }
+  }
+
+  boolean startTransfer(ReplicaId target) {
+    FollowerProgress progress = followers.get(target);
+    if (isTransferring() || progress == null || !canLead(progress.getStatus())) {
+      return false;
+    }
+    transferTarget = target;
+    transferTicks = 0;
+    timeoutNowDue = true;
+    return true;
+  }
+
+  private boolean canLead(FollowerStatus follower) {
+    return log.getMembership().isVoter(follower.replica())
+        && follower.active()
+        && !follower.suspect()
+        && !follower.needsCopy();
+  }
+
+  @Override
+  public Role handleMessage(ReplicaId sender, RaftMessage message) {
+    FollowerProgress progress = followers.get(sender);
+    switch (message) {
+      case Append _ ->
+          throw new IllegalStateException(
+              "both %s and %s act as the leader of term %d"
+                  .formatted(state.id, sender, message.term()));
+      case AppendResponse response when progress != null -> progress.handleResponse(response);
+      case ReadRequest request when progress != null -> readRounds.add(sender, request);
+      default -> {}
+    }
+    return this;
+  }
+
+  @Override
+  public Role tick() {
+    followers.values().forEach(FollowerProgress::tick);
+    long ticksSinceMajorityResponse =
+        -computeMajorityValue(0, progress -> -progress.getTicksSinceResponse());
+    if (ticksSinceMajorityResponse > state.config.maxElectionTicks()) {
+      return new Follower(state);
+    }
+    timeoutNowDue = true;
+    if (isTransferring() && ++transferTicks > state.config.maxElectionTicks()) {
+      transferTarget = null;
+    }
+    transferIfWriteStalled();
+    return this;
+  }
+
+  /** A leader applies only durable entries, so a stalled disk would block a healthy majority. */
+  private void transferIfWriteStalled() {
+    long durableIndex = log.getDurableIndex();
+    boolean isStalled =
+        durableIndex == durableIndexAtLastTick && durableIndex < log.getCommitIndex();
+    durableIndexAtLastTick = durableIndex;
+    stalledWriteTicks = isStalled ? stalledWriteTicks + 1 : 0;
+    if (stalledWriteTicks > STALLED_WRITE_TIMEOUTS * state.config.maxElectionTicks()) {
+      getFollowerStatuses().stream()
+          .filter(this::canLead)
+          .max(Comparator.comparingLong(FollowerStatus::matchIndex))
+          .ifPresent(follower -> startTransfer(follower.replica()));
+    }
+  }
+
+  @Override
+  public Role flush() {
+    advanceCommitIndex();
+    advanceReads();
+    for (FollowerProgress progress : followers.values()) {
+      progress.flush(readRounds.getRound());
+    }
+    if (transferTarget != null
+        && timeoutNowDue
+        && getProgress(transferTarget).getMatchIndex() == log.getLastIndex()) {
+      timeoutNowDue = false;
+      state.send(transferTarget, new TimeoutNow(state.getTerm()));
+    }
+    return this;
+  }
+
+  /** Counting replicas commits only entries of this term; earlier ones commit along with them. */
+  private void advanceCommitIndex() {
+    long majorityIndex =
+        computeMajorityValue(log.getDurableIndex(), FollowerProgress::getMatchIndex);
+    if (majorityIndex >= termStartIndex) {
+      log.commitTo(majorityIndex);
+    }
+    // The election proved that this log holds every committed entry.
+    if (state.isSuspect() && log.getDurableIndex() >= termStartIndex) {
+      state.clearSuspect();
+    }
+  }
+
+  private void advanceReads() {
+    completeReadRoundIfConfirmed();
+    if (hasCommittedInTerm() && readRounds.tryStartRound()) {
+      followers.values().forEach(FollowerProgress::requireResponse);
+      completeReadRoundIfConfirmed();
+    }
+  }
+
+  private void completeReadRoundIfConfirmed() {
+    long round = readRounds.getRound();
+    if (readRounds.isInProgress()
+        && computeMajorityValue(round, FollowerProgress::getReadRound) >= round) {
+      readRounds.completeRound();
+    }
+  }
+
+  private long computeMajorityValue(long ownValue, ToLongFunction<FollowerProgress> getValue) {
+    return QuorumRules.computeMajorityValue(
+        log.getMembership(),
+        voter -> voter.equals(state.id) ? ownValue : getValue.applyAsLong(getProgress(voter)));
+  }
+
+  private FollowerProgress getProgress(ReplicaId member) {
+    return Objects.requireNonNull(followers.get(member));
+  }
+}

@@ -1,0 +1,32 @@
+package io.cedarline.raft;
+
+import io.cedarline.common.id.ReplicaId;
+
+/** The membership changes that a leader may log. */
+final class MembershipRules {
+  private MembershipRules() {}
+
+  /**
+   * Checks that {@code next} adds one learner, promotes one learner, or removes one member other
+   * than the leader. Consecutive majorities then intersect, and no replica logs its own removal.
+   */
+  static void checkChange(Membership current, Membership next, ReplicaId leader) {
+    for (ReplicaId replica : next.learners()) {
+      if (!current.contains(replica) && next.equals(current.withLearner(replica))) {
+        return;
+      }
+    }
+    for (ReplicaId replica : current.getMembers()) {
+      if (current.isLearner(replica) && next.equals(current.withVoter(replica))) {
+        return;
+      }
+      if (!replica.equals(leader) && next.equals(current.without(replica))) {
+        return;
+      }
+    }
+    throw new IllegalArgumentException(
+        ("the change from %s to %s must add one learner, promote one learner, or remove one member"
+                + " other than the leader %s")
+            .formatted(current, next, leader));
+  }
+}

@@ -1,0 +1,87 @@
+package io.cedarline.raft;
+
+import io.cedarline.common.codec.BinaryReader;
+import io.cedarline.common.codec.BinaryWriter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A message between two replicas of one group. The driver's envelope names the group, the sender
+ * and the target.
+ *
+ * <p>A {@code nonce} is a random non-zero number that a {@link RaftNode} draws when it is created.
+ * A response echoes it, so a replica never accepts a response to a request from before a restart.
+ */
+public sealed interface RaftMessage {
+  /** Returns the sender's current term. */
+  long term();
+
+  static RaftMessage read(BinaryReader input) {
+    return MessageCodec.read(input);
+  }
+
+  default void write(BinaryWriter output) {
+    MessageCodec.write(this, output);
+  }
+
+  /** Requests a vote in {@code term} or, if {@code preVote}, asks about a vote in the next term. */
+  record VoteRequest(long term, boolean preVote, long nonce, LogPosition lastPosition)
+      implements RaftMessage {}
+
+  record VoteResponse(long term, boolean preVote, long nonce, boolean granted, boolean suspect)
+      implements RaftMessage {}
+
+  /**
+   * Replicates {@code entries}, which follow {@code previous}. Without entries it is a heartbeat, a
+   * probe or a commit notification.
+   *
+   * @param epoch changes whenever the leader discards what it knew about this follower
+   * @param readRound the leader's latest ReadIndex round
+   * @param responseRequired whether to respond at once, even with nothing new to acknowledge
+   * @param catchUpTarget present while the leader knows that the follower is suspect
+   */
+  record Append(
+      long term,
+      long epoch,
+      LogPosition previous,
+      List<LogEntry> entries,
+      long commitIndex,
+      long readRound,
+      boolean responseRequired,
+      @Nullable CatchUpTarget catchUpTarget)
+      implements RaftMessage {}
+
+  /** The leader's last index when it first heard from the suspect replica with {@code nonce}. */
+  record CatchUpTarget(long nonce, long index) {}
+
+  /**
+   * Answers {@link Append}.
+   *
+   * @param index if {@code accepted}, the last entry that is durable and equal to the leader's;
+   *     otherwise the last entry that could be equal to the leader's
+   * @param hintTerm the term at {@code index} if not {@code accepted}, otherwise 0
+   * @param suspectNonce the follower's nonce while it is suspect, otherwise 0
+   */
+  record AppendResponse(
+      long term,
+      long epoch,
+      boolean accepted,
+      long index,
+      long hintTerm,
+      long readRound,
+      long suspectNonce)
+      implements RaftMessage {}
+
+  /** Tells the target of a leadership transfer to campaign at once. */
+  record TimeoutNow(long term) implements RaftMessage {}
+
+  record ReadRequest(long term, long nonce, long readId) implements RaftMessage {}
+
+  record ReadResponse(long term, long nonce, ConfirmedRead read) implements RaftMessage {}
+
+  /** Asks for a peer's term, on behalf of a suspect replica. */
+  record RecoveryRequest(long term, long nonce) implements RaftMessage {}
+
+  record RecoveryResponse(long term, long nonce, LogPosition lastPosition, Membership membership)
+      implements RaftMessage {}
+}

@@ -1,0 +1,107 @@
+package io.cedarline.raft;
+
+import io.cedarline.common.id.ReplicaId;
+import io.cedarline.raft.RaftMessage.RecoveryRequest;
+import io.cedarline.raft.RaftMessage.RecoveryResponse;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * A suspect replica that may have forgotten a term or a vote. It neither votes nor acknowledges
+ * until it has moved to a term at least as high as any that it voted or acknowledged in.
+ */
+final class Recovering implements Role {
+  private final ReplicaState state;
+  private final Map<ReplicaId, RecoveryResponse> responses = new TreeMap<>();
+
+  /** The members of every membership seen so far; the local one may be out of date. */
+  private final Set<ReplicaId> peers = new TreeSet<>();
+
+  private RecoveryResponse mostUpToDate;
+  private int elapsedTicks;
+  private boolean requestsDue = true;
+
+  Recovering(ReplicaState state) {
+    this.state = state;
+    mostUpToDate = createResponse(state, state.nonce);
+    addPeers(mostUpToDate.membership().getMembers());
+  }
+
+  static RecoveryResponse createResponse(ReplicaState state, long nonce) {
+    return new RecoveryResponse(
+        state.getTerm(), nonce, state.log.getLastPosition(), state.log.getMembership());
+  }
+
+  @Override
+  public RoleType getType() {
+    return RoleType.RECOVERING;
+  }
+
+  @Override
+  public Role handleMessage(ReplicaId sender, RaftMessage message) {
+    addPeers(List.of(sender));
+    if (message instanceof RecoveryResponse response && response.nonce() == state.nonce) {
+      responses.put(sender, response);
+      addPeers(response.membership().getMembers());
+      if (response.lastPosition().compareTo(mostUpToDate.lastPosition()) > 0) {
+        mostUpToDate = response;
+      }
+    }
+    return this;
+  }
+
+  private void addPeers(List<ReplicaId> replicas) {
+    for (ReplicaId replica : replicas) {
+      if (!replica.equals(state.id) && peers.add(replica)) {
+        requestsDue = true;
+      }
+    }
+  }
+
+  @Override
+  public Role tick() {
+    elapsedTicks++;
+    requestsDue = true;
+    return this;
+  }
+
+  @Override
+  public Role flush() {
+    if (responses.size() == peers.size()) {
+      return finishRecovery(0);
+    }
+    if (elapsedTicks >= state.config.minElectionTicks()
+        && QuorumRules.isRecoveryQuorum(mostUpToDate.membership(), state.id, responses.keySet())) {
+      // A peer that has not responded may be a candidate that holds a forgotten vote. Its pre-vote
+      // brought a majority to the term before its own, so it is at most one term ahead.
+      return finishRecovery(1);
+    }
+    if (requestsDue) {
+      requestsDue = false;
+      peers.stream()
+          .filter(peer -> !responses.containsKey(peer))
+          .forEach(peer -> state.send(peer, new RecoveryRequest(state.getTerm(), state.nonce)));
+    }
+    return this;
+  }
+
+  /** Adopts the highest reported term plus {@code termMargin}, with the vote in it already cast. */
+  Role finishRecovery(int termMargin) {
+    long highestTerm = state.getTerm();
+    for (RecoveryResponse response : responses.values()) {
+      highestTerm = Math.max(highestTerm, response.term());
+    }
+    state.recordVote(highestTerm + termMargin, state.id);
+    return new Follower(state);
+  }
+
+  @Override
+  public List<ReplicaId> getAwaitedVoters() {
+    return mostUpToDate.membership().voters().stream()
+        .filter(voter -> !voter.equals(state.id) && !responses.containsKey(voter))
+        .toList();
+  }
+}
