@@ -1,0 +1,111 @@
+package io.cedarline.common.simulation;
+
+import io.cedarline.common.id.NodeId;
+import io.cedarline.common.transport.Lane;
+import io.cedarline.common.transport.Transport;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+
+/** Connects simulated nodes by name; addresses are ignored. The scheduler's thread owns it. */
+public final class SimulatedNetwork {
+  /** What a filter sees of a message. */
+  public record Packet(NodeId sender, NodeId target, String rpcName, boolean isResponse) {}
+
+  private record Link(NodeId sender, NodeId target) {}
+
+  private record Connection(NodeId sender, NodeId target, Lane lane) {}
+
+  private final SimulatedScheduler scheduler;
+  private final RandomGenerator random;
+  private final Map<NodeId, SimulatedTransport> transports = new HashMap<>();
+  private final Set<Link> blockedLinks = new HashSet<>();
+  private final Map<Connection, Long> lastArrivalNanos = new HashMap<>();
+  private NetworkConditions conditions = NetworkConditions.RELIABLE;
+  private Predicate<Packet> dropFilter = _ -> false;
+
+  public SimulatedNetwork(SimulatedScheduler scheduler) {
+    this.scheduler = scheduler;
+    random = scheduler.createRandom();
+  }
+
+  /** Returns the transport of a new process of {@code node}, which replaces any earlier one. */
+  public Transport createTransport(NodeId node, SimulatedRuntime runtime) {
+    SimulatedTransport transport = new SimulatedTransport(this, node, runtime);
+    transports.put(node, transport);
+    return transport;
+  }
+
+  public void setConditions(NetworkConditions newConditions) {
+    conditions = newConditions;
+  }
+
+  /** Drops every message that {@code filter} matches when it is sent, until {@link #heal}. */
+  public void setDropFilter(Predicate<Packet> filter) {
+    dropFilter = filter;
+  }
+
+  /** Drops what {@code sender} sends to {@code target}; the other direction is unaffected. */
+  public void blockLink(NodeId sender, NodeId target) {
+    blockedLinks.add(new Link(sender, target));
+  }
+
+  /** Blocks both directions between every node of one side and every node of the other. */
+  public void partition(Collection<NodeId> oneSide, Collection<NodeId> otherSide) {
+    for (NodeId one : oneSide) {
+      for (NodeId other : otherSide) {
+        blockLink(one, other);
+        blockLink(other, one);
+      }
+    }
+  }
+
+  /** Partitions {@code node} from all other nodes that have been started. */
+  public void isolate(NodeId node) {
+    partition(Set.of(node), transports.keySet());
+  }
+
+  /** Removes all partitions and the drop filter. The conditions stay. */
+  public void heal() {
+    blockedLinks.clear();
+    dropFilter = _ -> false;
+  }
+
+  /** Returns the transport of the running process of {@code node}, or null if there is none. */
+  SimulatedTransport findTransport(NodeId node) {
+    SimulatedTransport transport = transports.get(node);
+    return transport == null || transport.isCrashed() ? null : transport;
+  }
+
+  boolean shouldDuplicate() {
+    return random.nextDouble() < conditions.duplicationProbability();
+  }
+
+  /** Runs {@code arrival} when the packet arrives, unless it is lost. */
+  void transmit(Packet packet, Lane lane, int byteCount, Runnable arrival) {
+    scheduler.addToTrace(packet.rpcName().hashCode() + ((long) byteCount << 32));
+    if (packet.sender().equals(packet.target())) {
+      scheduler.scheduleAt(scheduler.getNanoTime() + 1, arrival);
+      return;
+    }
+    if (blockedLinks.contains(new Link(packet.sender(), packet.target()))
+        || dropFilter.test(packet)
+        || random.nextDouble() < conditions.lossProbability()) {
+      return;
+    }
+    long maxLatencyNanos = conditions.maxLatency().toNanos();
+    long arrivalNanos =
+        lastArrivalNanos.merge(
+            new Connection(packet.sender(), packet.target(), lane),
+            scheduler.getNanoTime() + random.nextLong(maxLatencyNanos / 10, maxLatencyNanos + 1),
+            Math::max);
+    if (random.nextDouble() < conditions.delayProbability()) {
+      arrivalNanos += random.nextLong(conditions.maxDelay().toNanos() + 1);
+    }
+    scheduler.scheduleAt(arrivalNanos, arrival);
+  }
+}

@@ -1,0 +1,199 @@
+package io.cedarline.common.simulation;
+
+import io.cedarline.common.runtime.Clock;
+import io.cedarline.common.runtime.EventLoop;
+import io.cedarline.common.runtime.NodeRuntime;
+import io.cedarline.common.runtime.WorkerPool;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * One process of a simulated node; a restart uses a new instance. Each task starts after a random
+ * delay, so event loops and pool tasks interleave differently for each seed. The scheduler's thread
+ * owns it.
+ */
+public final class SimulatedRuntime implements NodeRuntime {
+  /** The wall-clock time at which every simulation starts: 2026-01-01T00:00:00Z. */
+  public static final long START_EPOCH_MILLIS = 1_767_225_600_000L;
+
+  private static final long MAX_LOOP_DELAY_NANOS = 50_000;
+  private static final long DEFAULT_MAX_POOL_DELAY_NANOS = 1_000_000;
+  private static final int PROCESSOR_COUNT = 4;
+
+  private final SimulatedScheduler scheduler;
+  private final String name;
+  private final RandomGenerator random;
+  private final long nanoTimeOffset;
+  private final Map<WorkerPool, Long> maxPoolDelayNanos = new EnumMap<>(WorkerPool.class);
+  private final List<Runnable> deferredTasks = new ArrayList<>();
+  private BiConsumer<String, Throwable> fatalErrorHandler;
+  private long wallClockOffsetMillis;
+  private boolean paused;
+  private boolean crashed;
+
+  private final Clock clock =
+      new Clock() {
+        @Override
+        public long getNanoTime() {
+          return scheduler.getNanoTime() + nanoTimeOffset;
+        }
+
+        @Override
+        public long getEpochMillis() {
+          return START_EPOCH_MILLIS + scheduler.getNanoTime() / 1_000_000 + wallClockOffsetMillis;
+        }
+      };
+
+  public SimulatedRuntime(SimulatedScheduler scheduler, String name) {
+    this.scheduler = scheduler;
+    this.name = name;
+    random = scheduler.createRandom();
+    // As with System.nanoTime, the origin is arbitrary and may be negative.
+    nanoTimeOffset = random.nextLong(-1L << 50, 1L << 50);
+    fatalErrorHandler =
+        (message, cause) -> {
+          throw new AssertionError("fatal error on [" + name + "]: " + message, cause);
+        };
+  }
+
+  /** Replaces the default handler, which fails the simulation. The process has already crashed. */
+  public void setFatalErrorHandler(BiConsumer<String, Throwable> handler) {
+    fatalErrorHandler = handler;
+  }
+
+  /** Ends the process: none of its tasks runs again. */
+  public void crash() {
+    crashed = true;
+    deferredTasks.clear();
+  }
+
+  public boolean isCrashed() {
+    return crashed;
+  }
+
+  /** Defers all tasks until {@link #resume}. The clocks keep running. */
+  public void pause() {
+    paused = true;
+  }
+
+  /** Runs the deferred tasks in their order. */
+  public void resume() {
+    paused = false;
+    List<Runnable> tasks = List.copyOf(deferredTasks);
+    deferredTasks.clear();
+    tasks.forEach(this::runTask);
+  }
+
+  /** Moves the wall clock by {@code offset}, which may be negative. */
+  public void shiftWallClock(Duration offset) {
+    wallClockOffsetMillis += offset.toMillis();
+  }
+
+  /** Sets the longest delay before a task of {@code pool} runs; a slow disk delays {@code LOG}. */
+  public void setMaxPoolDelay(WorkerPool pool, Duration maxDelay) {
+    maxPoolDelayNanos.put(pool, maxDelay.toNanos());
+  }
+
+  /** Runs {@code task} in this process now, after a pause, or never if the process has crashed. */
+  public void runTask(Runnable task) {
+    if (crashed) {
+      return;
+    }
+    if (paused) {
+      deferredTasks.add(task);
+      return;
+    }
+    try {
+      task.run();
+    } catch (RuntimeException failure) {
+      reportFatalError("a task failed", failure);
+    }
+  }
+
+  @Override
+  public Clock getClock() {
+    return clock;
+  }
+
+  @Override
+  public RandomGenerator createRandom() {
+    return scheduler.createRandom();
+  }
+
+  @Override
+  public EventLoop createEventLoop(String loopName) {
+    return new SimulatedEventLoop();
+  }
+
+  @Override
+  public Executor getExecutor(WorkerPool pool) {
+    return task -> {
+      long maxDelayNanos = maxPoolDelayNanos.getOrDefault(pool, DEFAULT_MAX_POOL_DELAY_NANOS);
+      long timeNanos = scheduler.getNanoTime() + random.nextLong(maxDelayNanos + 1);
+      scheduler.scheduleAt(timeNanos, () -> runTask(task));
+    };
+  }
+
+  @Override
+  public int getProcessorCount() {
+    return PROCESSOR_COUNT;
+  }
+
+  @Override
+  public void reportFatalError(String message, Throwable cause) {
+    if (!crashed) {
+      crash();
+      // Through the scheduler, because a future stage in the caller would swallow the failure.
+      scheduler.schedule(Duration.ZERO, () -> fatalErrorHandler.accept(message, cause));
+    }
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+
+  private final class SimulatedEventLoop implements EventLoop {
+    private long lastTaskNanos;
+
+    @Override
+    public void execute(Runnable task) {
+      long earliestNanos = scheduler.getNanoTime() + random.nextLong(1, MAX_LOOP_DELAY_NANOS);
+      lastTaskNanos = Math.max(lastTaskNanos, earliestNanos);
+      scheduler.scheduleAt(lastTaskNanos, () -> runTask(task));
+    }
+
+    @Override
+    public Timer schedule(Duration delay, Runnable task) {
+      SimulatedTimer timer = new SimulatedTimer(task);
+      long jitterNanos = random.nextLong(1, MAX_LOOP_DELAY_NANOS);
+      scheduler.schedule(delay.plusNanos(jitterNanos), () -> runTask(timer::fire));
+      return timer;
+    }
+  }
+
+  private static final class SimulatedTimer implements EventLoop.Timer {
+    private Runnable task;
+
+    SimulatedTimer(Runnable task) {
+      this.task = task;
+    }
+
+    void fire() {
+      if (task != null) {
+        task.run();
+      }
+    }
+
+    @Override
+    public void cancel() {
+      task = null;
+    }
+  }
+}
