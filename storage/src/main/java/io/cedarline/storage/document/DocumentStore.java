@@ -4,7 +4,8 @@ import io.cedarline.common.id.ShardId;
 import java.nio.file.Path;
 
 /**
- * The tables of all shards on a node, and one state record per shard. Thread-safe.
+ * The tables of all shards on a node, and a state record and a definition record per shard.
+ * Thread-safe.
  *
  * <p>The store has no log of its own. After a crash it holds a prefix of its batches, which
  * includes all that were written before the last {@link #flush}. I/O failures are thrown as {@link
@@ -26,13 +27,13 @@ public interface DocumentStore extends StoreReader, AutoCloseable {
   boolean isOverloaded();
 
   /**
-   * Deletes the range of {@code shard} in all tables, and the state record of exactly that shard,
-   * in one batch. Blocks until the deletion is durable. Open snapshots are unaffected.
+   * Deletes the range of {@code shard} in all tables, and the two records of exactly that shard, in
+   * one batch. Blocks until the deletion is durable. Open snapshots are unaffected.
    */
   void deleteRange(ShardId shard);
 
   /**
-   * Replaces the range and state record of {@code shard} with the output of {@link
+   * Replaces the range and records of {@code shard} with the output of {@link
    * StoreSnapshot#exportRange}, and blocks until that is durable. {@code directory} is unchanged,
    * so the call can be repeated. A crash leaves the old content, the new content, or no state
    * record.

@@ -25,8 +25,15 @@ public final class StoreBatch {
     return addPut(StoreFormat.encodeStateKey(shard), state);
   }
 
+  /** Sets the second record of a shard, for data that is large and rarely changes. */
+  public StoreBatch putShardDefinition(ShardId shard, byte[] definition) {
+    return addPut(StoreFormat.encodeDefinitionKey(shard), definition);
+  }
+
+  /** Deletes both the state record and the definition record. */
   public StoreBatch deleteShardState(ShardId shard) {
     changes.add(new Change(StoreFormat.encodeStateKey(shard), null));
+    changes.add(new Change(StoreFormat.encodeDefinitionKey(shard), null));
     return this;
   }
 

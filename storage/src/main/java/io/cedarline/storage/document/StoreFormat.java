@@ -7,6 +7,7 @@ import io.cedarline.common.id.ShardId;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.UUID;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * table key: table prefix (1 byte), index UUID (16), hash (5, big-endian), suffix
- * state key: 0 (1 byte), shard id
+ * shard key: 0 for the state or 4 for the definition (1 byte), shard id
  * value:     content, format version (1 byte), CRC32C of key, content and version (4)
  * </pre>
  *
@@ -28,6 +29,7 @@ final class StoreFormat {
 
   private static final byte FORMAT_VERSION = 1;
   private static final byte STATE_PREFIX = 0;
+  private static final byte DEFINITION_PREFIX = 4;
   private static final int KEY_HEADER_BYTES = 1 + 16 + 5;
   private static final int VALUE_TRAILER_BYTES = 1 + Integer.BYTES;
 
@@ -56,7 +58,15 @@ final class StoreFormat {
   }
 
   static byte[] encodeStateKey(ShardId shard) {
-    BinaryWriter output = new BinaryWriter().writeByte(STATE_PREFIX);
+    return encodeShardKey(STATE_PREFIX, shard);
+  }
+
+  static byte[] encodeDefinitionKey(ShardId shard) {
+    return encodeShardKey(DEFINITION_PREFIX, shard);
+  }
+
+  private static byte[] encodeShardKey(byte prefix, ShardId shard) {
+    BinaryWriter output = new BinaryWriter().writeByte(prefix);
     shard.write(output);
     return output.toByteArray();
   }
@@ -67,6 +77,10 @@ final class StoreFormat {
 
   static KeyRange getStateRange() {
     return new KeyRange(new byte[] {STATE_PREFIX}, new byte[] {STATE_PREFIX + 1});
+  }
+
+  static List<KeyRange> getTableRanges(ShardId shard) {
+    return Arrays.stream(Table.values()).map(table -> getRange(table, shard, null)).toList();
   }
 
   /** Returns the keys of {@code shard} in {@code table} that are greater than {@code after}. */
@@ -92,6 +106,11 @@ final class StoreFormat {
   }
 
   static byte[] decodeValue(byte[] key, byte[] value) {
+    verifyValue(key, value);
+    return Arrays.copyOf(value, value.length - VALUE_TRAILER_BYTES);
+  }
+
+  static void verifyValue(byte[] key, byte[] value) {
     int contentLength = value.length - VALUE_TRAILER_BYTES;
     if (contentLength < 0
         || ByteBuffer.wrap(value).getInt(contentLength + 1) != computeChecksum(key, value)) {
@@ -99,7 +118,6 @@ final class StoreFormat {
           "checksum mismatch in the value of store key " + HexFormat.of().formatHex(key));
     }
     new BinaryReader(value, contentLength, 1).expectVersion("store value", FORMAT_VERSION);
-    return Arrays.copyOf(value, contentLength);
   }
 
   private static int computeChecksum(byte[] key, byte[] value) {

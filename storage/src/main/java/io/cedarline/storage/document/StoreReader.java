@@ -15,6 +15,8 @@ public interface StoreReader {
 
   byte @Nullable [] getShardState(ShardId shard);
 
+  byte @Nullable [] getShardDefinition(ShardId shard);
+
   SortedMap<ShardId, byte[]> listShardStates();
 
   /**
