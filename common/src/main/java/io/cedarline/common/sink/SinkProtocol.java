@@ -2,6 +2,8 @@ package io.cedarline.common.sink;
 
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.runtime.TimeValues;
+import java.time.Duration;
 import java.util.regex.Pattern;
 
 /** The version and the limits of the append protocol. */
@@ -13,7 +15,20 @@ public final class SinkProtocol {
   /** Safe as a file name and as a URL path segment. */
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,127}");
 
+  private static final Duration MAX_WAIT = Duration.ofMinutes(5);
+
   private SinkProtocol() {}
+
+  /** Parses the {@code wait} parameter of a long-poll read of a topic or a feed. */
+  public static Duration parseWait(String text) {
+    Duration wait = TimeValues.parse("wait", text);
+    if (wait.compareTo(MAX_WAIT) > 0) {
+      throw new CedarlineException(
+          ErrorType.ILLEGAL_ARGUMENT,
+          "[wait] is [%s], but the limit is %dm".formatted(text, MAX_WAIT.toMinutes()));
+    }
+    return wait;
+  }
 
   /** Refuses an invalid topic or consumer name with a 400 that calls it {@code subject}. */
   public static void validateName(String subject, String name) {

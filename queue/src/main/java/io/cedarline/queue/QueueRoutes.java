@@ -1,0 +1,109 @@
+package io.cedarline.queue;
+
+import io.cedarline.common.json.RawJsonWriter;
+import io.cedarline.common.sink.AppendRequest;
+import io.cedarline.common.sink.AppendRequestJson;
+import io.cedarline.common.sink.AppendResponseJson;
+import io.cedarline.common.sink.SinkProtocol;
+import io.cedarline.http.Method;
+import io.cedarline.http.QueryParameters;
+import io.cedarline.http.RestRequest;
+import io.cedarline.http.RestResponse;
+import io.cedarline.http.Route;
+import io.cedarline.http.Router;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** The queue's HTTP API. Thread-safe. */
+final class QueueRoutes {
+  private static final int DEFAULT_LIMIT = 1000;
+  private static final int MAX_RESPONSE_BYTES = 4 << 20;
+
+  private final TopicStore store;
+  private final Executor readers;
+  private final AppendWaiters waiters = new AppendWaiters();
+
+  /** {@code readers} runs the blocking work other than appends. */
+  QueueRoutes(TopicStore store, Executor readers) {
+    this.store = store;
+    this.readers = readers;
+  }
+
+  void register(Router router) {
+    router.add(Route.of(Method.GET).at("/").handledBy(_ -> describeQueue()));
+    router.add(Route.of(Method.GET).at("/topics/{topic}").handledBy(this::describeTopic));
+    router.add(
+        Route.of(Method.POST)
+            .at("/topics/{topic}/append")
+            .withBody()
+            .handledBy(this::appendBatches));
+    router.add(
+        Route.of(Method.GET)
+            .at("/topics/{topic}/events")
+            .withParameters("offset", "limit", "wait")
+            .handledBy(this::readEvents));
+  }
+
+  private static CompletableFuture<RestResponse> describeQueue() {
+    return RestResponse.ofJson(200, Map.of("protocol_version", SinkProtocol.VERSION)).toFuture();
+  }
+
+  private CompletableFuture<RestResponse> describeTopic(RestRequest request) {
+    long nextOffset = getNextOffset(getTopicName(request));
+    return RestResponse.ofJson(200, Map.of("next_offset", nextOffset)).toFuture();
+  }
+
+  private CompletableFuture<RestResponse> appendBatches(RestRequest request) {
+    String name = getTopicName(request);
+    AppendRequest append = AppendRequestJson.parse(request.requireBody());
+    return store
+        .findTopic(name)
+        .map(CompletableFuture::completedFuture)
+        .orElseGet(() -> CompletableFuture.supplyAsync(() -> store.getOrCreateTopic(name), readers))
+        .thenCompose(topic -> topic.append(append))
+        .whenComplete((_, _) -> waiters.notifyAppend(name))
+        .thenApplyAsync(
+            results -> RestResponse.ofJsonBytes(200, AppendResponseJson.encode(results)),
+            request.getExecutor());
+  }
+
+  private CompletableFuture<RestResponse> readEvents(RestRequest request) {
+    String name = getTopicName(request);
+    QueryParameters parameters = request.getParameters();
+    long offset = parameters.getLong("offset", 0, 0, Long.MAX_VALUE);
+    int limit = parameters.getInt("limit", DEFAULT_LIMIT, 1, Integer.MAX_VALUE);
+    Duration wait = SinkProtocol.parseWait(parameters.getString("wait", "0s"));
+    return waiters
+        .awaitAppend(name, () -> getNextOffset(name) > offset, wait)
+        .thenApplyAsync(_ -> renderPage(name, offset, limit), readers);
+  }
+
+  private RestResponse renderPage(String name, long offset, int limit) {
+    Topic topic = store.findTopic(name).orElse(null);
+    List<byte[]> events;
+    try {
+      events = topic == null ? List.of() : topic.getLog().read(offset, limit, MAX_RESPONSE_BYTES);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot read topic [" + name + "]", e);
+    }
+    RawJsonWriter output = new RawJsonWriter(RawJsonWriter.measureArray(events) + 64);
+    output.writeSyntax("{\"events\":").writeArray(events);
+    output.writeSyntax(",\"next_offset\":").writeNumber(offset + events.size()).writeSyntax("}");
+    return RestResponse.ofJsonBytes(200, output.toByteArray());
+  }
+
+  private long getNextOffset(String name) {
+    return store.findTopic(name).map(topic -> topic.getLog().getNextOffset()).orElse(0L);
+  }
+
+  private static String getTopicName(RestRequest request) {
+    String name = request.getPathParameter("topic");
+    SinkProtocol.validateName("topic", name);
+    return name;
+  }
+}
