@@ -2,6 +2,7 @@ package io.cedarline.raft;
 
 import io.cedarline.common.codec.BinaryReader;
 import io.cedarline.common.codec.BinaryWriter;
+import io.cedarline.common.codec.CorruptDataException;
 import io.cedarline.common.id.ReplicaId;
 import java.util.Collection;
 import java.util.List;
@@ -27,7 +28,11 @@ public record Membership(List<ReplicaId> voters, List<ReplicaId> learners) {
 
   /** Layout: the list of voters, then the list of learners. */
   public static Membership read(BinaryReader input) {
-    return new Membership(input.readList(ReplicaId::read), input.readList(ReplicaId::read));
+    try {
+      return new Membership(input.readList(ReplicaId::read), input.readList(ReplicaId::read));
+    } catch (IllegalArgumentException e) {
+      throw new CorruptDataException("invalid membership", e);
+    }
   }
 
   public void write(BinaryWriter output) {
