@@ -6,6 +6,8 @@ public final class Limits {
   public static final int MAX_DOCUMENT_BYTES = 4 << 20;
   public static final int MAX_ID_BYTES = 512;
   public static final int MAX_IDEMPOTENCY_KEY_BYTES = 255;
+  public static final int MAX_BULK_ITEMS = 100_000;
+  public static final int MAX_MULTI_GET_ITEMS = 10_000;
   public static final int MAX_JSON_DEPTH = 100;
 
   private Limits() {}

@@ -19,4 +19,20 @@ public final class Utf8 {
       throw new CedarlineException(errorType, subject + " is not valid UTF-8", e);
     }
   }
+
+  /** Throws as {@link #decode} does, without allocating for ASCII input. */
+  public static void validate(byte[] bytes, ErrorType errorType, String subject) {
+    int highBits = 0;
+    for (byte value : bytes) {
+      highBits |= value;
+    }
+    if (highBits < 0) {
+      decode(bytes, errorType, subject);
+    }
+  }
+
+  /** Returns whether {@code text} has no unpaired surrogate, which a JSON escape can produce. */
+  public static boolean isEncodable(String text) {
+    return text.codePoints().noneMatch(c -> Character.getType(c) == Character.SURROGATE);
+  }
 }

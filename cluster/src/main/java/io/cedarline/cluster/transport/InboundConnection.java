@@ -1,0 +1,155 @@
+package io.cedarline.cluster.transport;
+
+import io.cedarline.common.codec.BinaryReader;
+import io.cedarline.common.codec.BinaryWriter;
+import io.cedarline.common.codec.CorruptDataException;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.id.NodeId;
+import io.cedarline.common.transport.Lane;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves a connection that a peer opened. The channel's thread owns the state. */
+final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
+  private static final Logger logger = LoggerFactory.getLogger(InboundConnection.class);
+
+  private final TransportConfig config;
+  private final HandlerRegistry handlers;
+  private final Function<Lane, EventLoopGroup> threadsByLane;
+  private final Channel channel;
+  private @Nullable NodeId sender;
+  private boolean keepAliveScheduled;
+
+  InboundConnection(
+      TransportConfig config,
+      HandlerRegistry handlers,
+      Function<Lane, EventLoopGroup> threadsByLane,
+      Channel channel) {
+    this.config = config;
+    this.handlers = handlers;
+    this.threadsByLane = threadsByLane;
+    this.channel = channel;
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, Frame frame) {
+    Frame.Kind kind = frame.kind();
+    if (sender == null && kind == Frame.Kind.HELLO) {
+      handleHello(frame.body());
+    } else if (sender != null && (kind == Frame.Kind.MESSAGE || kind == Frame.Kind.REQUEST)) {
+      handleCall(sender, frame);
+    } else {
+      throw new CorruptDataException("unexpected frame of kind " + kind);
+    }
+  }
+
+  private void handleHello(BinaryReader input) {
+    Hello hello;
+    try {
+      hello = Hello.read(input);
+    } catch (CorruptDataException e) {
+      refuse(String.valueOf(e.getMessage()));
+      return;
+    }
+    if (!hello.clusterName().equals(config.clusterName())
+        || !hello.target().equals(config.localNode())) {
+      refuse(
+          "the address belongs to node [%s] of cluster [%s]"
+              .formatted(config.localNode(), config.clusterName()));
+      return;
+    }
+    // The peer is silent until it gets the answer, so the channel can safely change threads.
+    channel
+        .deregister()
+        .addListener(
+            _ ->
+                threadsByLane
+                    .apply(hello.lane())
+                    .register(channel)
+                    .addListener(
+                        _ -> {
+                          sender = hello.sender();
+                          channel.writeAndFlush(Frame.encodeEmpty(Frame.Kind.ACCEPT));
+                        }));
+  }
+
+  private void refuse(String reason) {
+    channel
+        .writeAndFlush(Frame.encode(Frame.Kind.REFUSE, 0, output -> output.writeString(reason)))
+        .addListener(ChannelFutureListener.CLOSE);
+  }
+
+  private void handleCall(NodeId caller, Frame frame) {
+    String rpcName = frame.body().readString();
+    boolean expectsResponse = frame.kind() == Frame.Kind.REQUEST;
+    long requestId = frame.requestId();
+    CompletableFuture<Consumer<BinaryWriter>> result;
+    try {
+      result = callHandler(handlers.getRegistration(rpcName), caller, frame.body());
+    } catch (RuntimeException e) {
+      result = CompletableFuture.failedFuture(e);
+    }
+    if (!expectsResponse) {
+      result.exceptionally(failure -> HandlerRegistry.translateFailure(rpcName, failure)::write);
+      return;
+    }
+    // Encoding on the channel's thread keeps it off the thread that completed the request.
+    result
+        .thenApplyAsync(
+            encoder -> Frame.encode(Frame.Kind.RESPONSE, requestId, encoder), channel.eventLoop())
+        .exceptionally(failure -> encodeFailure(requestId, rpcName, failure))
+        .thenAccept(channel::writeAndFlush);
+  }
+
+  private static <R> CompletableFuture<Consumer<BinaryWriter>> callHandler(
+      HandlerRegistry.Registration<?, R> registration, NodeId caller, BinaryReader input) {
+    return registration
+        .decodeAndHandle(caller, input)
+        .thenApply(value -> out -> registration.rpc().responseCodec().encoder().accept(value, out));
+  }
+
+  private ByteBuf encodeFailure(long requestId, String rpcName, Throwable failure) {
+    CedarlineException error = HandlerRegistry.translateFailure(rpcName, failure);
+    return Frame.encode(Frame.Kind.FAILURE, requestId, error::write);
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    if (sender != null && !keepAliveScheduled) {
+      keepAliveScheduled = true;
+      long delayNanos = config.keepAliveInterval().toNanos();
+      channel.eventLoop().schedule(this::sendKeepAlive, delayNanos, TimeUnit.NANOSECONDS);
+    }
+  }
+
+  private void sendKeepAlive() {
+    keepAliveScheduled = false;
+    channel.writeAndFlush(Frame.encodeEmpty(Frame.Kind.KEEP_ALIVE));
+  }
+
+  /** Takes no more requests from a peer that does not read its responses. */
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    channel.config().setAutoRead(channel.isWritable());
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (!(cause instanceof IOException)) {
+      logger.warn("closing the connection from {}: {}", channel.remoteAddress(), cause.toString());
+    }
+    channel.close();
+  }
+}

@@ -1,0 +1,224 @@
+package io.cedarline.cluster.transport;
+
+import io.cedarline.common.id.NodeId;
+import io.cedarline.common.transport.Lane;
+import io.cedarline.common.transport.Rpc;
+import io.cedarline.common.transport.Transport;
+import io.cedarline.common.transport.TransportException;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.flush.FlushConsolidationHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** Sends messages between nodes over TCP. Thread-safe. */
+public final class NettyTransport implements Transport, AutoCloseable {
+  private static final int MAX_WRITES_PER_FLUSH = 256;
+
+  private record Peer(HostAndPort address, Map<Lane, OutboundConnection> connections) {
+    void close() {
+      connections.values().forEach(OutboundConnection::close);
+    }
+  }
+
+  private final TransportConfig config;
+  private final EventLoopGroup replicationThreads;
+  private final EventLoopGroup generalThreads;
+  private final HandlerRegistry handlers = new HandlerRegistry();
+  private final Map<NodeId, Peer> peers = new ConcurrentHashMap<>();
+  private final AtomicLong lastRequestId = new AtomicLong();
+
+  public NettyTransport(TransportConfig config) {
+    this.config = config;
+    replicationThreads = createThreads("transport-replication", (config.threadCount() + 1) / 2);
+    generalThreads = createThreads("transport", config.threadCount());
+  }
+
+  private static EventLoopGroup createThreads(String name, int threadCount) {
+    return new MultiThreadIoEventLoopGroup(
+        threadCount, new DefaultThreadFactory(name, true), NioIoHandler.newFactory());
+  }
+
+  private EventLoopGroup getThreads(Lane lane) {
+    return lane == Lane.REPLICATION ? replicationThreads : generalThreads;
+  }
+
+  /** Starts to accept connections, and returns the bound address. Register handlers first. */
+  public InetSocketAddress listen(InetSocketAddress address) throws IOException {
+    // Handshakes run on the replication threads, so that busy lanes cannot delay a reconnect.
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(replicationThreads)
+            .channel(NioServerSocketChannel.class)
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, OutboundConnection.WATER_MARK)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    acceptConnection(channel);
+                  }
+                })
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      throw new IOException(
+          "cannot listen for nodes on " + address + ": " + binding.cause().getMessage(),
+          binding.cause());
+    }
+    return (InetSocketAddress) binding.channel().localAddress();
+  }
+
+  private void acceptConnection(Channel channel) {
+    channel
+        .pipeline()
+        .addLast(
+            new FlushConsolidationHandler(MAX_WRITES_PER_FLUSH, true),
+            new FrameDecoder(),
+            new InboundConnection(config, handlers, this::getThreads, channel));
+  }
+
+  @Override
+  public NodeId getLocalNode() {
+    return config.localNode();
+  }
+
+  @Override
+  public synchronized void setAddress(NodeId node, String address) {
+    HostAndPort newAddress = HostAndPort.parse(address);
+    Peer previous = peers.get(node);
+    if (previous != null && previous.address().equals(newAddress)) {
+      return;
+    }
+    Map<Lane, OutboundConnection> connections = new EnumMap<>(Lane.class);
+    for (Lane lane : Lane.values()) {
+      Hello hello = new Hello(config.clusterName(), config.localNode(), node, lane);
+      connections.put(
+          lane, new OutboundConnection(config, hello, newAddress, pickLoop(node, lane)));
+    }
+    peers.put(node, new Peer(newAddress, connections));
+    if (previous != null) {
+      previous.close();
+    }
+  }
+
+  /** Round-robin assignment would put one lane of every peer on the same thread. */
+  private EventLoop pickLoop(NodeId node, Lane lane) {
+    List<EventLoop> loops = new ArrayList<>();
+    getThreads(lane).forEach(executor -> loops.add((EventLoop) executor));
+    return loops.get(Math.floorMod(node.hashCode() + lane.name().hashCode(), loops.size()));
+  }
+
+  @Override
+  public <Q, R> void register(Rpc<Q, R> rpc, Handler<Q, R> handler) {
+    handlers.register(rpc, handler);
+  }
+
+  @Override
+  public <Q> void send(NodeId target, Rpc<Q, ?> rpc, Q message) {
+    if (target.equals(config.localNode())) {
+      requestLocally(rpc, message, Duration.ZERO);
+      return;
+    }
+    OutboundConnection connection = findConnection(target, rpc.lane());
+    if (connection != null) {
+      connection.submit(encodeCall(Frame.Kind.MESSAGE, 0, rpc, message), null);
+    }
+  }
+
+  @Override
+  public <Q, R> CompletableFuture<R> request(
+      NodeId target, Rpc<Q, R> rpc, Q request, Duration timeout) {
+    if (target.equals(config.localNode())) {
+      return requestLocally(rpc, request, timeout);
+    }
+    OutboundConnection connection = findConnection(target, rpc.lane());
+    if (connection == null) {
+      return CompletableFuture.failedFuture(
+          new TransportException("node [" + target + "] has no known address", false));
+    }
+    OutboundCall<R> call =
+        new OutboundCall<>(
+            lastRequestId.incrementAndGet(), rpc.name(), rpc.responseCodec(), timeout);
+    connection.submit(encodeCall(Frame.Kind.REQUEST, call.id, rpc, request), call);
+    return call.result;
+  }
+
+  private @Nullable OutboundConnection findConnection(NodeId target, Lane lane) {
+    Peer peer = peers.get(target);
+    return peer == null ? null : peer.connections().get(lane);
+  }
+
+  private static <Q> ByteBuf encodeCall(Frame.Kind kind, long id, Rpc<Q, ?> rpc, Q request) {
+    return Frame.encode(
+        kind,
+        id,
+        output -> rpc.requestCodec().encoder().accept(request, output.writeString(rpc.name())));
+  }
+
+  /** Runs the handler on an I/O thread, so that it never re-enters the caller. */
+  private <Q, R> CompletableFuture<R> requestLocally(Rpc<Q, R> rpc, Q request, Duration timeout) {
+    CompletableFuture<R> result = new CompletableFuture<>();
+    EventLoop loop = getThreads(rpc.lane()).next();
+    Runnable expire =
+        () ->
+            result.completeExceptionally(
+                new TransportException(
+                    "local request [" + rpc.name() + "] got no response within " + timeout, true));
+    Runnable call =
+        () -> {
+          Future<?> timer = loop.schedule(expire, timeout.toNanos(), TimeUnit.NANOSECONDS);
+          handlers
+              .handleLocally(config.localNode(), rpc, request)
+              .whenCompleteAsync(
+                  (response, failure) -> {
+                    timer.cancel(false);
+                    if (failure == null) {
+                      result.complete(response);
+                    } else {
+                      result.completeExceptionally(
+                          HandlerRegistry.translateFailure(rpc.name(), failure));
+                    }
+                  },
+                  loop);
+        };
+    try {
+      loop.execute(call);
+    } catch (RejectedExecutionException _) {
+      result.completeExceptionally(new TransportException("the transport is closed", false));
+    }
+    return result;
+  }
+
+  /** Closes all connections and fails the requests that wait for another node. */
+  @Override
+  public void close() {
+    peers.values().forEach(Peer::close);
+    peers.clear();
+    for (EventLoopGroup threads : List.of(replicationThreads, generalThreads)) {
+      threads.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+  }
+}

@@ -1,0 +1,318 @@
+package io.cedarline.cluster.transport;
+
+import io.cedarline.common.codec.CorruptDataException;
+import io.cedarline.common.error.CedarlineException;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sends to one peer on one lane, and connects whenever it has something to send.
+ *
+ * <p>A frame stays in this class's own queue until the handshake is done and the socket has room. A
+ * request that fails while still queued is never written afterwards, which is what lets it report
+ * that it was not delivered. Any thread may submit; {@code loop} owns all other state.
+ */
+final class OutboundConnection {
+  static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(256 << 10, 1 << 20);
+
+  private static final Logger logger = LoggerFactory.getLogger(OutboundConnection.class);
+  private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
+  private static final long RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final int MAX_SILENT_INTERVALS = 5;
+
+  /** {@code call} is null for a one-way message. */
+  private record Entry(ByteBuf frame, @Nullable OutboundCall<?> call) {}
+
+  private final TransportConfig config;
+  private final Hello hello;
+  private final HostAndPort address;
+  private final EventLoop loop;
+
+  private final Queue<Entry> submitted = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean drainScheduled = new AtomicBoolean();
+  private final AtomicLong backlogBytes = new AtomicLong();
+
+  private final Queue<Entry> unwritten = new ArrayDeque<>();
+  private final Map<Long, OutboundCall<?>> calls = new HashMap<>();
+  private @Nullable Session session;
+  private long nextConnectNanos = System.nanoTime();
+  private String lastFailure = "";
+  private boolean closed;
+
+  OutboundConnection(TransportConfig config, Hello hello, HostAndPort address, EventLoop loop) {
+    this.config = config;
+    this.hello = hello;
+    this.address = address;
+    this.loop = loop;
+  }
+
+  /** Queues {@code frame}, or fails {@code call} if the backlog is full. */
+  void submit(ByteBuf frame, @Nullable OutboundCall<?> call) {
+    if (backlogBytes.get() >= config.maxBacklogBytes()) {
+      refuse(call, "the backlog is full");
+      return;
+    }
+    backlogBytes.addAndGet(frame.readableBytes());
+    submitted.add(new Entry(frame, call));
+    // Everything that is submitted before the loop gets to the task shares one flush.
+    if (drainScheduled.compareAndSet(false, true)) {
+      try {
+        loop.execute(this::drainSubmitted);
+      } catch (RejectedExecutionException _) {
+        drainScheduled.set(false);
+        for (Entry entry = submitted.poll(); entry != null; entry = submitted.poll()) {
+          refuse(entry.call(), "the transport is closed");
+        }
+      }
+    }
+  }
+
+  void close() {
+    loop.execute(
+        () -> {
+          closed = true;
+          disconnect("the connection is closed");
+        });
+  }
+
+  private void refuse(@Nullable OutboundCall<?> call, String reason) {
+    if (call != null) {
+      call.failWithoutResponse("node [" + hello.target() + "] at [" + address + "]: " + reason);
+    }
+  }
+
+  private void drainSubmitted() {
+    drainScheduled.set(false);
+    for (Entry entry = submitted.poll(); entry != null; entry = submitted.poll()) {
+      unwritten.add(entry);
+      if (entry.call() != null) {
+        startCall(entry.call());
+      }
+    }
+    if (session != null) {
+      session.writeUnwritten();
+    } else if (closed || System.nanoTime() - nextConnectNanos < 0) {
+      failAll(lastFailure);
+    } else if (!unwritten.isEmpty()) {
+      session = new Session();
+      session.connect();
+    }
+  }
+
+  private void startCall(OutboundCall<?> call) {
+    calls.put(call.id, call);
+    Runnable expire = () -> refuse(calls.remove(call.id), "no response within " + call.timeout);
+    call.setTimer(loop.schedule(expire, call.timeout.toNanos(), TimeUnit.NANOSECONDS));
+  }
+
+  private @Nullable Entry pollUnwritten() {
+    Entry entry = unwritten.poll();
+    if (entry != null) {
+      backlogBytes.addAndGet(-entry.frame().readableBytes());
+    }
+    return entry;
+  }
+
+  private void disconnect(String reason) {
+    Session ended = session;
+    session = null;
+    if (ended != null) {
+      ended.release();
+    }
+    lastFailure = reason;
+    nextConnectNanos = System.nanoTime() + RECONNECT_DELAY_NANOS;
+    failAll(reason);
+  }
+
+  private void failAll(String reason) {
+    while (!unwritten.isEmpty()) {
+      pollUnwritten();
+    }
+    List<OutboundCall<?>> failed = List.copyOf(calls.values());
+    calls.clear();
+    failed.forEach(call -> refuse(call, reason));
+  }
+
+  /** One TCP connection, from the name lookup until it fails. */
+  private final class Session extends SimpleChannelInboundHandler<Frame> {
+    private @Nullable Channel channel;
+    private @Nullable Future<?> livenessTimer;
+    private boolean accepted;
+    private boolean awaitingAnswer = true;
+
+    /** Counted rather than timed, so that a pause of this process does not blame the peer. */
+    private int silentIntervalCount;
+
+    void connect() {
+      long intervalNanos = config.keepAliveInterval().toNanos();
+      livenessTimer =
+          loop.scheduleWithFixedDelay(
+              this::checkLiveness, intervalNanos, intervalNanos, TimeUnit.NANOSECONDS);
+      CompletableFuture.supplyAsync(address::resolve, Thread::startVirtualThread)
+          .thenAcceptAsync(this::openChannel, loop);
+    }
+
+    private void openChannel(InetSocketAddress resolvedAddress) {
+      if (resolvedAddress.isUnresolved()) {
+        fail("cannot resolve the host");
+      }
+      if (!equals(session)) {
+        return;
+      }
+      ChannelFuture connecting =
+          new Bootstrap()
+              .group(loop)
+              .channel(NioSocketChannel.class)
+              .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+              .option(ChannelOption.WRITE_BUFFER_WATER_MARK, WATER_MARK)
+              .handler(
+                  new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel newChannel) {
+                      newChannel.pipeline().addLast(new FrameDecoder(), Session.this);
+                    }
+                  })
+              .connect(resolvedAddress);
+      channel = connecting.channel();
+      connecting.addListener(
+          result -> {
+            if (result.isSuccess()) {
+              connecting.channel().writeAndFlush(Frame.encode(Frame.Kind.HELLO, 0, hello::write));
+            } else {
+              fail("cannot connect: " + result.cause().getMessage());
+            }
+          });
+    }
+
+    void writeUnwritten() {
+      Channel target = channel;
+      if (!accepted || target == null) {
+        return;
+      }
+      while (!unwritten.isEmpty() && target.isWritable()) {
+        Entry entry = Objects.requireNonNull(pollUnwritten());
+        OutboundCall<?> call = entry.call();
+        if (call != null) {
+          if (!calls.containsKey(call.id)) {
+            continue;
+          }
+          call.markWritten();
+        }
+        awaitingAnswer = true;
+        target.write(entry.frame(), target.voidPromise());
+      }
+      target.flush();
+    }
+
+    /** Without this, TCP's retransmission backoff keeps a connection dead after a partition. */
+    private void checkLiveness() {
+      if (awaitingAnswer && ++silentIntervalCount > MAX_SILENT_INTERVALS) {
+        fail("no answer for " + config.keepAliveInterval().multipliedBy(MAX_SILENT_INTERVALS));
+      }
+    }
+
+    private void fail(String reason) {
+      if (equals(session)) {
+        disconnect(reason);
+      }
+    }
+
+    void release() {
+      accepted = false;
+      if (livenessTimer != null) {
+        livenessTimer.cancel(false);
+      }
+      if (channel != null) {
+        channel.close();
+      }
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, Frame frame) {
+      if (!equals(session)) {
+        return;
+      }
+      switch (frame.kind()) {
+        case ACCEPT -> {
+          accepted = true;
+          lastFailure = "";
+          writeUnwritten();
+        }
+        case REFUSE -> handleRefusal("refused: " + frame.body().readString());
+        case RESPONSE -> {
+          OutboundCall<?> call = calls.remove(frame.requestId());
+          if (call != null) {
+            call.completeWithResponse(frame.body());
+          }
+        }
+        case FAILURE -> {
+          CedarlineException failure = CedarlineException.read(frame.body());
+          OutboundCall<?> call = calls.remove(frame.requestId());
+          if (call != null) {
+            call.completeWithFailure(failure);
+          }
+        }
+        case KEEP_ALIVE -> {}
+        case HELLO, MESSAGE, REQUEST ->
+            throw new CorruptDataException("unexpected frame of kind " + frame.kind());
+      }
+    }
+
+    private void handleRefusal(String reason) {
+      if (!reason.equals(lastFailure)) {
+        logger.warn("connection to node [{}] at [{}] {}", hello.target(), address, reason);
+      }
+      fail(reason);
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+      awaitingAnswer = !accepted || !context.channel().isWritable();
+      silentIntervalCount = 0;
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+      if (context.channel().isWritable()) {
+        // This event fires inside a flush, which is not reentrant.
+        loop.execute(this::writeUnwritten);
+      }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      fail("the peer closed the connection");
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      fail(cause.toString());
+    }
+  }
+}

@@ -1,0 +1,144 @@
+package io.cedarline.server.document;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.index.Limits;
+import io.cedarline.common.json.Json;
+import io.cedarline.search.fetch.SourceFilter;
+import io.cedarline.search.parse.JsonOptions;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Parses the body of a bulk request. A problem inside an item fails that item alone. An action line
+ * that names no known action fails the whole request, because the lines after it can no longer be
+ * told apart. One thread owns an instance.
+ */
+final class BulkParser {
+  /** One item of the request. */
+  sealed interface Item {
+    WriteAction.Type type();
+  }
+
+  record Valid(WriteAction.Type type, WriteAction.Parsed write) implements Item {}
+
+  record Invalid(
+      WriteAction.Type type, String index, @Nullable String documentId, CedarlineException failure)
+      implements Item {}
+
+  private final byte[] body;
+  private final @Nullable String defaultIndex;
+  private final SourceFilter defaultFilter;
+  private int offset;
+  private int lineNumber;
+
+  BulkParser(byte[] body, @Nullable String defaultIndex, SourceFilter defaultFilter) {
+    this.body = body;
+    this.defaultIndex = defaultIndex;
+    this.defaultFilter = defaultFilter;
+  }
+
+  List<Item> parseItems() {
+    List<Item> items = new ArrayList<>();
+    for (byte[] line = readLine(); line != null; line = readLine()) {
+      if (items.size() == Limits.MAX_BULK_ITEMS) {
+        throw new CedarlineException(
+            ErrorType.CONTENT_TOO_LONG,
+            "a bulk request may have at most " + Limits.MAX_BULK_ITEMS + " items");
+      }
+      items.add(parseItem(line));
+    }
+    if (items.isEmpty()) {
+      throw WriteAction.createValidationError("no requests added");
+    }
+    return items;
+  }
+
+  /** Returns the next line that is not blank, without the whitespace around it. */
+  private byte @Nullable [] readLine() {
+    while (offset < body.length) {
+      int start = offset;
+      int end = start;
+      while (end < body.length && body[end] != '\n') {
+        end++;
+      }
+      offset = end + 1;
+      lineNumber++;
+      while (start < end && isWhitespace(body[start])) {
+        start++;
+      }
+      while (start < end && isWhitespace(body[end - 1])) {
+        end--;
+      }
+      if (start < end) {
+        return Arrays.copyOfRange(body, start, end);
+      }
+    }
+    return null;
+  }
+
+  private static boolean isWhitespace(byte value) {
+    return value == ' ' || value == '\t' || value == '\r';
+  }
+
+  private Item parseItem(byte[] actionLine) {
+    String subject = "action line [" + lineNumber + "]";
+    ObjectNode action = Json.parseObject(actionLine, ErrorType.ILLEGAL_ARGUMENT, subject);
+    WriteAction.Type type = findType(action, subject);
+    JsonNode metadata = action.path(type.apiName);
+    byte[] source = type == WriteAction.Type.DELETE ? new byte[0] : readLine();
+    try {
+      if (source == null) {
+        throw WriteAction.createValidationError(subject + " is not followed by a document");
+      }
+      return new Valid(type, parseAction(type, metadata, subject).parse(source));
+    } catch (CedarlineException e) {
+      String index = metadata.path("_index").asText(Objects.requireNonNullElse(defaultIndex, ""));
+      return new Invalid(type, index, metadata.path("_id").asText(null), e);
+    }
+  }
+
+  private static WriteAction.Type findType(ObjectNode action, String subject) {
+    for (WriteAction.Type type : WriteAction.Type.values()) {
+      if (action.size() == 1 && action.has(type.apiName)) {
+        return type;
+      }
+    }
+    throw new CedarlineException(
+        ErrorType.ILLEGAL_ARGUMENT,
+        "Malformed %s, expected one of [create, delete, index, update] but found %s"
+            .formatted(subject, action.propertyStream().map(e -> e.getKey()).limit(5).toList()));
+  }
+
+  private WriteAction parseAction(WriteAction.Type type, JsonNode metadata, String subject) {
+    JsonOptions options = new JsonOptions(subject, metadata, ErrorType.ILLEGAL_ARGUMENT);
+    String index = ItemFields.findName(options, "_index");
+    if (index == null) {
+      index = defaultIndex;
+    }
+    if (index == null) {
+      throw WriteAction.createValidationError("index is missing");
+    }
+    SourceFilter filter = defaultFilter;
+    if (type == WriteAction.Type.UPDATE) {
+      // Updates are serialised and never conflict, so any number of retries is honoured.
+      options.getInt("retry_on_conflict", 0, 0);
+      filter = Objects.requireNonNullElse(options.find("_source", SourceFilter::parse), filter);
+    }
+    WriteAction action =
+        new WriteAction(
+            type,
+            index,
+            ItemFields.findName(options, "_id"),
+            ItemFields.readPrecondition(options),
+            ItemFields.findName(options, "idempotency_key"),
+            filter);
+    options.rejectUnreadKeys();
+    return action;
+  }
+}

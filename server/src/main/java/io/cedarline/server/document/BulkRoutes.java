@@ -1,0 +1,113 @@
+package io.cedarline.server.document;
+
+import static io.cedarline.http.Method.POST;
+import static io.cedarline.http.Method.PUT;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.cedarline.cluster.document.DocumentCoordinator;
+import io.cedarline.cluster.document.RefreshPolicy;
+import io.cedarline.cluster.document.WriteItem;
+import io.cedarline.cluster.document.WriteResult;
+import io.cedarline.http.RestRequest;
+import io.cedarline.http.RestResponse;
+import io.cedarline.http.Route;
+import io.cedarline.http.Router;
+import io.cedarline.search.fetch.SourceFilter;
+import io.cedarline.server.document.DocumentParameters.WriteOptions;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** The {@code _bulk} endpoint. */
+public final class BulkRoutes {
+  private final DocumentCoordinator documents;
+
+  public BulkRoutes(DocumentCoordinator documents) {
+    this.documents = documents;
+  }
+
+  public void register(Router router) {
+    router.add(
+        Route.of(POST, PUT)
+            .at("/_bulk", "/{index}/_bulk")
+            .withParameters(DocumentParameters.WRITE)
+            .withParameters(DocumentParameters.SOURCE)
+            .withBody()
+            .handledBy(this::writeBulk));
+  }
+
+  private CompletableFuture<RestResponse> writeBulk(RestRequest request) {
+    long startNanos = System.nanoTime();
+    WriteOptions options = DocumentParameters.parseWriteOptions(request.getParameters());
+    String requestKey = request.findHeader(DocumentParameters.IDEMPOTENCY_KEY_HEADER);
+    SourceFilter filter =
+        DocumentParameters.parseSourceFilter(request.getParameters(), SourceFilter.NONE);
+    List<BulkParser.Item> items =
+        new BulkParser(request.requireBody(), request.findPathParameter("index"), filter)
+            .parseItems();
+    List<WriteItem> writes = new ArrayList<>(items.size());
+    for (BulkParser.Item item : items) {
+      if (item instanceof BulkParser.Valid valid) {
+        writes.add(valid.write().item());
+      }
+    }
+    return documents
+        .writeBulk(writes, requestKey, options.refresh(), options.timeout())
+        .thenApplyAsync(
+            results -> renderResults(items, results, options.refresh(), startNanos),
+            request.getExecutor());
+  }
+
+  /** {@code results} has one element for each valid item. */
+  private static RestResponse renderResults(
+      List<BulkParser.Item> items,
+      List<WriteResult> results,
+      RefreshPolicy refresh,
+      long startNanos) {
+    boolean hasErrors =
+        results.size() < items.size()
+            || results.stream().anyMatch(each -> DocumentJson.findFailure(each.outcome()) != null);
+    return RestResponse.generateJson(
+        200,
+        json -> {
+          json.writeStartObject();
+          json.writeNumberField(
+              "took", TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+          json.writeBooleanField("errors", hasErrors);
+          json.writeArrayFieldStart("items");
+          Iterator<WriteResult> remainingResults = results.iterator();
+          for (BulkParser.Item item : items) {
+            writeItem(json, item, remainingResults, refresh);
+          }
+          json.writeEndArray();
+          json.writeEndObject();
+        });
+  }
+
+  private static void writeItem(
+      JsonGenerator json,
+      BulkParser.Item item,
+      Iterator<WriteResult> remainingResults,
+      RefreshPolicy refresh)
+      throws IOException {
+    json.writeStartObject();
+    json.writeObjectFieldStart(item.type().apiName);
+    switch (item) {
+      case BulkParser.Valid valid -> {
+        WriteResult result = remainingResults.next();
+        DocumentJson.writeResult(json, result, refresh, valid.write().sourceFilter());
+        json.writeNumberField("status", DocumentJson.getStatus(result.outcome()));
+      }
+      case BulkParser.Invalid invalid -> {
+        DocumentJson.writeName(json, invalid.index(), invalid.documentId());
+        DocumentJson.writeError(json, invalid.failure());
+        json.writeNumberField("status", invalid.failure().getType().status());
+      }
+    }
+    json.writeEndObject();
+    json.writeEndObject();
+  }
+}

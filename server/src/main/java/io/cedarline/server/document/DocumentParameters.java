@@ -1,0 +1,46 @@
+package io.cedarline.server.document;
+
+import io.cedarline.cluster.document.DocumentCoordinator;
+import io.cedarline.cluster.document.RefreshPolicy;
+import io.cedarline.http.QueryParameters;
+import io.cedarline.search.fetch.SourceFilter;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+
+/** The query parameters that several document endpoints share. */
+final class DocumentParameters {
+  static final String IDEMPOTENCY_KEY_HEADER = "Idempotency-Key";
+  static final List<String> WRITE = List.of("refresh", "timeout", "wait_for_active_shards");
+  static final List<String> SOURCE = List.of("_source", "_source_includes", "_source_excludes");
+
+  private DocumentParameters() {}
+
+  /** The options of every write request. */
+  record WriteOptions(RefreshPolicy refresh, Duration timeout) {}
+
+  static WriteOptions parseWriteOptions(QueryParameters parameters) {
+    // A write always waits for a majority, which satisfies these two values and no others for sure.
+    parameters.getChoice("wait_for_active_shards", "1", "0");
+    RefreshPolicy refresh =
+        switch (parameters.getChoice("refresh", "false", "true", "wait_for", "")) {
+          case "false" -> RefreshPolicy.NONE;
+          case "wait_for" -> RefreshPolicy.WAIT_FOR;
+          default -> RefreshPolicy.IMMEDIATE;
+        };
+    return new WriteOptions(refresh, parseTimeout(parameters));
+  }
+
+  static Duration parseTimeout(QueryParameters parameters) {
+    return parameters.getDuration("timeout", DocumentCoordinator.DEFAULT_TIMEOUT);
+  }
+
+  static SourceFilter parseSourceFilter(QueryParameters parameters, SourceFilter defaultFilter) {
+    return Objects.requireNonNullElse(
+        SourceFilter.parseParameters(
+            parameters.findString("_source"),
+            parameters.findString("_source_includes"),
+            parameters.findString("_source_excludes")),
+        defaultFilter);
+  }
+}

@@ -1,0 +1,95 @@
+package io.cedarline.server.document;
+
+import io.cedarline.cluster.document.WriteItem;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.text.Utf8;
+import io.cedarline.search.fetch.SourceFilter;
+import io.cedarline.shard.mutation.Operation;
+import io.cedarline.shard.mutation.Precondition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One write before its body is parsed, from a URL or from the action line of a bulk item.
+ *
+ * @param sourceFilter what an update returns of the document, unless its body says otherwise
+ */
+record WriteAction(
+    Type type,
+    String index,
+    @Nullable String documentId,
+    @Nullable Precondition precondition,
+    @Nullable String idempotencyKey,
+    SourceFilter sourceFilter) {
+  /** The value of {@code if_seq_no} or {@code if_primary_term} when it is absent. */
+  static final long UNSET = -1;
+
+  enum Type {
+    INDEX("index"),
+    CREATE("create"),
+    UPDATE("update"),
+    DELETE("delete");
+
+    final String apiName;
+
+    Type(String apiName) {
+      this.apiName = apiName;
+    }
+  }
+
+  /** A valid write, and what its response shows of the resulting document. */
+  record Parsed(WriteItem item, SourceFilter sourceFilter) {}
+
+  static @Nullable Precondition createPrecondition(long sequence, long primaryTerm) {
+    if ((sequence == UNSET) != (primaryTerm == UNSET)) {
+      throw createValidationError("[if_seq_no] and [if_primary_term] must be given together");
+    }
+    return sequence == UNSET ? null : new Precondition(sequence, primaryTerm);
+  }
+
+  static CedarlineException createValidationError(String problem) {
+    return new CedarlineException(ErrorType.VALIDATION, "Validation Failed: 1: " + problem + ";");
+  }
+
+  /** Validates this action with its {@code body}, which a delete ignores. */
+  Parsed parse(byte[] body) {
+    if (documentId == null && (type == Type.UPDATE || type == Type.DELETE)) {
+      throw createValidationError("id is missing");
+    }
+    if (precondition != null && (type == Type.CREATE || documentId == null)) {
+      throw createValidationError(
+          "create operations do not support [if_seq_no]; use index with an id instead");
+    }
+    return switch (type) {
+      case INDEX -> complete(new Operation.Index(checkEncoding(body)), SourceFilter.NONE);
+      case CREATE -> complete(new Operation.Create(checkEncoding(body)), SourceFilter.NONE);
+      case DELETE -> complete(new Operation.Delete(), SourceFilter.NONE);
+      case UPDATE -> parseUpdate(body);
+    };
+  }
+
+  private Parsed parseUpdate(byte[] body) {
+    UpdateBody update = UpdateBody.parse(checkEncoding(body), sourceFilter, precondition);
+    return new Parsed(
+        new WriteItem(index, documentId, update.operation(), update.precondition(), idempotencyKey),
+        update.sourceFilter());
+  }
+
+  private Parsed complete(Operation operation, SourceFilter filter) {
+    return new Parsed(
+        new WriteItem(index, documentId, operation, precondition, idempotencyKey), filter);
+  }
+
+  /**
+   * Sources are later copied into responses and events as they are, so they must be UTF-8. The JSON
+   * parser alone would also accept a byte order mark, UTF-16 and UTF-32.
+   */
+  private static byte[] checkEncoding(byte[] body) {
+    Utf8.validate(body, ErrorType.MAPPER_PARSING, "the document");
+    if (body.length < 2 || body[0] <= 0 || body[1] == 0) {
+      throw new CedarlineException(
+          ErrorType.MAPPER_PARSING, "the document must be a JSON object in UTF-8");
+    }
+    return body;
+  }
+}

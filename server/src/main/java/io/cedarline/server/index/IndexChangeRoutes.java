@@ -1,0 +1,106 @@
+package io.cedarline.server.index;
+
+import static io.cedarline.http.Method.DELETE;
+import static io.cedarline.http.Method.POST;
+import static io.cedarline.http.Method.PUT;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.cluster.index.IndexAdministration;
+import io.cedarline.cluster.metadata.MetadataClient;
+import io.cedarline.common.json.Json;
+import io.cedarline.http.Method;
+import io.cedarline.http.RestRequest;
+import io.cedarline.http.RestResponse;
+import io.cedarline.http.Route;
+import io.cedarline.http.Router;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Creates and deletes indices, and changes their mappings and settings. */
+public final class IndexChangeRoutes {
+  public static final List<String> TIMEOUT_PARAMETERS =
+      List.of("timeout", "cluster_manager_timeout", "master_timeout");
+
+  private final IndexAdministration indices;
+
+  public IndexChangeRoutes(IndexAdministration indices) {
+    this.indices = indices;
+  }
+
+  public void register(Router router) {
+    router.add(
+        startRoute(PUT)
+            .at("/{index}")
+            .withParameters("wait_for_active_shards")
+            .withBody()
+            .handledBy(this::createIndex));
+    router.add(
+        startRoute(DELETE)
+            .at("/{index}")
+            .withParameters("ignore_unavailable")
+            .handledBy(this::deleteIndices));
+    router.add(
+        startRoute(PUT, POST).at("/{index}/_mapping").withBody().handledBy(this::putMappings));
+    router.add(
+        startRoute(PUT)
+            .at("/_settings", "/{index}/_settings")
+            .withBody()
+            .handledBy(this::putSettings));
+  }
+
+  private static Route.Builder startRoute(Method... methods) {
+    return Route.of(methods).withParameters(TIMEOUT_PARAMETERS);
+  }
+
+  /** Returns the shortest of the {@link #TIMEOUT_PARAMETERS} that the request has. */
+  public static Duration parseTimeout(RestRequest request) {
+    return TIMEOUT_PARAMETERS.stream()
+        .filter(request.getParameters()::contains)
+        .map(name -> request.getParameters().getDuration(name, Duration.ZERO))
+        .min(Comparator.naturalOrder())
+        .orElse(MetadataClient.DEFAULT_TIMEOUT);
+  }
+
+  private CompletableFuture<RestResponse> createIndex(RestRequest request) {
+    request.getParameters().getChoice("wait_for_active_shards", "1", "0");
+    String name = request.getPathParameter("index");
+    return indices
+        .createIndex(name, request.parseJsonBody(), parseTimeout(request))
+        .thenApply(
+            shardsAcknowledged ->
+                RestResponse.ofJson(
+                    200,
+                    Json.MAPPER
+                        .createObjectNode()
+                        .put("acknowledged", true)
+                        .put("shards_acknowledged", shardsAcknowledged)
+                        .put("index", name)));
+  }
+
+  private CompletableFuture<RestResponse> deleteIndices(RestRequest request) {
+    IndexSelection selection = IndexSelection.parse(request);
+    return indices
+        .deleteIndices(selection.expression(), selection.ignoreUnavailable(), parseTimeout(request))
+        .thenApply(_ -> RestResponse.ofAcknowledged());
+  }
+
+  private CompletableFuture<RestResponse> putMappings(RestRequest request) {
+    request.requireBody();
+    return indices
+        .putMappings(
+            request.getPathParameter("index"), request.parseJsonBody(), parseTimeout(request))
+        .thenApply(_ -> RestResponse.ofAcknowledged());
+  }
+
+  private CompletableFuture<RestResponse> putSettings(RestRequest request) {
+    request.requireBody();
+    ObjectNode body = request.parseJsonBody();
+    ObjectNode settings =
+        body.size() == 1 && body.get("settings") instanceof ObjectNode wrapped ? wrapped : body;
+    return indices
+        .updateSettings(IndexSelection.parse(request).expression(), settings, parseTimeout(request))
+        .thenApply(_ -> RestResponse.ofAcknowledged());
+  }
+}

@@ -1,0 +1,67 @@
+package io.cedarline.server.index;
+
+import static io.cedarline.http.Method.GET;
+import static io.cedarline.http.Method.POST;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.cluster.document.DocumentCoordinator;
+import io.cedarline.cluster.metadata.MetadataClient;
+import io.cedarline.cluster.state.IndexMetadata;
+import io.cedarline.common.index.IndexSettings;
+import io.cedarline.common.json.Json;
+import io.cedarline.common.runtime.Futures;
+import io.cedarline.http.RestRequest;
+import io.cedarline.http.RestResponse;
+import io.cedarline.http.Route;
+import io.cedarline.http.Router;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The {@code _refresh} endpoint. */
+public final class RefreshRoutes {
+  private final MetadataClient metadata;
+  private final DocumentCoordinator documents;
+
+  public RefreshRoutes(MetadataClient metadata, DocumentCoordinator documents) {
+    this.metadata = metadata;
+    this.documents = documents;
+  }
+
+  public void register(Router router) {
+    router.add(
+        Route.of(POST, GET)
+            .at("/_refresh", "/{index}/_refresh")
+            .withParameters(IndexSelection.PARAMETERS)
+            .withParameters("timeout")
+            .handledBy(this::refreshIndices));
+  }
+
+  private CompletableFuture<RestResponse> refreshIndices(RestRequest request) {
+    Duration timeout =
+        request.getParameters().getDuration("timeout", MetadataClient.DEFAULT_TIMEOUT);
+    return metadata
+        .resolve(IndexSelection.parse(request)::resolve)
+        .thenCompose(
+            indices ->
+                Futures.collectAll(
+                        indices.stream().map(index -> documents.refresh(index, timeout)).toList())
+                    .thenApply(confirmedCounts -> renderCounts(indices, confirmedCounts)));
+  }
+
+  private static RestResponse renderCounts(
+      List<IndexMetadata> indices, List<Integer> confirmedCounts) {
+    int copyCount = 0;
+    for (IndexMetadata index : indices) {
+      IndexSettings settings = index.parseSettings();
+      copyCount += settings.getShardCount() * (settings.getReplicaCount() + 1);
+    }
+    int confirmedCount = confirmedCounts.stream().mapToInt(Integer::intValue).sum();
+    ObjectNode body = Json.MAPPER.createObjectNode();
+    body.putObject("_shards")
+        .put("total", Math.max(copyCount, confirmedCount))
+        .put("successful", confirmedCount)
+        .put("failed", 0);
+    return RestResponse.ofJson(200, body);
+  }
+}

@@ -1,0 +1,2 @@
+/** The REST handlers that create, describe, change, refresh and delete indices. */
+package io.cedarline.server.index;

@@ -1,0 +1,120 @@
+package io.cedarline.server.monitoring;
+
+import static io.cedarline.http.Method.GET;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.cluster.health.ClusterHealth;
+import io.cedarline.cluster.health.HealthService;
+import io.cedarline.cluster.health.ShardHealth;
+import io.cedarline.cluster.state.IndexMetadata;
+import io.cedarline.common.json.Json;
+import io.cedarline.http.RestRequest;
+import io.cedarline.http.RestResponse;
+import io.cedarline.http.Route;
+import io.cedarline.http.Router;
+import io.cedarline.server.index.IndexChangeRoutes;
+import io.cedarline.server.index.IndexSelection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/** The {@code _cluster/health} endpoint. */
+public final class HealthRoutes {
+  private final String clusterName;
+  private final HealthService healthService;
+
+  public HealthRoutes(String clusterName, HealthService healthService) {
+    this.clusterName = clusterName;
+    this.healthService = healthService;
+  }
+
+  public void register(Router router) {
+    router.add(
+        Route.of(GET)
+            .at("/_cluster/health", "/_cluster/health/{index}")
+            .withParameters(HealthCondition.PARAMETERS)
+            .withParameters(IndexChangeRoutes.TIMEOUT_PARAMETERS)
+            .withParameters("level")
+            .handledBy(this::getHealth));
+  }
+
+  private CompletableFuture<RestResponse> getHealth(RestRequest request) {
+    String level = request.getParameters().getChoice("level", "cluster", "indices", "shards");
+    Predicate<ClusterHealth> condition = HealthCondition.parse(request.getParameters());
+    String expression = IndexSelection.parse(request).expression();
+    CompletableFuture<ClusterHealth> result =
+        HealthCondition.PARAMETERS.stream().anyMatch(request.getParameters()::contains)
+            ? healthService.awaitHealth(
+                expression, condition, IndexChangeRoutes.parseTimeout(request))
+            : healthService.getHealth(expression);
+    return result.thenApplyAsync(
+        health -> {
+          boolean timedOut = !condition.test(health);
+          ObjectNode body = renderCluster(health, timedOut);
+          if (!level.equals("cluster")) {
+            putIndices(body.putObject("indices"), health, level.equals("shards"));
+          }
+          return RestResponse.ofJson(timedOut ? 408 : 200, body);
+        },
+        request.getExecutor());
+  }
+
+  private ObjectNode renderCluster(ClusterHealth health, boolean timedOut) {
+    ShardCounts counts = ShardCounts.of(health.shards());
+    ObjectNode body =
+        Json.MAPPER
+            .createObjectNode()
+            .put("cluster_name", clusterName)
+            .put("status", health.getStatus().getApiName())
+            .put("timed_out", timedOut)
+            .put("number_of_nodes", health.reachableNodes().size())
+            .put("number_of_data_nodes", health.reachableNodes().size())
+            .put("discovered_master", health.metadataLeader() != null)
+            .put("discovered_cluster_manager", health.metadataLeader() != null);
+    counts.putFields(body).put("active_shards_percent_as_number", counts.getActivePercent());
+    // Clients require these fields, which count queues that only OpenSearch has.
+    body.put("delayed_unassigned_shards", 0)
+        .put("number_of_pending_tasks", 0)
+        .put("number_of_in_flight_fetch", 0)
+        .put("task_max_waiting_in_queue_millis", 0);
+    ArrayNode problems = body.putArray("problems");
+    if (health.metadataProblem() != null) {
+      problems.add("metadata: " + health.metadataProblem());
+    }
+    for (ShardHealth shard : health.shards()) {
+      if (shard.problem() != null) {
+        problems.add("[" + shard.indexName() + "][" + shard.ordinal() + "]: " + shard.problem());
+      }
+    }
+    return body;
+  }
+
+  private static void putIndices(ObjectNode target, ClusterHealth health, boolean includesShards) {
+    for (IndexMetadata index : health.state().indices().values()) {
+      List<ShardHealth> shards = health.getShards(index.name());
+      if (shards.isEmpty()) {
+        continue;
+      }
+      ObjectNode entry =
+          target
+              .putObject(index.name())
+              .put("status", ClusterHealth.getWorstStatus(shards).getApiName())
+              .put("number_of_shards", shards.size())
+              .put("number_of_replicas", index.parseSettings().getReplicaCount());
+      ShardCounts.of(shards).putFields(entry);
+      if (includesShards) {
+        putShards(entry.putObject("shards"), shards);
+      }
+    }
+  }
+
+  private static void putShards(ObjectNode target, List<ShardHealth> shards) {
+    for (ShardHealth shard : shards) {
+      ShardCounts.of(List.of(shard))
+          .putFields(target.putObject(Integer.toString(shard.ordinal())))
+          .put("status", shard.status().getApiName())
+          .put("primary_active", shard.hasLeader());
+    }
+  }
+}
