@@ -1,0 +1,38 @@
+package io.cedarline.search.analysis;
+
+import io.cedarline.search.parameter.Parameters;
+import java.io.Reader;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
+import org.apache.lucene.analysis.charfilter.HTMLStripCharFilter;
+import org.apache.lucene.analysis.charfilter.MappingCharFilter;
+import org.apache.lucene.analysis.charfilter.NormalizeCharMap;
+import org.apache.lucene.analysis.pattern.PatternReplaceCharFilter;
+
+/** Creates character filters by type. */
+final class CharFilters {
+  private CharFilters() {}
+
+  static UnaryOperator<Reader> create(String type, Parameters parameters) {
+    return switch (type) {
+      case "html_strip" -> {
+        Set<String> escapedTags = Set.copyOf(parameters.getStrings("escaped_tags"));
+        yield input -> new HTMLStripCharFilter(input, escapedTags);
+      }
+      case "mapping" -> {
+        NormalizeCharMap.Builder builder = new NormalizeCharMap.Builder();
+        Rule.readAll(parameters, "mappings")
+            .forEach(rule -> builder.add(rule.source(), rule.target()));
+        NormalizeCharMap mappings = builder.build();
+        yield input -> new MappingCharFilter(mappings, input);
+      }
+      case "pattern_replace" -> {
+        Pattern pattern = Patterns.compile(parameters.requireString("pattern"), parameters);
+        String replacement = Patterns.readReplacement(pattern, parameters);
+        yield input -> new PatternReplaceCharFilter(pattern, replacement, input);
+      }
+      default -> throw parameters.createError("unsupported type [" + type + "]");
+    };
+  }
+}

@@ -1,0 +1,145 @@
+package io.cedarline.search.analysis;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.index.IndexSettings;
+import io.cedarline.common.json.Json;
+import io.cedarline.search.analysis.AnalysisChain.Effect;
+import io.cedarline.search.analysis.AnalysisChain.Filter;
+import io.cedarline.search.parameter.Parameters;
+import java.io.IOException;
+import java.io.Reader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.Tokenizer;
+import org.apache.lucene.analysis.core.KeywordTokenizer;
+import org.apache.lucene.analysis.core.WhitespaceAnalyzer;
+
+/**
+ * Assembles analyzers. A reference to a component is a name defined in the settings, a built-in
+ * type, or an inline definition. Immutable.
+ */
+final class ComponentResolver {
+  private static final int MAX_FILTER_COUNT = 64;
+
+  private interface Factory<T> {
+    T create(String type, Parameters parameters) throws IOException;
+  }
+
+  private final IndexSettings settings;
+  private final JsonNode analysis;
+
+  ComponentResolver(IndexSettings settings) {
+    this.settings = settings;
+    analysis = settings.getAnalysis();
+  }
+
+  /** Builds each defined component, so that an invalid one is refused even if it is unused. */
+  void validateDefinitions(Parameters sections) {
+    sections
+        .getEntries("char_filter")
+        .forEach(entry -> createCharFilter(TextNode.valueOf(entry.getKey())));
+    sections
+        .getEntries("tokenizer")
+        .forEach(entry -> createTokenizer(TextNode.valueOf(entry.getKey())));
+    try (Analyzer ruleAnalyzer = new WhitespaceAnalyzer()) {
+      sections
+          .getEntries("filter")
+          .forEach(entry -> createFilter(TextNode.valueOf(entry.getKey()), ruleAnalyzer));
+    }
+  }
+
+  Analyzer createAnalyzer(String name, JsonNode definition) {
+    return build(
+        "analyzer [" + name + "]",
+        definition,
+        "custom",
+        (type, parameters) ->
+            type.equals("custom")
+                ? createChain(parameters, createTokenizer(parameters.require("tokenizer")), false)
+                : BuiltInAnalyzers.create(type, parameters));
+  }
+
+  Analyzer createNormalizer(String name, JsonNode definition) {
+    return build(
+        "normalizer [" + name + "]",
+        definition,
+        "custom",
+        (type, parameters) -> {
+          if (!type.equals("custom")) {
+            throw parameters.createValueError("type", "[custom]");
+          }
+          return createChain(parameters, KeywordTokenizer::new, true);
+        });
+  }
+
+  private Analyzer createChain(
+      Parameters parameters, Supplier<Tokenizer> tokenizer, boolean isNormalizer) {
+    List<JsonNode> charFilterReferences = parameters.getList("char_filter");
+    List<JsonNode> filterReferences = parameters.getList("filter");
+    if (charFilterReferences.size() + filterReferences.size() > MAX_FILTER_COUNT) {
+      throw parameters.createError("more than " + MAX_FILTER_COUNT + " filters");
+    }
+    List<UnaryOperator<Reader>> charFilters =
+        charFilterReferences.stream().map(this::createCharFilter).toList();
+    List<Filter> filters = new ArrayList<>();
+    for (JsonNode reference : filterReferences) {
+      List<Filter> ruleFilters =
+          filters.stream().filter(filter -> filter.effect() != Effect.EXPANDING).toList();
+      try (Analyzer ruleAnalyzer = new AnalysisChain(charFilters, tokenizer, ruleFilters)) {
+        filters.add(createFilter(reference, ruleAnalyzer));
+      }
+      if (isNormalizer && filters.getLast().effect() != Effect.NORMALIZING) {
+        throw parameters.createError("a normalizer cannot use filter [" + reference.asText() + "]");
+      }
+    }
+    return new AnalysisChain(charFilters, tokenizer, filters);
+  }
+
+  private UnaryOperator<Reader> createCharFilter(JsonNode reference) {
+    return resolve("char_filter", reference, CharFilters::create);
+  }
+
+  private Supplier<Tokenizer> createTokenizer(JsonNode reference) {
+    return resolve(
+        "tokenizer",
+        reference,
+        (type, parameters) -> Tokenizers.create(type, parameters, settings));
+  }
+
+  private Filter createFilter(JsonNode reference, Analyzer ruleAnalyzer) {
+    return resolve(
+        "filter",
+        reference,
+        (type, parameters) -> TokenFilters.create(type, parameters, settings, ruleAnalyzer));
+  }
+
+  private <T> T resolve(String section, JsonNode reference, Factory<T> factory) {
+    if (!reference.isTextual()) {
+      return build("inline " + section, reference, "", factory);
+    }
+    String name = reference.asText();
+    JsonNode definition = analysis.path(section).path(name);
+    return build(
+        section + " [" + name + "]",
+        definition.isMissingNode() ? Json.MAPPER.createObjectNode() : definition,
+        name,
+        factory);
+  }
+
+  private static <T> T build(
+      String subject, JsonNode definition, String defaultType, Factory<T> factory) {
+    Parameters parameters = new Parameters(definition, ErrorType.ILLEGAL_ARGUMENT, subject);
+    try {
+      T component = factory.create(parameters.getString("type", defaultType), parameters);
+      parameters.rejectUnread();
+      return component;
+    } catch (IllegalArgumentException | IOException e) {
+      throw parameters.createError(String.valueOf(e.getMessage()));
+    }
+  }
+}

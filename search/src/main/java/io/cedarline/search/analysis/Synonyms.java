@@ -1,0 +1,43 @@
+package io.cedarline.search.analysis;
+
+import io.cedarline.search.parameter.Parameters;
+import java.io.IOException;
+import java.io.StringReader;
+import java.text.ParseException;
+import java.util.function.UnaryOperator;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.core.FlattenGraphFilter;
+import org.apache.lucene.analysis.synonym.SolrSynonymParser;
+import org.apache.lucene.analysis.synonym.SynonymGraphFilter;
+import org.apache.lucene.analysis.synonym.SynonymMap;
+
+/** Creates synonym filters from inline rules in Solr's format. */
+final class Synonyms {
+  private Synonyms() {}
+
+  static UnaryOperator<TokenStream> create(
+      Parameters parameters, Analyzer ruleAnalyzer, boolean keepsGraph) throws IOException {
+    boolean expands = parameters.getBoolean("expand", true);
+    boolean lenient = parameters.getBoolean("lenient", false);
+    SolrSynonymParser parser = new SolrSynonymParser(true, expands, ruleAnalyzer);
+    for (String rule : parameters.getStrings("synonyms")) {
+      try {
+        parser.parse(new StringReader(rule));
+      } catch (ParseException e) {
+        if (!lenient) {
+          Throwable cause = e.getCause() == null ? e : e.getCause();
+          throw parameters.createError("invalid rule [" + rule + "]: " + cause.getMessage());
+        }
+      }
+    }
+    SynonymMap synonyms = parser.build();
+    if (synonyms.fst == null) {
+      return UnaryOperator.identity();
+    }
+    return input -> {
+      TokenStream graph = new SynonymGraphFilter(input, synonyms, false);
+      return keepsGraph ? graph : new FlattenGraphFilter(graph);
+    };
+  }
+}

@@ -1,0 +1,28 @@
+package io.cedarline.search.analysis;
+
+import java.io.IOException;
+import org.apache.lucene.analysis.CharArraySet;
+import org.apache.lucene.analysis.FilteringTokenFilter;
+import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
+
+/** Keeps the first occurrence of each term. The thread that consumes the stream owns it. */
+final class UniqueTokenFilter extends FilteringTokenFilter {
+  private final CharTermAttribute term = addAttribute(CharTermAttribute.class);
+  private final CharArraySet seenTerms = new CharArraySet(16, false);
+
+  UniqueTokenFilter(TokenStream input) {
+    super(input);
+  }
+
+  @Override
+  protected boolean accept() {
+    return seenTerms.add(term.toString());
+  }
+
+  @Override
+  public void reset() throws IOException {
+    super.reset();
+    seenTerms.clear();
+  }
+}

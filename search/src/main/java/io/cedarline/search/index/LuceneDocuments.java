@@ -1,0 +1,60 @@
+package io.cedarline.search.index;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.id.HashRange;
+import io.cedarline.common.json.Json;
+import io.cedarline.search.mapping.IndexSchema;
+import io.cedarline.search.mapping.MetadataFields;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.lucene.document.BinaryDocValuesField;
+import org.apache.lucene.document.Field;
+import org.apache.lucene.document.LongPoint;
+import org.apache.lucene.document.NumericDocValuesField;
+import org.apache.lucene.document.StringField;
+import org.apache.lucene.index.IndexableField;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.util.BytesRef;
+
+/** Builds Lucene documents with the layout that {@link MetadataFields} describes. */
+final class LuceneDocuments {
+  private LuceneDocuments() {}
+
+  static List<IndexableField> create(IndexSchema schema, IndexedDocument document, byte[] source) {
+    List<IndexableField> fields =
+        new ArrayList<>(
+            schema.createLuceneFields(
+                Json.parseObject(source, ErrorType.MAPPER_PARSING, "source")));
+    BytesRef id = encodeId(document.id());
+    fields.add(new StringField(MetadataFields.ID, id, Field.Store.NO));
+    fields.add(new BinaryDocValuesField(MetadataFields.ID, id));
+    fields.add(new LongPoint(MetadataFields.ROUTING_HASH, document.routingHash()));
+    fields.add(new NumericDocValuesField(MetadataFields.ROUTING_HASH, document.routingHash()));
+    fields.add(new NumericDocValuesField(MetadataFields.SEQ_NO, document.seqNo()));
+    fields.add(new NumericDocValuesField(MetadataFields.VERSION, document.version()));
+    fields.add(new NumericDocValuesField(MetadataFields.CHECKSUM, document.checksum()));
+    return fields;
+  }
+
+  static Term createIdTerm(String id) {
+    return new Term(MetadataFields.ID, encodeId(id));
+  }
+
+  private static BytesRef encodeId(String id) {
+    return new BytesRef(id.getBytes(UTF_8));
+  }
+
+  static Query createRangeQuery(HashRange range) {
+    return LongPoint.newRangeQuery(MetadataFields.ROUTING_HASH, range.start(), range.end() - 1);
+  }
+
+  static Query[] createOutsideRangeQueries(HashRange range) {
+    return new Query[] {
+      LongPoint.newRangeQuery(MetadataFields.ROUTING_HASH, Long.MIN_VALUE, range.start() - 1),
+      LongPoint.newRangeQuery(MetadataFields.ROUTING_HASH, range.end(), Long.MAX_VALUE)
+    };
+  }
+}

@@ -1,0 +1,21 @@
+package io.cedarline.search.index;
+
+/**
+ * The resources of a node's Lucene indices.
+ *
+ * @param ramBufferMegabytes how much each index buffers before it writes a segment
+ * @param mergeThreadCount how many merges each index runs at once
+ * @param mergeMegabytesPerSecond the write rate that the large merges of all indices share
+ */
+public record LuceneOptions(
+    double ramBufferMegabytes, int mergeThreadCount, double mergeMegabytesPerSecond) {
+  public static final LuceneOptions DEFAULT = new LuceneOptions(32, 1, 100);
+
+  public LuceneOptions {
+    if (ramBufferMegabytes <= 0 || mergeThreadCount <= 0 || mergeMegabytesPerSecond <= 0) {
+      throw new IllegalArgumentException(
+          "ramBufferMegabytes=%s, mergeThreadCount=%d and mergeMegabytesPerSecond=%s must be positive"
+              .formatted(ramBufferMegabytes, mergeThreadCount, mergeMegabytesPerSecond));
+    }
+  }
+}

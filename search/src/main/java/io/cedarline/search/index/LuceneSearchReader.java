@@ -1,0 +1,120 @@
+package io.cedarline.search.index;
+
+import io.cedarline.common.id.HashRange;
+import io.cedarline.search.mapping.MetadataFields;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.apache.lucene.document.LongPoint;
+import org.apache.lucene.index.BinaryDocValues;
+import org.apache.lucene.index.CorruptIndexException;
+import org.apache.lucene.index.DocValues;
+import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.NumericDocValues;
+import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.ScoreMode;
+import org.apache.lucene.search.Scorer;
+import org.apache.lucene.search.Weight;
+import org.apache.lucene.util.Bits;
+
+/** A {@link SearchReader} that counts its references in the Lucene reader. */
+record LuceneSearchReader(SearchIndexId id, IndexReader reader) implements SearchReader {
+  @Override
+  public boolean tryRetain() {
+    return reader.tryIncRef();
+  }
+
+  @Override
+  public void release() {
+    LuceneCalls.run(id, reader::decRef);
+  }
+
+  @Override
+  public IndexReader getLuceneReader() {
+    return reader;
+  }
+
+  @Override
+  public int getDocumentCount() {
+    return reader.numDocs();
+  }
+
+  @Override
+  public int getDeletedDocumentCount() {
+    return reader.numDeletedDocs();
+  }
+
+  @Override
+  public List<String> findIdsAtOrBefore(String field, long epochMillis, int maxCount) {
+    List<String> ids = new ArrayList<>();
+    Query query = LongPoint.newRangeQuery(field, Long.MIN_VALUE, epochMillis);
+    LuceneCalls.run(
+        id, () -> visitMatches(query, document -> ids.size() < maxCount && ids.add(document.id())));
+    return ids;
+  }
+
+  @Override
+  public void scanDocuments(HashRange range, Consumer<IndexedDocument> consumer) {
+    Predicate<IndexedDocument> visitor =
+        document -> {
+          consumer.accept(document);
+          return true;
+        };
+    LuceneCalls.run(id, () -> visitMatches(LuceneDocuments.createRangeQuery(range), visitor));
+  }
+
+  /** Visits live matches until {@code visitor} returns false. */
+  private void visitMatches(Query query, Predicate<IndexedDocument> visitor) throws IOException {
+    IndexSearcher searcher = new IndexSearcher(reader);
+    searcher.setQueryCache(null);
+    Weight weight = searcher.createWeight(searcher.rewrite(query), ScoreMode.COMPLETE_NO_SCORES, 1);
+    for (LeafReaderContext leaf : reader.leaves()) {
+      Scorer scorer = weight.scorer(leaf);
+      if (scorer != null && !visitLeaf(leaf.reader(), scorer.iterator(), visitor)) {
+        return;
+      }
+    }
+  }
+
+  private static boolean visitLeaf(
+      LeafReader leaf, DocIdSetIterator matches, Predicate<IndexedDocument> visitor)
+      throws IOException {
+    Bits liveDocuments = leaf.getLiveDocs();
+    BinaryDocValues ids = DocValues.getBinary(leaf, MetadataFields.ID);
+    NumericDocValues hashes = DocValues.getNumeric(leaf, MetadataFields.ROUTING_HASH);
+    NumericDocValues seqNos = DocValues.getNumeric(leaf, MetadataFields.SEQ_NO);
+    NumericDocValues versions = DocValues.getNumeric(leaf, MetadataFields.VERSION);
+    NumericDocValues checksums = DocValues.getNumeric(leaf, MetadataFields.CHECKSUM);
+    for (int doc = matches.nextDoc();
+        doc != DocIdSetIterator.NO_MORE_DOCS;
+        doc = matches.nextDoc()) {
+      if (liveDocuments != null && !liveDocuments.get(doc)) {
+        continue;
+      }
+      if (!(ids.advanceExact(doc)
+          && hashes.advanceExact(doc)
+          && seqNos.advanceExact(doc)
+          && versions.advanceExact(doc)
+          && checksums.advanceExact(doc))) {
+        throw new CorruptIndexException("document " + doc + " lacks metadata", leaf.toString());
+      }
+      IndexedDocument document =
+          new IndexedDocument(
+              ids.binaryValue().utf8ToString(),
+              hashes.longValue(),
+              seqNos.longValue(),
+              versions.longValue(),
+              (int) checksums.longValue());
+      if (!visitor.test(document)) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

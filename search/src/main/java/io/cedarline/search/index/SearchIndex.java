@@ -1,0 +1,49 @@
+package io.cedarline.search.index;
+
+import io.cedarline.search.mapping.IndexSchema;
+import java.nio.file.Path;
+
+/**
+ * The writable search index of one shard and generation. One thread at a time calls it, and every
+ * call may block. Damage raises {@code CorruptDataException}, and other I/O failures raise {@code
+ * UncheckedIOException}; after either, the caller closes the index.
+ */
+public interface SearchIndex extends AutoCloseable {
+  /** Adds or replaces a document. Values that do not fit {@code schema} are skipped. */
+  void upsert(
+      IndexSchema schema, String id, long routingHash, long seqNo, long version, byte[] source);
+
+  void delete(String id);
+
+  /** Returns a view of all changes so far, with one reference that the caller releases. */
+  SearchReader refresh();
+
+  /** Makes all changes so far durable, atomically with {@code logIndex} and {@code userData}. */
+  void commit(long logIndex, byte[] userData);
+
+  /** Returns the log index of the last commit, or 0 if there is none. */
+  long getCommittedLogIndex();
+
+  /** Returns the user data of the last commit, or no bytes if there is none. */
+  byte[] getCommittedUserData();
+
+  /**
+   * Hard-links the files of the last commit, which must exist, into {@code directory}. The
+   * directory is created if needed, on the store's file system, and gets no subdirectories.
+   */
+  void exportCommit(Path directory);
+
+  /**
+   * Starts throttled background merges of all segments that hold deleted documents, and returns
+   * without waiting. The space is freed by the first refresh and commit after they finish. Segments
+   * that are mostly deleted, as after a fork, are also merged without this call.
+   */
+  void dropDeletedDocuments();
+
+  /** Reads every file of the last commit and compares it with its checksum. */
+  void verifyChecksums();
+
+  /** Discards the changes since the last commit. */
+  @Override
+  void close();
+}

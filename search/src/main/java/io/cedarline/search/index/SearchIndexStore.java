@@ -1,0 +1,34 @@
+package io.cedarline.search.index;
+
+import io.cedarline.common.id.ShardId;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * A node's search indices. Thread-safe, provided that calls which change one id do not overlap.
+ * Every call may block, and is atomic and durable across a crash. Damage raises {@code
+ * CorruptDataException}, and other I/O failures raise {@code UncheckedIOException}.
+ */
+public interface SearchIndexStore {
+  /** Returns the indices that have a commit, in order. */
+  List<SearchIndexId> list();
+
+  /** Opens an index at its last commit, or empty if it has none. It must not be open already. */
+  SearchIndex open(SearchIndexId id);
+
+  /**
+   * Creates the index of {@code descendant}, in the same generation, from the last commit of {@code
+   * ancestor}, which may be open. It has the same log index and user data, and the documents in the
+   * descendant's range. It replaces any existing index of that id, which must be closed.
+   */
+  void fork(SearchIndexId ancestor, ShardId descendant);
+
+  /**
+   * Creates or replaces a closed index (a crash may leave neither) from the synced files of {@link
+   * SearchIndex#exportCommit}, and leaves {@code directory} as it is.
+   */
+  void install(SearchIndexId id, Path directory);
+
+  /** Deletes a closed index, if it exists. */
+  void delete(SearchIndexId id);
+}

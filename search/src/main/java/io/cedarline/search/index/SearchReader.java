@@ -1,0 +1,31 @@
+package io.cedarline.search.index;
+
+import io.cedarline.common.id.HashRange;
+import java.util.List;
+import java.util.function.Consumer;
+import org.apache.lucene.index.IndexReader;
+
+/**
+ * An immutable, reference-counted view of a search index. Thread-safe. It stays usable after its
+ * index is closed, forked or deleted.
+ */
+public interface SearchReader {
+  /** Adds a reference, unless the last one has been released. */
+  boolean tryRetain();
+
+  void release();
+
+  /** Returns the Lucene reader, valid while the caller holds a reference. */
+  IndexReader getLuceneReader();
+
+  int getDocumentCount();
+
+  /** Returns the number of deleted documents that still take space. */
+  int getDeletedDocumentCount();
+
+  /** Returns up to {@code maxCount} ids with a value of a date field at or before the time. */
+  List<String> findIdsAtOrBefore(String field, long epochMillis, int maxCount);
+
+  /** Passes each document in {@code range} to {@code consumer}, in no particular order. */
+  void scanDocuments(HashRange range, Consumer<IndexedDocument> consumer);
+}

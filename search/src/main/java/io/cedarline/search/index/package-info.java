@@ -1,0 +1,5 @@
+/**
+ * The search index of one shard replica. It holds no sources, and is a function of the shard's log:
+ * after a crash, the log is replayed from the index of the last commit.
+ */
+package io.cedarline.search.index;

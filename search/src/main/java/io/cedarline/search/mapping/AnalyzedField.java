@@ -1,0 +1,35 @@
+package io.cedarline.search.mapping;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.document.Field;
+
+/**
+ * The values of one text field in one document. It brings its own analyzer, because a writer
+ * outlives the mappings that it was opened with. One thread owns an instance.
+ */
+final class AnalyzedField extends Field {
+  private final TextFieldType textType;
+  private final List<String> values = new ArrayList<>(1);
+
+  AnalyzedField(TextFieldType textType) {
+    super(textType.getName(), textType.getLuceneType());
+    this.textType = textType;
+  }
+
+  void addValue(String text) {
+    values.add(text);
+  }
+
+  @Override
+  public TokenStream tokenStream(Analyzer writerAnalyzer, TokenStream reusableStream) {
+    IndexableTokenStream stream =
+        reusableStream instanceof IndexableTokenStream previous
+            ? previous
+            : new IndexableTokenStream();
+    stream.setValues(textType, values.iterator());
+    return stream;
+  }
+}

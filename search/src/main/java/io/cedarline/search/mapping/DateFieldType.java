@@ -1,0 +1,77 @@
+package io.cedarline.search.mapping;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.LongNode;
+import io.cedarline.search.date.DateFormat;
+import io.cedarline.search.parameter.Parameters;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.Objects;
+
+/** An instant, encoded as epoch milliseconds. */
+public final class DateFieldType extends NumericFieldType {
+  private final DateFormat format;
+
+  DateFieldType(String name, Parameters parameters) {
+    super(name, parameters);
+    String pattern = parameters.findString("format");
+    format = pattern == null ? DateFormat.DEFAULT : DateFormat.of(pattern);
+  }
+
+  public DateFormat getFormat() {
+    return format;
+  }
+
+  /** Parses a date or date math with the field's format, in UTC, rounding down. */
+  public long parseDateMath(JsonNode value, long nowMillis) {
+    return format.parseMath(getScalarText(value), nowMillis, ZoneOffset.UTC, false);
+  }
+
+  @Override
+  public boolean isIntegral() {
+    return true;
+  }
+
+  @Override
+  public double decode(long encoded) {
+    return (double) encoded;
+  }
+
+  @Override
+  public JsonNode formatSortValue(long encoded) {
+    return LongNode.valueOf(encoded);
+  }
+
+  @Override
+  public long parseSortValue(JsonNode value, long nowMillis) {
+    return value.isNumber() && value.canConvertToLong()
+        ? value.longValue()
+        : parseDateMath(value, nowMillis);
+  }
+
+  @Override
+  long encodeValue(JsonNode value) {
+    return format.parse(getScalarText(value), ZoneOffset.UTC, false);
+  }
+
+  @Override
+  EncodedRange encodeRange(RangeBounds bounds, long nowMillis) {
+    DateFormat boundFormat = bounds.format() == null ? format : DateFormat.of(bounds.format());
+    ZoneId zone = Objects.requireNonNullElse(bounds.timeZone(), ZoneOffset.UTC);
+    long lower =
+        bounds.lower() == null
+            ? Long.MIN_VALUE
+            : boundFormat.parseMath(
+                getScalarText(bounds.lower()), nowMillis, zone, !bounds.includeLower());
+    long upper =
+        bounds.upper() == null
+            ? Long.MAX_VALUE
+            : boundFormat.parseMath(
+                getScalarText(bounds.upper()), nowMillis, zone, bounds.includeUpper());
+    return EncodedRange.of(
+        lower,
+        bounds.includeLower() || bounds.lower() == null,
+        upper,
+        bounds.includeUpper() || bounds.upper() == null);
+  }
+}

@@ -1,0 +1,37 @@
+package io.cedarline.search.mapping;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.lucene.document.Field;
+import org.apache.lucene.document.StringField;
+import org.apache.lucene.index.IndexableField;
+
+/** Accumulates the Lucene fields of one document. One thread owns an instance. */
+final class DocumentFields {
+  private final List<IndexableField> fields = new ArrayList<>(32);
+  private final Map<String, AnalyzedField> textFields = new HashMap<>();
+
+  void add(FieldType type, IndexableField field) {
+    fields.add(field);
+    if (type.needsFieldNameTerm()) {
+      fields.add(new StringField(MetadataFields.FIELD_NAMES, type.getName(), Field.Store.NO));
+    }
+  }
+
+  /** All values of a text field share one Lucene field, which bounds their positions together. */
+  void addText(TextFieldType type, String text) {
+    AnalyzedField field = textFields.get(type.getName());
+    if (field == null) {
+      field = new AnalyzedField(type);
+      textFields.put(type.getName(), field);
+      add(type, field);
+    }
+    field.addValue(text);
+  }
+
+  List<IndexableField> getFields() {
+    return fields;
+  }
+}

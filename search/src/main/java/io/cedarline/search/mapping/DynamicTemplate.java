@@ -1,0 +1,103 @@
+package io.cedarline.search.mapping;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.json.Json;
+import io.cedarline.common.text.Wildcards;
+import io.cedarline.search.parameter.Parameters;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
+import java.util.regex.PatternSyntaxException;
+
+/** One entry of {@code dynamic_templates}. */
+record DynamicTemplate(
+    String matchedType,
+    Predicate<String> nameFilter,
+    Predicate<String> pathFilter,
+    JsonNode mapping) {
+  static final String ANY_TYPE = "*";
+
+  private static final Set<String> DETECTED_TYPES =
+      Set.of(ANY_TYPE, "object", "string", "long", "double", "boolean", "date");
+
+  static DynamicTemplate parse(String name, JsonNode definition) {
+    Parameters parameters =
+        new Parameters(definition, ErrorType.MAPPER_PARSING, "dynamic template [" + name + "]");
+    String matchedType = parameters.getString("match_mapping_type", ANY_TYPE);
+    if (!DETECTED_TYPES.contains(matchedType)) {
+      throw parameters.createError("unknown [match_mapping_type] [" + matchedType + "]");
+    }
+    JsonNode mapping = parameters.require("mapping");
+    if (!mapping.isObject()) {
+      throw parameters.createValueError("mapping", "an object");
+    }
+    DynamicTemplate template =
+        new DynamicTemplate(
+            matchedType,
+            readFilter(parameters, "match", "unmatch"),
+            readFilter(parameters, "path_match", "path_unmatch"),
+            mapping);
+    parameters.rejectUnread();
+    return template;
+  }
+
+  private static Predicate<String> readFilter(
+      Parameters parameters, String includeKey, String excludeKey) {
+    return readPattern(parameters, includeKey, true)
+        .and(readPattern(parameters, excludeKey, false).negate());
+  }
+
+  private static Predicate<String> readPattern(
+      Parameters parameters, String key, boolean defaultResult) {
+    boolean isRegex =
+        parameters.getChoice("match_pattern", "simple", Map.of("simple", false, "regex", true));
+    String pattern = parameters.findString(key);
+    if (pattern == null) {
+      return _ -> defaultResult;
+    }
+    try {
+      return isRegex
+          ? Pattern.compile(pattern).asMatchPredicate()
+          : text -> Wildcards.matches(pattern, text);
+    } catch (PatternSyntaxException _) {
+      throw parameters.createValueError(key, "a regular expression");
+    }
+  }
+
+  boolean matches(String path, String name, String detectedType) {
+    return (matchedType.equals(ANY_TYPE) || matchedType.equals(detectedType))
+        && nameFilter.test(name)
+        && pathFilter.test(path);
+  }
+
+  /** Returns the mapping with {@code {name}} and {@code {dynamic_type}} replaced. */
+  ObjectNode instantiate(String name, String defaultType) {
+    ObjectNode definition =
+        (ObjectNode)
+            substitute(
+                mapping,
+                text -> text.replace("{dynamic_type}", defaultType).replace("{name}", name));
+    definition.putIfAbsent("type", TextNode.valueOf(defaultType));
+    return definition;
+  }
+
+  private static JsonNode substitute(JsonNode node, UnaryOperator<String> replacer) {
+    if (node.isObject()) {
+      ObjectNode copy = Json.MAPPER.createObjectNode();
+      node.forEachEntry((key, value) -> copy.set(replacer.apply(key), substitute(value, replacer)));
+      return copy;
+    }
+    if (node.isArray()) {
+      ArrayNode copy = Json.MAPPER.createArrayNode();
+      node.forEach(element -> copy.add(substitute(element, replacer)));
+      return copy;
+    }
+    return node.isTextual() ? TextNode.valueOf(replacer.apply(node.asText())) : node;
+  }
+}

@@ -1,0 +1,38 @@
+package io.cedarline.search.mapping;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import java.util.List;
+
+/** Splits and matches dotted field paths. */
+final class FieldPaths {
+  private static final int MAX_PATH_LENGTH = 1024;
+
+  private FieldPaths() {}
+
+  /** Returns the names in {@code path}, after checking that each is a valid field name. */
+  static List<String> split(String path) {
+    if (path.length() > MAX_PATH_LENGTH) {
+      throw createError(path, "is longer than " + MAX_PATH_LENGTH + " characters");
+    }
+    // Lucene stores names in UTF-8, where two names with unpaired surrogates could become one.
+    if (!UTF_8.newEncoder().canEncode(path)) {
+      throw createError(path, "contains an unpaired surrogate");
+    }
+    List<String> names = List.of(path.split("\\.", -1));
+    if (names.stream().anyMatch(String::isBlank)) {
+      throw createError(path, "is blank, or has a blank part before or after a dot");
+    }
+    if (MetadataFields.isReserved(names.getFirst())) {
+      throw createError(path, "is a metadata field and cannot be part of a document or mapping");
+    }
+    return names;
+  }
+
+  private static CedarlineException createError(String path, String problem) {
+    return new CedarlineException(
+        ErrorType.MAPPER_PARSING, "field name [%.256s] %s".formatted(path, problem));
+  }
+}

@@ -1,0 +1,113 @@
+package io.cedarline.search.mapping;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.search.parameter.Parameters;
+import java.util.List;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.search.ConstantScoreQuery;
+import org.apache.lucene.search.FieldExistsQuery;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.TermQuery;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A leaf field of a mapping: how its values are validated, indexed and queried. Immutable. A value
+ * that does not fit, or an operation that the field does not support, raises a 400.
+ */
+public abstract sealed class FieldType
+    permits StringFieldType, NumericFieldType, GeoPointFieldType {
+  private final String name;
+  private final String typeName;
+  private final boolean indexed;
+  private final boolean hasDocValues;
+
+  FieldType(String name, Parameters parameters, boolean supportsDocValues) {
+    this.name = name;
+    typeName = parameters.requireString("type");
+    indexed = parameters.getBoolean("index", true);
+    hasDocValues = supportsDocValues && parameters.getBoolean("doc_values", true);
+  }
+
+  /** Returns the full dotted path, which is also the name of the Lucene field. */
+  public final String getName() {
+    return name;
+  }
+
+  public final String getTypeName() {
+    return typeName;
+  }
+
+  public final boolean isIndexed() {
+    return indexed;
+  }
+
+  public final boolean hasDocValues() {
+    return hasDocValues;
+  }
+
+  public abstract Query createTermQuery(JsonNode value, long nowMillis);
+
+  public abstract Query createTermsQuery(List<JsonNode> values, long nowMillis);
+
+  public abstract Query createRangeQuery(RangeBounds bounds, long nowMillis);
+
+  public final Query createExistsQuery() {
+    return needsFieldNameTerm()
+        ? new ConstantScoreQuery(new TermQuery(new Term(MetadataFields.FIELD_NAMES, name)))
+        : new FieldExistsQuery(name);
+  }
+
+  /** Returns whether Lucene keeps nothing else that shows which documents have this field. */
+  boolean needsFieldNameTerm() {
+    return !hasDocValues;
+  }
+
+  /** Throws unless the field can be sorted and aggregated. */
+  public void requireDocValues() {
+    if (!hasDocValues) {
+      throw createError(
+          "cannot sort or aggregate on field [" + name + "], because it has no [doc_values]");
+    }
+  }
+
+  /** Throws unless the field has terms or points. */
+  public final void requireIndexed() {
+    if (!indexed) {
+      throw createError("cannot search on field [" + name + "], because it is not indexed");
+    }
+  }
+
+  final void requireSearchable() {
+    if (!hasDocValues) {
+      requireIndexed();
+    }
+  }
+
+  /** Returns what is indexed in place of JSON null, if anything. */
+  abstract @Nullable JsonNode getNullValue();
+
+  /** Returns whether {@code array} is a single value of this field, and not a list of values. */
+  boolean isSingleValue(JsonNode array) {
+    return false;
+  }
+
+  /** Throws if a document with {@code value}, which is not null, must be refused. */
+  abstract void validateValue(JsonNode value);
+
+  /** Adds the Lucene fields for {@code value}, or throws before adding any. */
+  abstract void indexValue(JsonNode value, DocumentFields fields);
+
+  static String getScalarText(JsonNode value) {
+    if (value.isContainerNode() || value.isNull()) {
+      throw createError(
+          "expected a string, number or boolean, but found [%.256s]".formatted(value));
+    }
+    return value.asText();
+  }
+
+  static CedarlineException createError(String reason) {
+    return new CedarlineException(ErrorType.ILLEGAL_ARGUMENT, reason);
+  }
+}

@@ -1,0 +1,112 @@
+package io.cedarline.search.mapping;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** A position in degrees, within the valid range. */
+public record GeoPoint(double latitude, double longitude) {
+  private static final ErrorType PARSE_ERROR = new ErrorType(400, "parse_exception");
+  private static final String GEOHASH_DIGITS = "0123456789bcdefghjkmnpqrstuvwxyz";
+  private static final int MAX_GEOHASH_LENGTH = 12;
+  private static final int MAX_TEXT_LENGTH = 256;
+  private static final Pattern WKT =
+      Pattern.compile("(?i)point\\s*\\(\\s*(\\S+)\\s+([^\\s)]+)(?:\\s+[^\\s)]+)?\\s*\\)");
+
+  public GeoPoint {
+    // The negated comparisons also refuse NaN.
+    if (!(Math.abs(latitude) <= 90)) {
+      throw createError("illegal latitude value [" + latitude + "]");
+    }
+    if (!(Math.abs(longitude) <= 180)) {
+      throw createError("illegal longitude value [" + longitude + "]");
+    }
+  }
+
+  /**
+   * Parses {@code {"lat", "lon"}}, GeoJSON, {@code [lon, lat]}, {@code "lat,lon"}, WKT or a
+   * geohash, which stands for its cell's south-west corner. A third coordinate is dropped.
+   */
+  public static GeoPoint parse(JsonNode value) {
+    if (value.isTextual()) {
+      return parseText(value.asText().strip());
+    }
+    if (value.isArray() && (value.size() == 2 || value.size() == 3)) {
+      if (value.valueStream().allMatch(JsonNode::isNumber)) {
+        return new GeoPoint(value.get(1).doubleValue(), value.get(0).doubleValue());
+      }
+    } else if (value.size() == 2 && value.has("lat") && value.has("lon")) {
+      return new GeoPoint(parseDegrees(value.get("lat")), parseDegrees(value.get("lon")));
+    } else if (value.size() == 1 && value.path("geohash").isTextual()) {
+      return parseGeohash(value.get("geohash").asText());
+    } else if (value.size() == 2
+        && value.path("type").asText().equalsIgnoreCase("point")
+        && value.path("coordinates").isArray()) {
+      return parse(value.get("coordinates"));
+    }
+    throw createSyntaxError(value.toString());
+  }
+
+  private static GeoPoint parseText(String text) {
+    if (text.length() > MAX_TEXT_LENGTH) {
+      throw createSyntaxError(text);
+    }
+    String[] coordinates = text.split(",", -1);
+    if (coordinates.length == 2 || coordinates.length == 3) {
+      return new GeoPoint(parseDegrees(coordinates[0]), parseDegrees(coordinates[1]));
+    }
+    Matcher wkt = WKT.matcher(text);
+    return wkt.matches()
+        ? new GeoPoint(parseDegrees(wkt.group(2)), parseDegrees(wkt.group(1)))
+        : parseGeohash(text);
+  }
+
+  private static GeoPoint parseGeohash(String geohash) {
+    if (geohash.isEmpty()) {
+      throw createSyntaxError(geohash);
+    }
+    // The bits alternate, starting with longitude. Each halves the cell on its axis.
+    double[] corner = {-180, -90};
+    double[] cellSize = {360, 180};
+    int axis = 0;
+    String digits = geohash.toLowerCase(Locale.ROOT);
+    for (int i = 0; i < digits.length(); i++) {
+      int digit = GEOHASH_DIGITS.indexOf(digits.charAt(i));
+      if (digit < 0) {
+        throw createSyntaxError(geohash);
+      }
+      for (int bit = 4; bit >= 0 && i < MAX_GEOHASH_LENGTH; bit--) {
+        cellSize[axis] /= 2;
+        corner[axis] += ((digit >> bit) & 1) * cellSize[axis];
+        axis ^= 1;
+      }
+    }
+    return new GeoPoint(corner[1], corner[0]);
+  }
+
+  private static double parseDegrees(JsonNode value) {
+    return value.isNumber() ? value.doubleValue() : parseDegrees(value.asText());
+  }
+
+  private static double parseDegrees(String text) {
+    try {
+      return Double.parseDouble(text);
+    } catch (NumberFormatException _) {
+      throw createError("coordinate [%.256s] is not a number".formatted(text));
+    }
+  }
+
+  private static CedarlineException createSyntaxError(String text) {
+    return createError(
+        ("[%.256s] is not a geo_point: expected {lat, lon}, [lon, lat], \"lat,lon\", a geohash,"
+                + " or a WKT or GeoJSON point")
+            .formatted(text));
+  }
+
+  private static CedarlineException createError(String reason) {
+    return new CedarlineException(PARSE_ERROR, reason);
+  }
+}

@@ -1,0 +1,192 @@
+package io.cedarline.search.mapping;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.index.IndexDefinition;
+import io.cedarline.common.index.IndexSettings;
+import io.cedarline.common.json.Json;
+import io.cedarline.common.text.Wildcards;
+import io.cedarline.search.analysis.IndexAnalyzers;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.LongStream;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.index.IndexableField;
+import org.apache.lucene.search.BooleanClause.Occur;
+import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.ConstantScoreQuery;
+import org.apache.lucene.search.Query;
+import org.jspecify.annotations.Nullable;
+
+/** The parsed settings, analyzers and mappings of one version of an index. Immutable. */
+public final class IndexSchema {
+  /** Memoizes a pure function, so that a node's shards and requests share one schema. */
+  private static final Cache<IndexDefinition, IndexSchema> INSTANCES =
+      Caffeine.newBuilder().maximumSize(256).executor(Runnable::run).build();
+
+  private final IndexDefinition definition;
+  private final IndexSettings settings;
+  private final IndexAnalyzers analyzers;
+  private final MappingParser parser;
+  private final ParsedMappings mappings;
+
+  private IndexSchema(IndexDefinition definition) {
+    this.definition = definition;
+    settings = IndexSettings.fromJson(definition.settingsJson());
+    analyzers = IndexAnalyzers.of(settings);
+    parser = new MappingParser(analyzers);
+    mappings = ParsedMappings.parse(parseMappingsJson(), parser);
+  }
+
+  /** Returns the schema of a definition whose mappings came from this class. */
+  public static IndexSchema of(IndexDefinition definition) {
+    return INSTANCES.get(definition, IndexSchema::new);
+  }
+
+  /**
+   * Validates a user's {@code mappings} object together with the analysis and expiry settings.
+   *
+   * @param mappings may be a missing node
+   * @return the value for {@link IndexDefinition#mappingsJson}
+   */
+  public static String normalizeMappings(IndexSettings settings, JsonNode mappings) {
+    MappingNormalizer normalizer = new MappingNormalizer(settings, Json.MAPPER.createObjectNode());
+    if (!mappings.isMissingNode()) {
+      normalizer.mergeRoot(mappings);
+    }
+    return validateMappings(settings, normalizer.build());
+  }
+
+  /** Returns the mappings JSON after {@code update}, which may add fields but not redefine them. */
+  public String mergeMappings(JsonNode update) {
+    MappingNormalizer normalizer = createNormalizer();
+    normalizer.mergeRoot(update);
+    return validateMappings(settings, normalizer.build());
+  }
+
+  private static String validateMappings(IndexSettings settings, ObjectNode canonicalMappings) {
+    MappingParser parser = new MappingParser(IndexAnalyzers.of(settings));
+    ParsedMappings parsed = ParsedMappings.parse(canonicalMappings, parser);
+    for (ObjectNode templateMapping : parsed.dynamicRules().getConstantMappings()) {
+      String name = "dynamic_templates";
+      MappingNormalizer scratch = new MappingNormalizer(settings, Json.MAPPER.createObjectNode());
+      MappingNode _ = parser.parseNode(name, scratch.mergeField(name, templateMapping));
+    }
+    Optional<String> expiryField = settings.getExpiryField();
+    if (expiryField.isPresent()
+        && !(parsed.fields().get(expiryField.get()) instanceof DateFieldType type
+            && type.isIndexed())) {
+      throw new CedarlineException(
+          ErrorType.ILLEGAL_ARGUMENT,
+          "[index.expiry.field] [" + expiryField.get() + "] must be mapped as an indexed date");
+    }
+    return canonicalMappings.toString();
+  }
+
+  private ObjectNode parseMappingsJson() {
+    return Json.parseObject(
+        definition.mappingsJson().getBytes(UTF_8), ErrorType.MAPPER_PARSING, "mappings");
+  }
+
+  private MappingNormalizer createNormalizer() {
+    return new MappingNormalizer(settings, parseMappingsJson());
+  }
+
+  public IndexDefinition getDefinition() {
+    return definition;
+  }
+
+  public IndexSettings getSettings() {
+    return settings;
+  }
+
+  public IndexAnalyzers getAnalyzers() {
+    return analyzers;
+  }
+
+  /** Returns a built-in or custom analyzer; an unknown name raises a 400. */
+  public Analyzer getAnalyzer(String name) {
+    return analyzers.getAnalyzer(name);
+  }
+
+  /** Returns a leaf field or multi-field. Objects and metadata fields have no field type. */
+  public @Nullable FieldType findField(String path) {
+    return mappings.fields().get(path);
+  }
+
+  /** Returns the fields that match {@code pattern}, where {@code *} is any text, in path order. */
+  public List<FieldType> findFields(String pattern) {
+    return mappings.fields().values().stream()
+        .filter(type -> Wildcards.matches(pattern, type.getName()))
+        .toList();
+  }
+
+  /** Matches documents with a value in a field, a field pattern, or any field of an object. */
+  public Query createExistsQuery(String path) {
+    FieldType field = findField(path);
+    if (field != null) {
+      return field.createExistsQuery();
+    }
+    Collection<FieldType> fields = findFields(path.contains("*") ? path : path + ".*");
+    BooleanQuery.Builder union = new BooleanQuery.Builder();
+    fields.forEach(type -> union.add(type.createExistsQuery(), Occur.SHOULD));
+    return new ConstantScoreQuery(union.build());
+  }
+
+  /**
+   * Checks that {@code source} fits the mappings, without analysing its text.
+   *
+   * @return the extended mappings JSON if the source has new dynamic fields, otherwise empty
+   * @throws CedarlineException a 400 that names the field
+   */
+  public Optional<String> validate(ObjectNode source) {
+    SourceValidator validator =
+        new SourceValidator(mappings.dynamicRules(), parser, this::createNormalizer);
+    SourceWalker.walk(mappings.root(), source, validator);
+    return validator.getExtendedMappings().map(extended -> validateMappings(settings, extended));
+  }
+
+  /**
+   * Returns Lucene fields that an index writer cannot refuse. Unmapped and malformed values are
+   * skipped: the source may have been validated against older mappings.
+   */
+  public List<IndexableField> createLuceneFields(ObjectNode source) {
+    DocumentFields fields = new DocumentFields();
+    walkLeniently(source, (type, value) -> type.indexValue(value, fields));
+    return fields.getFields();
+  }
+
+  /** Returns the lowest value that {@code source} indexes in a date field, in epoch millis. */
+  public OptionalLong readDate(String path, ObjectNode source) {
+    LongStream.Builder dates = LongStream.builder();
+    walkLeniently(
+        source,
+        (type, value) -> {
+          if (type instanceof DateFieldType date && type.getName().equals(path)) {
+            dates.add(date.encodeValue(value));
+          }
+        });
+    return dates.build().min();
+  }
+
+  private void walkLeniently(ObjectNode source, SourceWalker.Visitor visitor) {
+    SourceWalker.walk(
+        mappings.root(),
+        source,
+        (type, value) -> {
+          try {
+            visitor.visitValue(type, value);
+          } catch (CedarlineException _) {
+            // The value is malformed for this type. It stays in the source only.
+          }
+        });
+  }
+}

@@ -1,0 +1,114 @@
+package io.cedarline.search.mapping;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cedarline.search.analysis.IndexAnalyzers;
+import io.cedarline.search.parameter.Parameters;
+import java.util.Map;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.core.KeywordAnalyzer;
+import org.apache.lucene.document.Field;
+import org.apache.lucene.document.SortedSetDocValuesField;
+import org.apache.lucene.index.IndexOptions;
+import org.apache.lucene.index.IndexWriter;
+import org.apache.lucene.index.IndexableFieldType;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+
+/** A string indexed as one term, with {@code SORTED_SET} doc values. */
+public final class KeywordFieldType extends StringFieldType {
+  private static final Analyzer KEYWORD_ANALYZER = new KeywordAnalyzer();
+  private static final Map<String, IndexOptions> INDEX_OPTIONS =
+      Map.of("docs", IndexOptions.DOCS, "freqs", IndexOptions.DOCS_AND_FREQS);
+
+  private final @Nullable Analyzer normalizer;
+  private final @Nullable JsonNode nullValue;
+  private final int ignoreAbove;
+  private final IndexableFieldType luceneType;
+
+  KeywordFieldType(String name, Parameters parameters, IndexAnalyzers analyzers) {
+    super(name, parameters, true);
+    String normalizerName = parameters.findString("normalizer");
+    normalizer = normalizerName == null ? null : analyzers.getNormalizer(normalizerName);
+    nullValue = parameters.findScalar("null_value");
+    ignoreAbove = parameters.getInteger("ignore_above", Integer.MAX_VALUE, 0, Integer.MAX_VALUE);
+    luceneType =
+        createLuceneType(
+            parameters.getChoice("index_options", "docs", INDEX_OPTIONS),
+            parameters.getBoolean("norms", false),
+            false);
+  }
+
+  @Override
+  public Analyzer getIndexAnalyzer() {
+    return normalizer == null ? KEYWORD_ANALYZER : normalizer;
+  }
+
+  @Override
+  public Analyzer getSearchAnalyzer() {
+    return getIndexAnalyzer();
+  }
+
+  @Override
+  public Analyzer getSearchQuoteAnalyzer() {
+    return getIndexAnalyzer();
+  }
+
+  @Override
+  public boolean hasPositions() {
+    return false;
+  }
+
+  @Override
+  public BytesRef normalize(String text) {
+    if (normalizer == null) {
+      return new BytesRef(text);
+    }
+    try {
+      return normalizer.normalize(getName(), text);
+    } catch (RuntimeException | StackOverflowError e) {
+      // A user's regular expression can overflow the stack on a long value.
+      throw createError("the normalizer of field [" + getName() + "] failed: " + e);
+    }
+  }
+
+  @Override
+  @Nullable JsonNode getNullValue() {
+    return nullValue;
+  }
+
+  @Override
+  void validateValue(JsonNode value) {
+    // One UTF-16 unit takes at most three bytes.
+    if (getScalarText(value).length() > IndexWriter.MAX_TERM_LENGTH / 3 || normalizer != null) {
+      BytesRef _ = createTerm(value);
+    }
+  }
+
+  private @Nullable BytesRef createTerm(JsonNode value) {
+    String text = getScalarText(value);
+    if (text.length() > ignoreAbove || !(isIndexed() || hasDocValues())) {
+      return null;
+    }
+    BytesRef term = normalize(text);
+    if (term.length > IndexWriter.MAX_TERM_LENGTH) {
+      throw createError(
+          "immense term of %d bytes exceeds the limit of %d; set [ignore_above] to skip such values"
+              .formatted(term.length, IndexWriter.MAX_TERM_LENGTH));
+    }
+    return term;
+  }
+
+  @Override
+  void indexValue(JsonNode value, DocumentFields fields) {
+    BytesRef term = createTerm(value);
+    if (term == null) {
+      return;
+    }
+    if (isIndexed()) {
+      fields.add(this, new Field(getName(), term, luceneType));
+    }
+    if (hasDocValues()) {
+      fields.add(this, new SortedSetDocValuesField(getName(), term));
+    }
+  }
+}

@@ -1,0 +1,102 @@
+package io.cedarline.search.mapping;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.search.analysis.IndexAnalyzers;
+import io.cedarline.search.mapping.MappingNode.DynamicMode;
+import io.cedarline.search.mapping.MappingNode.FieldMapping;
+import io.cedarline.search.mapping.MappingNode.ObjectMapping;
+import io.cedarline.search.parameter.Parameters;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Turns the output of {@link MappingNormalizer} into {@link MappingNode}s. Immutable. */
+final class MappingParser {
+  private static final int MAX_COPY_TARGETS = 32;
+  private static final Map<String, DynamicMode> DYNAMIC_MODES =
+      Map.of("true", DynamicMode.ADD, "false", DynamicMode.IGNORE, "strict", DynamicMode.REFUSE);
+
+  private final IndexAnalyzers analyzers;
+
+  MappingParser(IndexAnalyzers analyzers) {
+    this.analyzers = analyzers;
+  }
+
+  MappingNode parseNode(String path, JsonNode definition) {
+    Parameters parameters = createParameters(path, definition);
+    MappingNode node =
+        parameters.getString("type", "object").equals("object")
+            ? parseObject(path + ".", parameters)
+            : parseField(path, parameters);
+    parameters.rejectUnread();
+    return node;
+  }
+
+  private static Parameters createParameters(String path, JsonNode definition) {
+    return new Parameters(definition, ErrorType.MAPPER_PARSING, "mapping of field [" + path + "]");
+  }
+
+  ObjectMapping parseObject(String prefix, Parameters parameters) {
+    Map<String, MappingNode> children = new LinkedHashMap<>();
+    for (Map.Entry<String, JsonNode> property : parameters.getEntries("properties")) {
+      children.put(property.getKey(), parseNode(prefix + property.getKey(), property.getValue()));
+    }
+    DynamicMode dynamicMode =
+        parameters.find("dynamic") == null
+            ? null
+            : parameters.getChoice("dynamic", "true", DYNAMIC_MODES);
+    return new ObjectMapping(prefix, parameters.getBoolean("enabled", true), dynamicMode, children);
+  }
+
+  private FieldMapping parseField(String path, Parameters parameters) {
+    FieldType type = parseType(path, parameters);
+    List<FieldType> multiFields = new ArrayList<>();
+    for (Map.Entry<String, JsonNode> entry : parameters.getEntries("fields")) {
+      String multiFieldPath = path + "." + entry.getKey();
+      Parameters multiFieldParameters = createParameters(multiFieldPath, entry.getValue());
+      multiFields.add(parseType(multiFieldPath, multiFieldParameters));
+      multiFieldParameters.rejectUnread();
+    }
+    List<String> copyTargets = parameters.getStrings("copy_to");
+    if (copyTargets.size() > MAX_COPY_TARGETS) {
+      throw parameters.createError("[copy_to] has more than " + MAX_COPY_TARGETS + " targets");
+    }
+    return new FieldMapping(type, List.copyOf(multiFields), copyTargets);
+  }
+
+  private FieldType parseType(String path, Parameters parameters) {
+    String typeName = parameters.requireString("type");
+    FieldType type =
+        switch (typeName) {
+          case "text" -> new TextFieldType(path, parameters, analyzers);
+          case "keyword" -> new KeywordFieldType(path, parameters, analyzers);
+          case "boolean" -> new BooleanFieldType(path, parameters);
+          case "date" -> new DateFieldType(path, parameters);
+          case "geo_point" -> new GeoPointFieldType(path, parameters);
+          default -> NumberFieldType.create(path, typeName, parameters);
+        };
+    if (type == null) {
+      throw parameters.createError("unsupported type [" + typeName + "]");
+    }
+    if (!parameters.getEntries("meta").stream().allMatch(entry -> entry.getValue().isTextual())) {
+      throw parameters.createValueError("meta", "an object of strings");
+    }
+    validateNullValue(type, parameters);
+    return type;
+  }
+
+  private static void validateNullValue(FieldType type, Parameters parameters) {
+    JsonNode nullValue = type.getNullValue();
+    if (nullValue == null) {
+      return;
+    }
+    try {
+      type.indexValue(nullValue, new DocumentFields());
+    } catch (CedarlineException e) {
+      throw parameters.createError("invalid [null_value]: " + e.getReason());
+    }
+  }
+}

@@ -1,0 +1,44 @@
+package io.cedarline.search.mapping;
+
+import java.util.Set;
+
+/** The Lucene fields that every document has, besides those of its source. */
+public final class MetadataFields {
+  /** The document id in UTF-8, as an indexed term and as binary doc values. */
+  public static final String ID = "_id";
+
+  /** The routing hash, as a {@code LongPoint} and as numeric doc values. */
+  public static final String ROUTING_HASH = "_routing_hash";
+
+  /** Numeric doc values. */
+  public static final String SEQ_NO = "_seq_no";
+
+  /** Numeric doc values. */
+  public static final String VERSION = "_version";
+
+  /** The checksum of the source, as numeric doc values. */
+  public static final String CHECKSUM = "_checksum";
+
+  /** One term for each field of the document that has neither doc values nor norms. */
+  static final String FIELD_NAMES = "_field_names";
+
+  private static final Set<String> RESERVED_NAMES =
+      Set.of(
+          ID,
+          ROUTING_HASH,
+          SEQ_NO,
+          VERSION,
+          CHECKSUM,
+          FIELD_NAMES,
+          "_index",
+          "_source",
+          "_routing",
+          "_ignored",
+          "_nested_path");
+
+  private MetadataFields() {}
+
+  static boolean isReserved(String name) {
+    return RESERVED_NAMES.contains(name);
+  }
+}

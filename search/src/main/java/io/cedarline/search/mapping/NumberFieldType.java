@@ -1,0 +1,145 @@
+package io.cedarline.search.mapping;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cedarline.search.mapping.NumberEncoding.FloatingPoint;
+import io.cedarline.search.mapping.NumberEncoding.Integral;
+import io.cedarline.search.mapping.NumberEncoding.Scaled;
+import io.cedarline.search.parameter.Parameters;
+import java.math.BigDecimal;
+import org.jspecify.annotations.Nullable;
+
+/** An integer, floating-point or scaled number. */
+public final class NumberFieldType extends NumericFieldType {
+  /** Bounds the cost of arithmetic: rounding 1e999999999 would take minutes. */
+  private static final int MAX_DIGITS = 1100;
+
+  private final NumberEncoding encoding;
+  private final boolean coerces;
+
+  private NumberFieldType(String name, Parameters parameters, NumberEncoding encoding) {
+    super(name, parameters);
+    this.encoding = encoding;
+    coerces = parameters.getBoolean("coerce", true);
+  }
+
+  /** Returns null if {@code type} is not a number type. */
+  static @Nullable NumberFieldType create(String name, String type, Parameters parameters) {
+    NumberEncoding encoding =
+        switch (type) {
+          case "long" -> Integral.LONG;
+          case "integer" -> new Integral(Integer.MIN_VALUE, Integer.MAX_VALUE);
+          case "short" -> new Integral(Short.MIN_VALUE, Short.MAX_VALUE);
+          case "byte" -> new Integral(Byte.MIN_VALUE, Byte.MAX_VALUE);
+          case "double" -> FloatingPoint.DOUBLE;
+          case "float" -> FloatingPoint.SINGLE;
+          case "half_float" -> FloatingPoint.HALF;
+          case "scaled_float" -> new Scaled(readScalingFactor(parameters));
+          default -> null;
+        };
+    return encoding == null ? null : new NumberFieldType(name, parameters, encoding);
+  }
+
+  private static BigDecimal readScalingFactor(Parameters parameters) {
+    double factor = parameters.getDouble("scaling_factor", 0);
+    if (factor <= 0) {
+      throw parameters.createValueError("scaling_factor", "a positive number");
+    }
+    return BigDecimal.valueOf(factor);
+  }
+
+  @Override
+  public boolean isIntegral() {
+    return encoding instanceof Integral;
+  }
+
+  @Override
+  public double decode(long encoded) {
+    return encoding.decode(encoded);
+  }
+
+  @Override
+  public JsonNode formatSortValue(long encoded) {
+    return encoding.format(encoded);
+  }
+
+  @Override
+  public long parseSortValue(JsonNode value, long nowMillis) {
+    BigDecimal number = parseDecimal(value);
+    if (isIntegral() && !Integral.LONG.isInRange(number)) {
+      throw createError("value [" + number + "] is out of range for type [long]");
+    }
+    return encoding.encode(number);
+  }
+
+  @Override
+  void validateValue(JsonNode value) {
+    if (!isCoercedToNull(value)) {
+      super.validateValue(value);
+    }
+  }
+
+  @Override
+  void indexValue(JsonNode value, DocumentFields fields) {
+    JsonNode effectiveValue = isCoercedToNull(value) ? getNullValue() : value;
+    if (effectiveValue != null) {
+      super.indexValue(effectiveValue, fields);
+    }
+  }
+
+  private boolean isCoercedToNull(JsonNode value) {
+    return coerces && value.isTextual() && value.asText().isEmpty();
+  }
+
+  @Override
+  long encodeValue(JsonNode value) {
+    BigDecimal number = parseDecimal(value);
+    if (!encoding.isInRange(number)) {
+      throw createError("value [" + number + "] is out of range for type [" + getTypeName() + "]");
+    }
+    if (!coerces && value.isTextual()) {
+      throw createError("value [" + number + "] is a string, but [coerce] is false");
+    }
+    if (!coerces && isIntegral() && number.stripTrailingZeros().scale() > 0) {
+      throw createError("value [" + number + "] has a decimal part, but [coerce] is false");
+    }
+    return encoding.encode(number);
+  }
+
+  @Override
+  EncodedRange encodeTerm(JsonNode value, long nowMillis) {
+    if (encoding instanceof Scaled) {
+      long encoded = encoding.encode(parseDecimal(value));
+      return new EncodedRange(encoded, encoded);
+    }
+    return super.encodeTerm(value, nowMillis);
+  }
+
+  @Override
+  EncodedRange encodeRange(RangeBounds bounds, long nowMillis) {
+    return encoding.encodeRange(
+        bounds.lower() == null ? null : parseDecimal(bounds.lower()),
+        bounds.includeLower(),
+        bounds.upper() == null ? null : parseDecimal(bounds.upper()),
+        bounds.includeUpper());
+  }
+
+  private static BigDecimal parseDecimal(JsonNode value) {
+    if (value.isIntegralNumber()) {
+      return value.decimalValue();
+    }
+    String text = getScalarText(value).strip();
+    if (text.length() > MAX_DIGITS) {
+      throw createError("a number has more than " + MAX_DIGITS + " digits");
+    }
+    BigDecimal number;
+    try {
+      number = new BigDecimal(text);
+    } catch (NumberFormatException _) {
+      throw createError("value [%.256s] is not a finite number".formatted(text));
+    }
+    if (number.scale() > MAX_DIGITS || number.scale() < -MAX_DIGITS) {
+      throw createError("the exponent of [%.256s] is out of range".formatted(text));
+    }
+    return number;
+  }
+}

@@ -1,0 +1,80 @@
+package io.cedarline.search.mapping;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.search.mapping.MappingNode.DynamicMode;
+import io.cedarline.search.mapping.MappingNode.ObjectMapping;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Checks one source and maps its new fields. One thread owns an instance. */
+final class SourceValidator implements SourceWalker.Visitor {
+  private static final ErrorType STRICT_DYNAMIC_MAPPING =
+      new ErrorType(400, "strict_dynamic_mapping_exception");
+
+  private final DynamicRules rules;
+  private final MappingParser parser;
+  private final Supplier<MappingNormalizer> normalizerFactory;
+  private final Map<String, MappingNode> addedFields = new HashMap<>();
+  private @Nullable MappingNormalizer extendedMappings;
+
+  SourceValidator(
+      DynamicRules rules, MappingParser parser, Supplier<MappingNormalizer> normalizerFactory) {
+    this.rules = rules;
+    this.parser = parser;
+    this.normalizerFactory = normalizerFactory;
+  }
+
+  @Override
+  public void visitValue(FieldType type, JsonNode value) {
+    try {
+      type.validateValue(value);
+    } catch (CedarlineException e) {
+      throw new CedarlineException(
+          ErrorType.MAPPER_PARSING,
+          "failed to parse field [%s] of type [%s]: %s"
+              .formatted(type.getName(), type.getTypeName(), e.getReason()));
+    }
+  }
+
+  @Override
+  public @Nullable MappingNode resolveUnmapped(
+      ObjectMapping parent, String name, JsonNode value, DynamicMode mode) {
+    String path = parent.prefix() + name;
+    if (mode == DynamicMode.REFUSE) {
+      throw new CedarlineException(
+          STRICT_DYNAMIC_MAPPING,
+          "mapping set to strict, dynamic introduction of [%.256s] is not allowed".formatted(path));
+    }
+    MappingNode added = addedFields.get(path);
+    if (added != null || mode == DynamicMode.IGNORE || value.isNull()) {
+      return added;
+    }
+    // An invalid name is refused before any template's pattern runs on it.
+    ObjectNode definition = rules.createDefinition(path, FieldPaths.split(path).getLast(), value);
+    if (definition == null) {
+      return null;
+    }
+    if (extendedMappings == null) {
+      extendedMappings = normalizerFactory.get();
+    }
+    added = parser.parseNode(path, extendedMappings.mergeField(path, definition));
+    addedFields.put(path, added);
+    return added;
+  }
+
+  @Override
+  public void visitStructureMismatch(String reason) {
+    throw new CedarlineException(ErrorType.MAPPER_PARSING, reason);
+  }
+
+  /** Returns the mappings with the source's new fields, or empty if it has none. */
+  Optional<ObjectNode> getExtendedMappings() {
+    return Optional.ofNullable(extendedMappings).map(MappingNormalizer::build);
+  }
+}

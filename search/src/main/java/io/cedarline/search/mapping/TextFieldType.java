@@ -1,0 +1,109 @@
+package io.cedarline.search.mapping;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cedarline.search.analysis.IndexAnalyzers;
+import io.cedarline.search.parameter.Parameters;
+import java.util.Map;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.index.IndexOptions;
+import org.apache.lucene.index.IndexableFieldType;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+
+/** Analysed text. It has no doc values. */
+public final class TextFieldType extends StringFieldType {
+  // No query reads offsets, so "offsets" indexes the same as "positions".
+  private static final Map<String, IndexOptions> INDEX_OPTIONS =
+      Map.of(
+          "docs", IndexOptions.DOCS,
+          "freqs", IndexOptions.DOCS_AND_FREQS,
+          "positions", IndexOptions.DOCS_AND_FREQS_AND_POSITIONS,
+          "offsets", IndexOptions.DOCS_AND_FREQS_AND_POSITIONS);
+
+  private final Analyzer indexAnalyzer;
+  private final Analyzer searchAnalyzer;
+  private final Analyzer searchQuoteAnalyzer;
+  private final int positionGap;
+  private final IndexableFieldType luceneType;
+
+  TextFieldType(String name, Parameters parameters, IndexAnalyzers analyzers) {
+    super(name, parameters, false);
+    String defaultSearchName = analyzers.isDefined("default_search") ? "default_search" : "default";
+    String searchName =
+        parameters.getString(
+            "search_analyzer", parameters.getString("analyzer", defaultSearchName));
+    indexAnalyzer = analyzers.getAnalyzer(parameters.getString("analyzer", "default"));
+    searchAnalyzer = analyzers.getAnalyzer(searchName);
+    searchQuoteAnalyzer =
+        analyzers.getAnalyzer(parameters.getString("search_quote_analyzer", searchName));
+    positionGap = parameters.getInteger("position_increment_gap", 100, 0, 1_000_000);
+    luceneType =
+        createLuceneType(
+            parameters.getChoice("index_options", "positions", INDEX_OPTIONS),
+            parameters.getBoolean("norms", true),
+            true);
+  }
+
+  @Override
+  public Analyzer getIndexAnalyzer() {
+    return indexAnalyzer;
+  }
+
+  @Override
+  public Analyzer getSearchAnalyzer() {
+    return searchAnalyzer;
+  }
+
+  @Override
+  public Analyzer getSearchQuoteAnalyzer() {
+    return searchQuoteAnalyzer;
+  }
+
+  @Override
+  public boolean hasPositions() {
+    return luceneType.indexOptions() == IndexOptions.DOCS_AND_FREQS_AND_POSITIONS;
+  }
+
+  /** Returns the positions left empty between two values of an array. */
+  public int getPositionGap() {
+    return positionGap;
+  }
+
+  @Override
+  public BytesRef normalize(String text) {
+    return new BytesRef(text);
+  }
+
+  @Override
+  public void requireDocValues() {
+    throw createError(
+        "cannot sort or aggregate on text field [" + getName() + "]; use a keyword field");
+  }
+
+  IndexableFieldType getLuceneType() {
+    return luceneType;
+  }
+
+  @Override
+  boolean needsFieldNameTerm() {
+    return !isIndexed() || luceneType.omitNorms();
+  }
+
+  @Override
+  @Nullable JsonNode getNullValue() {
+    return null;
+  }
+
+  @Override
+  void validateValue(JsonNode value) {
+    String _ = getScalarText(value);
+  }
+
+  @Override
+  void indexValue(JsonNode value, DocumentFields fields) {
+    String text = getScalarText(value);
+    if (isIndexed()) {
+      fields.addText(this, text);
+    }
+  }
+}

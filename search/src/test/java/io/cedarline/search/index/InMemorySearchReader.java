@@ -1,0 +1,106 @@
+package io.cedarline.search.index;
+
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.id.HashRange;
+import io.cedarline.common.json.Json;
+import io.cedarline.search.index.InMemoryCommit.Entry;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Consumer;
+import org.apache.lucene.index.DirectoryReader;
+import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.index.IndexWriter;
+import org.apache.lucene.index.IndexWriterConfig;
+import org.apache.lucene.index.NoMergePolicy;
+import org.apache.lucene.index.NoMergeScheduler;
+import org.apache.lucene.store.ByteBuffersDirectory;
+
+/**
+ * A view of an in-memory index. It builds a real Lucene segment on the first search, so a
+ * simulation pays for Lucene only if it searches. The simulator's thread owns it.
+ */
+final class InMemorySearchReader implements SearchReader {
+  private final List<Entry> entries;
+  private int referenceCount = 1;
+  private IndexReader luceneReader;
+
+  InMemorySearchReader(List<Entry> entries) {
+    this.entries = entries;
+  }
+
+  @Override
+  public boolean tryRetain() {
+    return referenceCount > 0 && ++referenceCount > 0;
+  }
+
+  @Override
+  public void release() {
+    requireRetained();
+    referenceCount--;
+  }
+
+  @Override
+  public IndexReader getLuceneReader() {
+    requireRetained();
+    if (luceneReader == null) {
+      luceneReader = LuceneCalls.call("in memory", this::buildLuceneReader);
+    }
+    return luceneReader;
+  }
+
+  private IndexReader buildLuceneReader() throws IOException {
+    IndexWriterConfig config = new IndexWriterConfig().setCommitOnClose(false);
+    config.setMergePolicy(NoMergePolicy.INSTANCE).setMergeScheduler(NoMergeScheduler.INSTANCE);
+    config.setUseCompoundFile(false);
+    try (IndexWriter writer = new IndexWriter(new ByteBuffersDirectory(), config)) {
+      for (Entry entry : entries) {
+        writer.addDocument(
+            LuceneDocuments.create(entry.schema(), entry.document(), entry.source()));
+      }
+      return DirectoryReader.open(writer);
+    }
+  }
+
+  @Override
+  public int getDocumentCount() {
+    return entries.size();
+  }
+
+  @Override
+  public int getDeletedDocumentCount() {
+    return 0;
+  }
+
+  @Override
+  public List<String> findIdsAtOrBefore(String field, long epochMillis, int maxCount) {
+    requireRetained();
+    return entries.stream()
+        .filter(entry -> hasDateAtOrBefore(entry, field, epochMillis))
+        .limit(maxCount)
+        .map(entry -> entry.document().id())
+        .toList();
+  }
+
+  private static boolean hasDateAtOrBefore(Entry entry, String field, long epochMillis) {
+    return entry
+        .schema()
+        .readDate(field, Json.parseObject(entry.source(), ErrorType.MAPPER_PARSING, "source"))
+        .stream()
+        .anyMatch(date -> date <= epochMillis);
+  }
+
+  @Override
+  public void scanDocuments(HashRange range, Consumer<IndexedDocument> consumer) {
+    requireRetained();
+    entries.stream()
+        .map(Entry::document)
+        .filter(document -> range.contains(document.routingHash()))
+        .forEach(consumer);
+  }
+
+  private void requireRetained() {
+    if (referenceCount == 0) {
+      throw new IllegalStateException("the reader has been released");
+    }
+  }
+}
