@@ -46,6 +46,10 @@ final class Election {
     }
   }
 
+  boolean isInFirstTick() {
+    return elapsedTicks == 0;
+  }
+
   boolean isTimedOut() {
     return elapsedTicks >= timeoutTicks;
   }

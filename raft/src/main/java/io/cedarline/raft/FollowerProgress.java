@@ -140,13 +140,16 @@ final class FollowerProgress {
       startProbing(log.getBaseIndex());
       responseRequired = wasResponseRequired;
     }
-    while (!probing
-        && sentIndex < log.getLastIndex()
-        && inflightBytes < state.config.maxInflightBytes()) {
+    // A learner never campaigns. If it had the most up-to-date log, it would refuse its vote to a
+    // candidate that logged its promotion, and an election that needs every vote could not finish.
+    long limitIndex =
+        log.getMembership().isVoter(follower) ? log.getLastIndex() : log.getCommitIndex();
+    while (!probing && sentIndex < limitIndex && inflightBytes < state.config.maxInflightBytes()) {
       List<LogEntry> entries = log.readEntries(sentIndex + 1, state.config.maxAppendBytes());
       if (entries.isEmpty()) {
         break;
       }
+      entries = entries.subList(0, (int) Math.min(entries.size(), limitIndex - sentIndex));
       sendAppend(entries, currentReadRound);
       long byteCount = 0;
       for (LogEntry entry : entries) {

@@ -33,6 +33,13 @@ final class PreCandidate implements Role {
     return this;
   }
 
+  /** Breaks the tie between pre-votes that start together, which would otherwise split the vote. */
+  boolean hasPrecedenceOver(ReplicaId rival, LogPosition rivalPosition) {
+    return election.isInFirstTick()
+        && state.id.compareTo(rival) < 0
+        && rivalPosition.equals(state.log.getLastPosition());
+  }
+
   @Override
   public Role tick() {
     election.tick();

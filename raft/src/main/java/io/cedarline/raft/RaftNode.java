@@ -53,7 +53,7 @@ public final class RaftNode {
       role = role.handleMessage(sender, message);
       return;
     }
-    if (isIgnored(message)) {
+    if (isIgnored(sender, message)) {
       return;
     }
     if (message.term() > getTerm()) {
@@ -70,10 +70,14 @@ public final class RaftNode {
     }
   }
 
-  /** An active leader is never deposed by a pre-vote, so a removed replica cannot disrupt it. */
-  private boolean isIgnored(RaftMessage message) {
-    return message instanceof RecoveryResponse
-        || (message instanceof VoteRequest request && request.preVote() && role.hasActiveLeader());
+  private boolean isIgnored(ReplicaId sender, RaftMessage message) {
+    if (message instanceof VoteRequest request && request.preVote()) {
+      // A pre-vote never deposes an active leader, so a removed replica cannot disrupt the group.
+      return role.hasActiveLeader()
+          || (role instanceof PreCandidate preCandidate
+              && preCandidate.hasPrecedenceOver(sender, request.lastPosition()));
+    }
+    return message instanceof RecoveryResponse;
   }
 
   private void handleVoteRequest(ReplicaId candidate, VoteRequest request) {

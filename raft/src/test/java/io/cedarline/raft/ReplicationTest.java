@@ -97,6 +97,15 @@ class ReplicationTest {
   }
 
   @Test
+  void simultaneousPreVotesDoNotSplitTheVote() {
+    long term = leader.node.getTerm();
+    leader.crash();
+    first.run(RaftNode::campaign);
+    second.run(RaftNode::campaign);
+    assertThat(group.awaitLeader().node.getTerm()).isEqualTo(term + 1);
+  }
+
+  @Test
   void unacknowledgedBytesAreBounded() {
     List<LogEntry> sent = new ArrayList<>();
     group.dropFilter =
@@ -154,7 +163,7 @@ class ReplicationTest {
   }
 
   @Test
-  void learnerCountsOnlyAfterItsPromotion() {
+  void learnerGetsOnlyCommittedEntriesUntilItsPromotion() {
     ReplicaId learner = group.createReplicaId();
     leader.run(node -> node.proposeMembership(leader.log.getMembership().withLearner(learner)));
     assertThat(leader.node.canChangeMembership()).isFalse();
@@ -164,10 +173,13 @@ class ReplicationTest {
     second.syncStalled = true;
     long index = group.propose(leader);
     group.scheduler.runFor(SECOND);
-    assertThat(group.replicas.get(learner).getDisk().getLastIndex()).isEqualTo(index);
+    assertThat(group.replicas.get(learner).getDisk().getLastIndex()).isEqualTo(index - 1);
+    assertThat(leader.node.getCommitIndex()).isLessThan(index);
+    leader.run(node -> node.proposeMembership(leader.log.getMembership().withVoter(learner)));
+    group.scheduler.runFor(SECOND);
+    assertThat(group.replicas.get(learner).getDisk().getLastIndex()).isEqualTo(index + 1);
     assertThat(leader.node.getCommitIndex()).isLessThan(index);
     first.syncStalled = false;
-    leader.run(node -> node.proposeMembership(leader.log.getMembership().withVoter(learner)));
     group.scheduler.runFor(SECOND);
     assertThat(leader.node.getCommitIndex()).isEqualTo(index + 1);
   }
