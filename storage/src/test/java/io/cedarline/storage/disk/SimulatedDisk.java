@@ -27,6 +27,7 @@ public final class SimulatedDisk implements Disk {
   private final Set<Path> lockedFiles = new HashSet<>();
   private long capacity = UNLIMITED_BYTES;
   private long operationCount;
+  private long readByteCount;
   private long crashOperationNumber = NEVER;
   private boolean nextForceFails;
   private int processNumber;
@@ -60,6 +61,10 @@ public final class SimulatedDisk implements Disk {
   /** Returns the number of modifying operations so far. */
   public synchronized long getOperationCount() {
     return operationCount;
+  }
+
+  public synchronized long getReadByteCount() {
+    return readByteCount;
   }
 
   /** Makes the next {@link DiskFile#force} fail, after which its data never becomes durable. */
@@ -254,6 +259,7 @@ public final class SimulatedDisk implements Disk {
         if (position + length > getSize()) {
           throw new CorruptDataException("[" + path + "] ends before byte " + (position + length));
         }
+        readByteCount += length;
         return file.read((int) position, length);
       }
     }

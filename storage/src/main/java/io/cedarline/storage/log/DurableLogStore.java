@@ -1,0 +1,160 @@
+package io.cedarline.storage.log;
+
+import io.cedarline.common.id.ReplicaId;
+import io.cedarline.common.id.ShardId;
+import io.cedarline.common.runtime.NodeRuntime;
+import io.cedarline.raft.HardState;
+import io.cedarline.raft.Membership;
+import io.cedarline.storage.disk.Disk;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+
+/** The {@link LogStore} in a directory of a {@link Disk}. Thread-safe. */
+public final class DurableLogStore implements LogStore {
+  private static final Duration SPACE_CHECK_INTERVAL = Duration.ofSeconds(1);
+
+  private final Disk.Lock directoryLock;
+  private final UUID diskId;
+  private final DiskStatus diskStatus;
+  private final DiskReserve reserve;
+  private final LogExecutors executors;
+  private final GroupCommitter committer;
+  private final LogCopier copier;
+
+  private DurableLogStore(
+      NodeRuntime runtime,
+      LogDirectory directory,
+      Disk.Lock directoryLock,
+      RestartMarker marker,
+      LogStoreOptions options) {
+    this.directoryLock = directoryLock;
+    LogRecovery recovery =
+        LogRecovery.recover(directory, marker.read(), options, runtime.createRandom());
+    Incarnation incarnation = recovery.incarnation();
+    diskId = incarnation.diskId();
+    diskStatus = recovery.status();
+    reserve = new DiskReserve(directory, options.reserveBytes());
+    Checkpointer checkpointer = new Checkpointer(directory, incarnation, options, reserve);
+    recovery.commit(checkpointer);
+    WriteAheadLog wal = WriteAheadLog.open(directory, options.walBytes(), incarnation.id());
+    RestartMarker.Writer markerWriter = marker.openWriter(incarnation.id());
+    markerWriter.write(recovery.sequence());
+    executors = new LogExecutors(runtime);
+    committer =
+        new GroupCommitter(
+            recovery.registry(), recovery.sequence(), wal, markerWriter, checkpointer, executors);
+    copier = new LogCopier(directory, options, committer, executors);
+    checkSpace();
+  }
+
+  /**
+   * Locks {@code directory} and recovers or creates the store in it. Blocks.
+   *
+   * @throws io.cedarline.common.codec.CorruptDataException if the manifest is lost, so that not
+   *     even the list of groups is known; the node can then only start with an empty directory
+   */
+  public static DurableLogStore open(
+      NodeRuntime runtime,
+      Disk disk,
+      Path directory,
+      RestartMarker marker,
+      LogStoreOptions options) {
+    LogDirectory logDirectory = new LogDirectory(disk, directory);
+    disk.createDirectories(logDirectory.getSegmentsPath());
+    Disk.Lock lock = disk.lock(logDirectory.getLockPath());
+    try {
+      return new DurableLogStore(runtime, logDirectory, lock, marker, options);
+    } catch (RuntimeException e) {
+      lock.close();
+      throw e;
+    }
+  }
+
+  private void checkSpace() {
+    reserve.update();
+    executors.scheduleOnCheckpointThread(SPACE_CHECK_INTERVAL, this::checkSpace);
+  }
+
+  private GroupLog createGroupLog(GroupState state) {
+    return new DurableGroupLog(state, committer, copier);
+  }
+
+  private CompletableFuture<List<GroupLog>> submit(LogRecord record) {
+    CompletableFuture<List<GroupLog>> result = new CompletableFuture<>();
+    committer.submit(
+        record, groups -> result.complete(groups.stream().map(this::createGroupLog).toList()));
+    return result;
+  }
+
+  @Override
+  public UUID getDiskId() {
+    return diskId;
+  }
+
+  @Override
+  public DiskStatus getDiskStatus() {
+    return diskStatus;
+  }
+
+  @Override
+  public SortedMap<ShardId, GroupLog> getGroups() {
+    SortedMap<ShardId, GroupLog> groups = new TreeMap<>();
+    for (GroupState state : committer.callWithRegistry(GroupRegistry::listGroups)) {
+      groups.put(state.getShard(), createGroupLog(state));
+    }
+    return groups;
+  }
+
+  @Override
+  public CompletableFuture<GroupLog> createGroup(
+      ShardId shard, ReplicaId replica, HardState hardState, Membership membership) {
+    LogOutline outline = LogOutline.createEmpty(membership);
+    GroupImage image =
+        new GroupImage(shard, replica, hardState, false, outline, List.of(), List.of());
+    return committer.callWithRegistry(
+        registry -> {
+          if (registry.contains(shard)) {
+            throw new IllegalStateException("the log of shard [" + shard + "] already exists");
+          }
+          return submit(new LogRecord.Put(image, List.of())).thenApply(List::getFirst);
+        });
+  }
+
+  @Override
+  public CompletableFuture<Void> deleteGroup(ShardId shard) {
+    return submit(new LogRecord.Delete(shard)).thenAccept(_ -> {});
+  }
+
+  @Override
+  public CompletableFuture<List<GroupLog>> forkGroup(
+      ShardId parent, long splitIndex, HardState childHardState) {
+    return submit(new LogRecord.Fork(parent, splitIndex, childHardState));
+  }
+
+  @Override
+  public CompletableFuture<GroupLog> installGroup(
+      ShardId shard, ReplicaId replica, HardState hardState, Path directory) {
+    return copier.install(shard, replica, hardState, directory).thenApply(this::createGroupLog);
+  }
+
+  @Override
+  public boolean isOverloaded() {
+    return committer.isOverloaded();
+  }
+
+  @Override
+  public long getUsableBytes() {
+    return reserve.getUsableBytes();
+  }
+
+  @Override
+  public void close() {
+    executors.stop(committer::closeFiles);
+    directoryLock.close();
+  }
+}

@@ -1,0 +1,127 @@
+package io.cedarline.storage.log;
+
+import io.cedarline.common.codec.CorruptDataException;
+import io.cedarline.storage.disk.AtomicFile;
+import io.cedarline.storage.disk.Disk;
+import io.cedarline.storage.log.RestartMarker.Position;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The state that a directory holds, rebuilt in memory for a new incarnation. Recovery reads the
+ * manifest and the write-ahead log, but no segment. It changes nothing that either refers to.
+ *
+ * @param sequence the last batch that the registry includes
+ */
+record LogRecovery(
+    GroupRegistry registry, long sequence, Incarnation incarnation, DiskStatus status) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogRecovery.class);
+
+  static LogRecovery recover(
+      LogDirectory directory,
+      Optional<Position> marker,
+      LogStoreOptions options,
+      RandomGenerator random) {
+    // A killed process may have renamed a manifest into place without syncing the directory.
+    directory.disk().syncDirectory(directory.path());
+    AtomicFile<Manifest> manifestFile = directory.getManifestFile();
+    if (manifestFile.exists()) {
+      return replay(directory, manifestFile.read(), marker, options, generateUuid(random));
+    }
+    if (directory.disk().exists(directory.getWalPath())) {
+      throw new CorruptDataException("[" + manifestFile.path() + "] is missing");
+    }
+    return new LogRecovery(
+        new GroupRegistry(new SegmentTable(directory, 1), options.segmentBytes()),
+        0,
+        new Incarnation(generateUuid(random), 1, generateUuid(random), null),
+        DiskStatus.EMPTY);
+  }
+
+  private static UUID generateUuid(RandomGenerator random) {
+    return new UUID(random.nextLong(), random.nextLong());
+  }
+
+  private static LogRecovery replay(
+      LogDirectory directory,
+      Manifest manifest,
+      Optional<Position> marker,
+      LogStoreOptions options,
+      UUID incarnationId) {
+    Incarnation previous = manifest.incarnation();
+    long number = previous.number() + 1;
+    GroupRegistry registry =
+        new GroupRegistry(new SegmentTable(directory, number), options.segmentBytes());
+    registry.putGroups(manifest.groups(), manifest.segments());
+    WriteAheadLog.Replay replay = WriteAheadLog.replay(directory, manifest, registry::apply);
+    Optional<UUID> predecessorId =
+        marker.filter(position -> isCurrent(previous, replay, position)).map(Position::incarnation);
+    for (GroupState group : registry.listGroups()) {
+      if (predecessorId.isEmpty()) {
+        group.markSuspect();
+      }
+      // An unreadable frame may have held changes of any group.
+      if (replay.damaged() || !hasAllSegments(group)) {
+        LOGGER.error(
+            "The log of shard [{}] is corrupt: {}",
+            group.getShard(),
+            replay.damaged() ? "the write-ahead log is damaged" : "a segment file is incomplete");
+        group.markCorrupt();
+      }
+    }
+    return new LogRecovery(
+        registry,
+        replay.lastSequence(),
+        new Incarnation(previous.diskId(), number, incarnationId, predecessorId.orElse(null)),
+        predecessorId.isPresent() ? DiskStatus.CURRENT : DiskStatus.SUSPECT);
+  }
+
+  private static boolean isCurrent(
+      Incarnation incarnation, WriteAheadLog.Replay replay, Position marker) {
+    if (marker.incarnation().equals(incarnation.id())) {
+      return !replay.damaged() && replay.lastSequence() >= marker.sequence();
+    }
+    return marker.incarnation().equals(incarnation.predecessorId());
+  }
+
+  private static boolean hasAllSegments(GroupState group) {
+    for (GroupState.Slice slice : group.listSlices(0, Long.MAX_VALUE)) {
+      Segment segment = slice.segment();
+      if (segment.getLastIndex() < slice.lastIndex()
+          || !segment.getFile().isPresent(segment.getInfo())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Makes the recovered state durable under the new incarnation, which retires every frame in the
+   * write-ahead log, and deletes the segment files that no group needs.
+   */
+  void commit(Checkpointer checkpointer) {
+    LogDirectory directory = checkpointer.directory();
+    Disk disk = directory.disk();
+    List<Segment> releasedSegments = registry.getSegmentTable().takeReleasedSegments();
+    Set<Path> referencedPaths = new TreeSet<>();
+    for (List<Segment> segments :
+        List.of(releasedSegments, registry.getSegmentTable().listSegments())) {
+      segments.forEach(segment -> referencedPaths.add(segment.getFile().path()));
+    }
+    for (Path path : disk.list(directory.getSegmentsPath())) {
+      if (!referencedPaths.contains(path)) {
+        disk.delete(path);
+      }
+    }
+    checkpointer.writeCheckpoint(registry.captureSnapshot(sequence));
+    // The frames that released these segments may have been only in the page cache until now.
+    releasedSegments.forEach(Segment::delete);
+  }
+}
