@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -92,6 +93,12 @@ public record SourceFilter(boolean enabled, List<String> includes, List<String> 
     return text == null
         ? List.of()
         : Arrays.stream(text.split(",")).map(String::strip).filter(s -> !s.isEmpty()).toList();
+  }
+
+  /** Returns the form that {@link #parse} reads. */
+  public JsonNode toJson() {
+    return Json.MAPPER.valueToTree(
+        enabled ? new TreeMap<>(Map.of("includes", includes, "excludes", excludes)) : false);
   }
 
   public static SourceFilter read(BinaryReader input) {

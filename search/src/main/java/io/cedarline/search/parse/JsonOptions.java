@@ -3,7 +3,6 @@ package io.cedarline.search.parse;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -11,6 +10,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +19,10 @@ import org.jspecify.annotations.Nullable;
  * owns an instance.
  */
 public final class JsonOptions {
+  private static final ErrorType NUMBER_FORMAT = new ErrorType(400, "number_format_exception");
+  private static final Pattern NUMBER =
+      Pattern.compile("\\s*+[+-]?(\\d++\\.?\\d*+|\\.\\d++)([eE][+-]?\\d++)?\\s*+");
+
   private final String subject;
   private final JsonNode object;
   private final ErrorType errorType;
@@ -116,21 +120,19 @@ public final class JsonOptions {
 
   public @Nullable Double findDouble(String key) {
     String text = findString(key);
-    if (text == null) {
-      return null;
+    return text == null ? null : parseNumber("[" + subject + "] [" + key + "]", text);
+  }
+
+  /** Parses a finite number. An error starts with {@code subject}. */
+  public static double parseNumber(String subject, String text) {
+    if (NUMBER.matcher(text).matches()) {
+      double value = Double.parseDouble(text);
+      if (Double.isFinite(value)) {
+        return value;
+      }
     }
-    double value;
-    try {
-      value = new BigDecimal(text.strip()).doubleValue();
-    } catch (NumberFormatException _) {
-      throw new CedarlineException(
-          new ErrorType(400, "number_format_exception"),
-          "[%s] [%s] must be a number, found [%s]".formatted(subject, key, text));
-    }
-    if (!Double.isFinite(value)) {
-      throw createInvalidValueError(key, "a finite number", text);
-    }
-    return value;
+    throw new CedarlineException(
+        NUMBER_FORMAT, "%s must be a finite number, found [%s]".formatted(subject, text));
   }
 
   public double getDouble(String key, double defaultValue) {

@@ -1,0 +1,42 @@
+package io.cedarline.search.compile;
+
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.search.mapping.FieldType;
+import io.cedarline.search.mapping.IndexSchema;
+import java.util.List;
+import org.apache.lucene.search.IndexSearcher;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a query is compiled against.
+ *
+ * @param nowMillis the value of {@code now} in date math, which the coordinator fixes once
+ */
+public record CompileContext(IndexSchema schema, IndexSearcher searcher, long nowMillis) {
+  /** A well-formed request that does not fit the index's mappings. */
+  public static final ErrorType QUERY_SHARD = new ErrorType(400, "query_shard_exception");
+
+  private static final List<String> METADATA_FIELDS =
+      List.of("_id", "_index", "_routing", "_seq_no", "_version", "_field_names", "_ignored");
+
+  /** Returns the type of a field, or null if it is unmapped. A metadata field is an error. */
+  public @Nullable FieldType findField(String name) {
+    FieldType field = schema.findField(name);
+    if (field == null && METADATA_FIELDS.contains(name)) {
+      throw createError("metadata field [" + name + "] is not supported in this query or sort");
+    }
+    return field;
+  }
+
+  public static CedarlineException createError(String reason) {
+    return new CedarlineException(QUERY_SHARD, reason);
+  }
+
+  /** Returns the error for a {@code feature} that the type of {@code field} does not have. */
+  public static CedarlineException createTypeError(FieldType field, String feature) {
+    return createError(
+        "field [%s] of type [%s] does not support %s"
+            .formatted(field.getName(), field.getTypeName(), feature));
+  }
+}

@@ -1,0 +1,114 @@
+package io.cedarline.search.compile;
+
+import io.cedarline.search.query.MatchOptions;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.index.TermStates;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.TermQuery;
+import org.apache.lucene.util.BytesRef;
+
+/**
+ * Builds a {@code cross_fields} query, in which each term may match in any of several fields. The
+ * fields' document frequencies are blended, so that the field where a term is rarest does not win.
+ */
+final class CrossFieldQueryBuilder extends TextQueryBuilder {
+  private final CompileContext context;
+  private final MatchOptions options;
+  private final List<BoostedField> fields;
+  private final boolean lenient;
+  private final float tieBreaker;
+
+  private record FieldTerm(Term term, TermStates states, float boost) {}
+
+  CrossFieldQueryBuilder(
+      CompileContext context,
+      Analyzer analyzer,
+      MatchOptions options,
+      List<BoostedField> fields,
+      boolean lenient,
+      float tieBreaker) {
+    super(context, analyzer, options, fields.getFirst().type(), lenient);
+    this.context = context;
+    this.options = options;
+    this.fields = fields;
+    this.lenient = lenient;
+    this.tieBreaker = tieBreaker;
+  }
+
+  @Override
+  protected Query newTermQuery(Term term, float boost) {
+    return createBlendedQuery(List.of(term.bytes()));
+  }
+
+  @Override
+  protected Query newSynonymQuery(String field, TermAndBoost[] terms) {
+    return createBlendedQuery(Arrays.stream(terms).map(TermAndBoost::term).toList());
+  }
+
+  /** Called for a synonym of several terms, which must match within one field. */
+  @Override
+  protected Query analyzePhrase(String name, TokenStream stream, int slop) throws IOException {
+    List<Query> phrases = new ArrayList<>();
+    for (BoostedField field : fields) {
+      Query phrase =
+          new TextQueryBuilder(context, analyzer, options, field.type(), lenient)
+              .analyzePhrase(field.type().getName(), stream, slop);
+      phrases.add(QueryCompiler.applyBoost(phrase, field.boost()));
+    }
+    return MatchCompiler.combineAlternatives(phrases, tieBreaker);
+  }
+
+  private Query createBlendedQuery(List<BytesRef> terms) {
+    IndexSearcher searcher = context.searcher();
+    List<Query> alternatives = new ArrayList<>();
+    List<FieldTerm> scoredTerms = new ArrayList<>();
+    try {
+      for (BoostedField field : fields) {
+        for (BytesRef term : terms) {
+          Query query = createTermQuery(field.type(), term);
+          if (query instanceof TermQuery termQuery) {
+            TermStates states = TermStates.build(searcher, termQuery.getTerm(), true);
+            scoredTerms.add(new FieldTerm(termQuery.getTerm(), states, field.boost()));
+          } else {
+            alternatives.add(QueryCompiler.applyBoost(query, field.boost()));
+          }
+        }
+      }
+      scoredTerms.removeIf(term -> term.states().docFreq() == 0);
+      alternatives.add(blendTerms(scoredTerms));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return MatchCompiler.combineAlternatives(alternatives, tieBreaker);
+  }
+
+  /**
+   * Gives every term the highest frequency, plus one for each frequency above its own, so that a
+   * tie goes to the field where the term is most common.
+   */
+  private Query blendTerms(List<FieldTerm> terms) throws IOException {
+    NavigableSet<Integer> frequencies = new TreeSet<>();
+    terms.forEach(term -> frequencies.add(term.states().docFreq()));
+    List<Query> queries = new ArrayList<>();
+    for (FieldTerm term : terms) {
+      int frequency = term.states().docFreq();
+      int blended = frequencies.last() + frequencies.tailSet(frequency, false).size();
+      int fieldDocumentCount = context.searcher().getIndexReader().getDocCount(term.term().field());
+      int increase = Math.min(blended, fieldDocumentCount) - frequency;
+      term.states().accumulateStatistics(increase, increase);
+      queries.add(
+          QueryCompiler.applyBoost(new TermQuery(term.term(), term.states()), term.boost()));
+    }
+    return MatchCompiler.combineAlternatives(queries, tieBreaker);
+  }
+}

@@ -1,0 +1,127 @@
+package io.cedarline.search.compile;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cedarline.search.mapping.FieldType;
+import io.cedarline.search.mapping.GeoPointFieldType;
+import io.cedarline.search.mapping.StringFieldType;
+import io.cedarline.search.query.MatchOptions;
+import io.cedarline.search.query.QueryNode;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.core.KeywordAnalyzer;
+import org.apache.lucene.search.DisjunctionMaxQuery;
+import org.apache.lucene.search.MatchAllDocsQuery;
+import org.apache.lucene.search.MatchNoDocsQuery;
+import org.apache.lucene.search.Query;
+
+/** Compiles the match queries: chooses the fields and analyzers, and combines their queries. */
+final class MatchCompiler {
+  private static final Analyzer WHOLE_VALUE_ANALYZER = new KeywordAnalyzer();
+
+  private final CompileContext context;
+  private final MatchOptions options;
+  private final String text;
+  private final boolean lenient;
+  private final float tieBreaker;
+
+  private MatchCompiler(
+      CompileContext context,
+      MatchOptions options,
+      JsonNode text,
+      boolean defaultLenient,
+      float tieBreaker) {
+    this.context = context;
+    this.options = options;
+    this.text = text.asText();
+    this.lenient = options.lenient() == null ? defaultLenient : options.lenient();
+    this.tieBreaker = tieBreaker;
+  }
+
+  static Query compile(CompileContext context, FieldType field, QueryNode.Match match) {
+    return new MatchCompiler(context, match.options(), match.text(), false, 0)
+        .compileGroup(List.of(new BoostedField(field, 1)));
+  }
+
+  static Query compile(CompileContext context, QueryNode.MultiMatch match) {
+    boolean allFields = match.fields().stream().anyMatch(field -> field.pattern().equals("*"));
+    MatchCompiler compiler =
+        new MatchCompiler(context, match.options(), match.text(), allFields, match.tieBreaker());
+    List<BoostedField> fields = compiler.resolveFields(match.fields());
+    List<List<BoostedField>> groups =
+        match.crossFields()
+            ? compiler.groupByAnalyzer(fields)
+            : fields.stream().map(List::of).toList();
+    return combineAlternatives(
+        groups.stream().map(compiler::compileGroup).toList(), match.tieBreaker());
+  }
+
+  static Query combineAlternatives(List<Query> queries, float tieBreaker) {
+    return queries.size() == 1 ? queries.getFirst() : new DisjunctionMaxQuery(queries, tieBreaker);
+  }
+
+  /** The boosts of patterns that name the same field multiply. */
+  private List<BoostedField> resolveFields(List<QueryNode.FieldBoost> patterns) {
+    Map<String, BoostedField> fields = new LinkedHashMap<>();
+    for (QueryNode.FieldBoost pattern : patterns) {
+      for (FieldType field : findFields(pattern.pattern())) {
+        fields.merge(
+            field.getName(),
+            new BoostedField(field, pattern.boost()),
+            (first, second) -> new BoostedField(field, first.boost() * second.boost()));
+      }
+    }
+    return List.copyOf(fields.values());
+  }
+
+  private List<FieldType> findFields(String pattern) {
+    if (!pattern.contains("*")) {
+      FieldType field = context.findField(pattern);
+      return field == null ? List.of() : List.of(field);
+    }
+    return context.schema().findFields(pattern).stream()
+        .filter(field -> field.isIndexed() && !(field instanceof GeoPointFieldType))
+        .toList();
+  }
+
+  private List<List<BoostedField>> groupByAnalyzer(List<BoostedField> fields) {
+    Map<Analyzer, List<BoostedField>> groups = new LinkedHashMap<>();
+    for (BoostedField field : fields) {
+      groups.computeIfAbsent(chooseAnalyzer(field.type()), _ -> new ArrayList<>()).add(field);
+    }
+    return List.copyOf(groups.values());
+  }
+
+  private Analyzer chooseAnalyzer(FieldType field) {
+    if (options.analyzer() != null) {
+      return context.schema().getAnalyzer(options.analyzer());
+    }
+    if (!(field instanceof StringFieldType stringField)) {
+      return WHOLE_VALUE_ANALYZER;
+    }
+    return options.type().isPhrase()
+        ? stringField.getSearchQuoteAnalyzer()
+        : stringField.getSearchAnalyzer();
+  }
+
+  /** Compiles one query over {@code fields}, which share an analyzer. */
+  private Query compileGroup(List<BoostedField> fields) {
+    BoostedField first = fields.getFirst();
+    Analyzer analyzer = chooseAnalyzer(first.type());
+    TextQueryBuilder builder =
+        fields.size() == 1
+            ? new TextQueryBuilder(context, analyzer, options, first.type(), lenient)
+            : new CrossFieldQueryBuilder(context, analyzer, options, fields, lenient, tieBreaker);
+    Query query = builder.buildQuery(text);
+    if (query == null) {
+      query =
+          options.zeroTerms() == MatchOptions.ZeroTerms.ALL
+              ? MatchAllDocsQuery.INSTANCE
+              : MatchNoDocsQuery.INSTANCE;
+    }
+    query = QueryCompiler.applyMinimumShouldMatch(query, options.minimumShouldMatch());
+    return fields.size() == 1 ? QueryCompiler.applyBoost(query, first.boost()) : query;
+  }
+}

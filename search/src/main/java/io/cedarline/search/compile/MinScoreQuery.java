@@ -1,0 +1,98 @@
+package io.cedarline.search.compile;
+
+import java.io.IOException;
+import java.util.Objects;
+import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.ScoreMode;
+import org.apache.lucene.search.Scorer;
+import org.apache.lucene.search.TwoPhaseIterator;
+import org.apache.lucene.search.Weight;
+import org.jspecify.annotations.Nullable;
+
+/** Matches the documents of another query that score at least a minimum, with the same scores. */
+final class MinScoreQuery extends ScoreWrapperQuery {
+  private final float minScore;
+
+  MinScoreQuery(Query innerQuery, float minScore) {
+    super(innerQuery);
+    this.minScore = minScore;
+  }
+
+  @Override
+  Query withInnerQuery(Query newInnerQuery) {
+    return new MinScoreQuery(newInnerQuery, minScore);
+  }
+
+  @Override
+  public Weight createWeight(IndexSearcher searcher, ScoreMode scoreMode, float boost)
+      throws IOException {
+    return wrapWeight(
+        searcher.createWeight(innerQuery, ScoreMode.COMPLETE, boost),
+        (_, scorer) -> new MinScoreScorer(scorer, minScore));
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof MinScoreQuery query
+        && innerQuery.equals(query.innerQuery)
+        && Float.compare(minScore, query.minScore) == 0;
+  }
+
+  @Override
+  public int hashCode() {
+    return Objects.hash(innerQuery, minScore);
+  }
+
+  private static final class MinScoreScorer extends Scorer {
+    /** Scoring costs more than most other checks, so a conjunction runs it last. */
+    private static final float MATCH_COST = 1000;
+
+    private final Scorer inner;
+    private final TwoPhaseIterator matches;
+    private float score;
+
+    MinScoreScorer(Scorer inner, float minScore) {
+      this.inner = inner;
+      matches =
+          new TwoPhaseIterator(inner.iterator()) {
+            @Override
+            public boolean matches() throws IOException {
+              score = inner.score();
+              return score >= minScore;
+            }
+
+            @Override
+            public float matchCost() {
+              return MATCH_COST;
+            }
+          };
+    }
+
+    @Override
+    public int docID() {
+      return inner.docID();
+    }
+
+    @Override
+    public TwoPhaseIterator twoPhaseIterator() {
+      return matches;
+    }
+
+    @Override
+    public DocIdSetIterator iterator() {
+      return TwoPhaseIterator.asDocIdSetIterator(matches);
+    }
+
+    @Override
+    public float score() {
+      return score;
+    }
+
+    @Override
+    public float getMaxScore(int upTo) {
+      return Float.POSITIVE_INFINITY;
+    }
+  }
+}

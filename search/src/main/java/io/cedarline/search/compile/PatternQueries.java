@@ -1,0 +1,91 @@
+package io.cedarline.search.compile;
+
+import io.cedarline.search.mapping.FieldType;
+import io.cedarline.search.mapping.StringFieldType;
+import io.cedarline.search.query.Fuzziness;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.search.AutomatonQuery;
+import org.apache.lucene.search.FuzzyQuery;
+import org.apache.lucene.search.PrefixQuery;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.util.automaton.Automata;
+import org.apache.lucene.util.automaton.Automaton;
+import org.apache.lucene.util.automaton.Operations;
+
+/** Creates the queries that match many terms of a text or keyword field. */
+final class PatternQueries {
+  /** A wildcard, an escaped character, or a run of literal characters. */
+  private static final Pattern WILDCARD_TOKEN =
+      Pattern.compile("\\*+|\\?|\\\\(.)|[^*?\\\\]+|\\\\", Pattern.DOTALL);
+
+  private PatternQueries() {}
+
+  static Query createPrefix(FieldType field, String prefix, boolean caseInsensitive) {
+    StringFieldType stringField = requireStringField(field, "prefix");
+    if (!caseInsensitive) {
+      return new PrefixQuery(new Term(field.getName(), stringField.normalize(prefix)));
+    }
+    return createAutomatonQuery(
+        field, prefix, List.of(createLiteral(stringField, prefix, true), Automata.makeAnyString()));
+  }
+
+  static Query createCaseInsensitiveTerm(FieldType field, String text) {
+    StringFieldType stringField = requireStringField(field, "case-insensitive term");
+    return createAutomatonQuery(field, text, List.of(createLiteral(stringField, text, true)));
+  }
+
+  static Query createWildcard(FieldType field, String pattern, boolean caseInsensitive) {
+    StringFieldType stringField = requireStringField(field, "wildcard");
+    List<Automaton> parts = new ArrayList<>(List.of(Automata.makeEmptyString()));
+    Matcher token = WILDCARD_TOKEN.matcher(pattern);
+    while (token.find()) {
+      parts.add(
+          switch (token.group().charAt(0)) {
+            case '*' -> Automata.makeAnyString();
+            case '?' -> Automata.makeAnyChar();
+            default ->
+                createLiteral(
+                    stringField,
+                    token.group(1) != null ? token.group(1) : token.group(),
+                    caseInsensitive);
+          });
+    }
+    return createAutomatonQuery(field, pattern, parts);
+  }
+
+  static Query createFuzzy(FieldType field, String text, Fuzziness fuzziness) {
+    return new FuzzyQuery(
+        new Term(field.getName(), requireStringField(field, "fuzzy").normalize(text)),
+        fuzziness.computeMaxEdits(text),
+        fuzziness.prefixLength(),
+        fuzziness.maxExpansions(),
+        fuzziness.transpositions());
+  }
+
+  private static Automaton createLiteral(
+      StringFieldType field, String text, boolean caseInsensitive) {
+    String normalized = field.normalize(text).utf8ToString();
+    return caseInsensitive
+        ? Automata.makeCaseInsensitiveString(normalized)
+        : Automata.makeString(normalized);
+  }
+
+  private static Query createAutomatonQuery(FieldType field, String label, List<Automaton> parts) {
+    return new AutomatonQuery(
+        new Term(field.getName(), label),
+        Operations.determinize(
+            Operations.concatenate(parts), Operations.DEFAULT_DETERMINIZE_WORK_LIMIT));
+  }
+
+  private static StringFieldType requireStringField(FieldType field, String queryType) {
+    if (!(field instanceof StringFieldType stringField)) {
+      throw CompileContext.createTypeError(field, queryType + " queries");
+    }
+    stringField.requireIndexed();
+    return stringField;
+  }
+}

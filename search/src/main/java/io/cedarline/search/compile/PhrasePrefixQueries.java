@@ -1,0 +1,79 @@
+package io.cedarline.search.compile;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
+import org.apache.lucene.analysis.tokenattributes.TermToBytesRefAttribute;
+import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.index.MultiTerms;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.index.Terms;
+import org.apache.lucene.index.TermsEnum;
+import org.apache.lucene.search.MatchNoDocsQuery;
+import org.apache.lucene.search.MultiPhraseQuery;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.StringHelper;
+
+/** Creates a phrase whose last position matches the first indexed terms that extend it. */
+final class PhrasePrefixQueries {
+  private PhrasePrefixQueries() {}
+
+  /** {@code stream} must have at least one token. */
+  static Query createQuery(
+      IndexReader reader, String field, TokenStream stream, int slop, int maxExpansions)
+      throws IOException {
+    NavigableMap<Integer, List<Term>> positions = readPositions(field, stream);
+    Map.Entry<Integer, List<Term>> last = positions.pollLastEntry();
+    SortedSet<Term> expansions = new TreeSet<>();
+    for (Term prefix : last.getValue()) {
+      addExpansions(reader, prefix, expansions, maxExpansions);
+    }
+    if (expansions.isEmpty()) {
+      return MatchNoDocsQuery.INSTANCE;
+    }
+    MultiPhraseQuery.Builder builder = new MultiPhraseQuery.Builder().setSlop(slop);
+    positions.forEach((position, terms) -> builder.add(terms.toArray(Term[]::new), position));
+    return builder.add(expansions.toArray(Term[]::new), last.getKey()).build();
+  }
+
+  private static NavigableMap<Integer, List<Term>> readPositions(String field, TokenStream stream)
+      throws IOException {
+    TermToBytesRefAttribute term = stream.getAttribute(TermToBytesRefAttribute.class);
+    PositionIncrementAttribute increment = stream.getAttribute(PositionIncrementAttribute.class);
+    NavigableMap<Integer, List<Term>> positions = new TreeMap<>();
+    int position = -1;
+    stream.reset();
+    while (stream.incrementToken()) {
+      position += increment.getPositionIncrement();
+      positions
+          .computeIfAbsent(position, _ -> new ArrayList<>())
+          .add(new Term(field, term.getBytesRef()));
+    }
+    return positions;
+  }
+
+  private static void addExpansions(
+      IndexReader reader, Term prefix, SortedSet<Term> expansions, int maxExpansions)
+      throws IOException {
+    Terms terms = MultiTerms.getTerms(reader, prefix.field());
+    TermsEnum iterator = terms == null ? TermsEnum.EMPTY : terms.iterator();
+    if (iterator.seekCeil(prefix.bytes()) == TermsEnum.SeekStatus.END) {
+      return;
+    }
+    BytesRef term = iterator.term();
+    while (term != null
+        && StringHelper.startsWith(term, prefix.bytes())
+        && expansions.size() < maxExpansions) {
+      expansions.add(new Term(prefix.field(), term));
+      term = iterator.next();
+    }
+  }
+}

@@ -1,0 +1,194 @@
+package io.cedarline.search.compile;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cedarline.search.mapping.FieldType;
+import io.cedarline.search.mapping.GeoPointFieldType;
+import io.cedarline.search.mapping.MetadataFields;
+import io.cedarline.search.query.MinimumShouldMatch;
+import io.cedarline.search.query.QueryNode;
+import io.cedarline.search.query.ScoreFunction;
+import java.util.List;
+import java.util.function.Function;
+import org.apache.lucene.queries.function.FunctionScoreQuery;
+import org.apache.lucene.search.BooleanClause.Occur;
+import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.BoostQuery;
+import org.apache.lucene.search.ConstantScoreQuery;
+import org.apache.lucene.search.DisjunctionMaxQuery;
+import org.apache.lucene.search.MatchAllDocsQuery;
+import org.apache.lucene.search.MatchNoDocsQuery;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.TermInSetQuery;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+
+/** Compiles query trees. A query on an unmapped field matches nothing. */
+public final class QueryCompiler {
+  private final CompileContext context;
+
+  public QueryCompiler(CompileContext context) {
+    this.context = context;
+  }
+
+  public Query compile(QueryNode node) {
+    return switch (node) {
+      case QueryNode.MatchAll _ -> MatchAllDocsQuery.INSTANCE;
+      case QueryNode.MatchNone _ -> MatchNoDocsQuery.INSTANCE;
+      case QueryNode.Boost boost -> applyBoost(compile(boost.query()), boost.boost());
+      case QueryNode.Bool bool -> compileBool(bool);
+      case QueryNode.DisMax disMax ->
+          new DisjunctionMaxQuery(
+              disMax.queries().stream().map(this::compile).toList(), disMax.tieBreaker());
+      case QueryNode.ConstantScore constant -> new ConstantScoreQuery(compile(constant.filter()));
+      case QueryNode.Boosting boosting ->
+          FunctionScoreQuery.boostByQuery(
+              compile(boosting.positive()), compile(boosting.negative()), boosting.negativeBoost());
+      case QueryNode.FunctionScore functionScore -> compileFunctionScore(functionScore);
+      case QueryNode.Term term -> compileTerm(term);
+      case QueryNode.Terms terms -> compileTerms(terms);
+      case QueryNode.Range range -> compileOnField(range.field(), f -> compileRange(f, range));
+      case QueryNode.Exists exists ->
+          exists.fieldPattern().equals(MetadataFields.ID)
+              ? MatchAllDocsQuery.INSTANCE
+              : context.schema().createExistsQuery(exists.fieldPattern());
+      case QueryNode.Prefix(String name, String prefix, boolean caseInsensitive) ->
+          compileOnField(name, f -> PatternQueries.createPrefix(f, prefix, caseInsensitive));
+      case QueryNode.Wildcard(String name, String pattern, boolean caseInsensitive) ->
+          compileOnField(name, f -> PatternQueries.createWildcard(f, pattern, caseInsensitive));
+      case QueryNode.Fuzzy fuzzy ->
+          compileOnField(
+              fuzzy.field(), f -> PatternQueries.createFuzzy(f, fuzzy.text(), fuzzy.fuzziness()));
+      case QueryNode.Match match ->
+          match.field().equals(MetadataFields.ID)
+              ? createIdQuery(List.of(match.text()))
+              : compileOnField(match.field(), f -> MatchCompiler.compile(context, f, match));
+      case QueryNode.MultiMatch multiMatch -> MatchCompiler.compile(context, multiMatch);
+      case QueryNode.GeoDistance geo ->
+          compileOnGeoField(
+              geo.field(),
+              geo.ignoreUnmapped(),
+              field -> field.createDistanceQuery(geo.center(), geo.meters()));
+      case QueryNode.GeoBoundingBox box ->
+          compileOnGeoField(
+              box.field(),
+              box.ignoreUnmapped(),
+              field ->
+                  field.createBoundingBoxQuery(
+                      box.bottomRight().latitude(),
+                      box.topLeft().latitude(),
+                      box.topLeft().longitude(),
+                      box.bottomRight().longitude()));
+    };
+  }
+
+  /** Returns the documents of {@code query} that score at least {@code minScore}. */
+  public static Query applyMinScore(Query query, float minScore) {
+    return new MinScoreQuery(query, minScore);
+  }
+
+  static Query applyBoost(Query query, float boost) {
+    return boost == 1 ? query : new BoostQuery(query, boost);
+  }
+
+  /** Applies {@code minimum} to the optional clauses of {@code query}, if it is a Boolean query. */
+  static Query applyMinimumShouldMatch(Query query, @Nullable MinimumShouldMatch minimum) {
+    if (minimum == null || !(query instanceof BooleanQuery bool)) {
+      return query;
+    }
+    return new BooleanQuery.Builder()
+        .add(bool.clauses())
+        .setMinimumNumberShouldMatch(
+            minimum.computeRequiredCount(bool.getClauses(Occur.SHOULD).size()))
+        .build();
+  }
+
+  private Query compileOnField(String name, Function<FieldType, Query> compiler) {
+    FieldType field = context.findField(name);
+    return field == null ? MatchNoDocsQuery.INSTANCE : compiler.apply(field);
+  }
+
+  private Query compileOnGeoField(
+      String name, boolean ignoreUnmapped, Function<GeoPointFieldType, Query> compiler) {
+    return switch (context.findField(name)) {
+      case null -> {
+        if (!ignoreUnmapped) {
+          throw CompileContext.createError("failed to find geo field [" + name + "]");
+        }
+        yield MatchNoDocsQuery.INSTANCE;
+      }
+      case GeoPointFieldType field -> compiler.apply(field);
+      case FieldType field -> throw CompileContext.createTypeError(field, "geo queries");
+    };
+  }
+
+  private Query compileBool(QueryNode.Bool bool) {
+    boolean hasPositiveClause =
+        !(bool.must().isEmpty() && bool.filter().isEmpty() && bool.should().isEmpty());
+    if (!hasPositiveClause && bool.mustNot().isEmpty()) {
+      return MatchAllDocsQuery.INSTANCE;
+    }
+    BooleanQuery.Builder builder = new BooleanQuery.Builder();
+    bool.must().forEach(clause -> builder.add(compile(clause), Occur.MUST));
+    bool.filter().forEach(clause -> builder.add(compile(clause), Occur.FILTER));
+    bool.should().forEach(clause -> builder.add(compile(clause), Occur.SHOULD));
+    bool.mustNot().forEach(clause -> builder.add(compile(clause), Occur.MUST_NOT));
+    if (!hasPositiveClause) {
+      builder.add(MatchAllDocsQuery.INSTANCE, Occur.FILTER);
+    }
+    return applyMinimumShouldMatch(builder.build(), bool.minimumShouldMatch());
+  }
+
+  private Query compileFunctionScore(QueryNode.FunctionScore node) {
+    Query query = compile(node.query());
+    if (!node.functions().isEmpty()) {
+      query =
+          new ScoreFunctionsQuery(
+              query, node, node.functions().stream().map(this::compileFunction).toList());
+    }
+    Float minScore = node.minScore();
+    return minScore == null ? query : applyMinScore(query, minScore);
+  }
+
+  private ScoreFunctionsQuery.CompiledFunction compileFunction(ScoreFunction function) {
+    QueryNode filter = function.filter();
+    return new ScoreFunctionsQuery.CompiledFunction(
+        filter == null ? MatchAllDocsQuery.INSTANCE : compile(filter),
+        function.weight(),
+        ScoreSources.compile(context, function.source()));
+  }
+
+  private Query compileTerm(QueryNode.Term term) {
+    if (term.field().equals(MetadataFields.ID) && !term.caseInsensitive()) {
+      return createIdQuery(List.of(term.value()));
+    }
+    return compileOnField(
+        term.field(),
+        field ->
+            term.caseInsensitive()
+                ? PatternQueries.createCaseInsensitiveTerm(field, term.value().asText())
+                : field.createTermQuery(term.value(), context.nowMillis()));
+  }
+
+  private Query compileTerms(QueryNode.Terms terms) {
+    if (terms.values().isEmpty()) {
+      return MatchNoDocsQuery.INSTANCE;
+    }
+    if (terms.field().equals(MetadataFields.ID)) {
+      return createIdQuery(terms.values());
+    }
+    return compileOnField(
+        terms.field(), field -> field.createTermsQuery(terms.values(), context.nowMillis()));
+  }
+
+  private static Query createIdQuery(List<JsonNode> ids) {
+    return new TermInSetQuery(
+        MetadataFields.ID, ids.stream().map(id -> new BytesRef(id.asText())).toList());
+  }
+
+  private Query compileRange(FieldType field, QueryNode.Range range) {
+    if (range.bounds().lower() == null && range.bounds().upper() == null) {
+      return context.schema().createExistsQuery(field.getName());
+    }
+    return field.createRangeQuery(range.bounds(), context.nowMillis());
+  }
+}

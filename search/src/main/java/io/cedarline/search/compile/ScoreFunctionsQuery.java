@@ -1,0 +1,152 @@
+package io.cedarline.search.compile;
+
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.search.query.QueryNode;
+import io.cedarline.search.query.ScoreFunction;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.search.FilterScorer;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.ScoreMode;
+import org.apache.lucene.search.Scorer;
+import org.apache.lucene.search.TwoPhaseIterator;
+import org.apache.lucene.search.Weight;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@code function_score} query. Lucene's equivalent is not used because it applies a boost
+ * after the functions, where OpenSearch applies it to the inner query, and hides invalid scores.
+ */
+final class ScoreFunctionsQuery extends ScoreWrapperQuery {
+  record CompiledFunction(Query filter, float weight, DocumentValues values) {}
+
+  private record SegmentFunction(Scorer filter, float weight, DocumentValues.Segment values) {
+    boolean matches(int document) throws IOException {
+      TwoPhaseIterator twoPhase = filter.twoPhaseIterator();
+      DocIdSetIterator candidates = twoPhase == null ? filter.iterator() : twoPhase.approximation();
+      if (candidates.docID() < document) {
+        candidates.advance(document);
+      }
+      return candidates.docID() == document && (twoPhase == null || twoPhase.matches());
+    }
+  }
+
+  private final QueryNode.FunctionScore definition;
+  private final List<CompiledFunction> functions;
+
+  ScoreFunctionsQuery(
+      Query innerQuery, QueryNode.FunctionScore definition, List<CompiledFunction> functions) {
+    super(innerQuery);
+    this.definition = definition;
+    this.functions = functions;
+  }
+
+  @Override
+  Query withInnerQuery(Query newInnerQuery) {
+    return new ScoreFunctionsQuery(newInnerQuery, definition, functions);
+  }
+
+  @Override
+  public Weight createWeight(IndexSearcher searcher, ScoreMode scoreMode, float boost)
+      throws IOException {
+    if (!scoreMode.needsScores()) {
+      return searcher.createWeight(innerQuery, scoreMode, 1);
+    }
+    List<Weight> filters = new ArrayList<>();
+    for (CompiledFunction function : functions) {
+      Query filter = searcher.rewrite(function.filter());
+      filters.add(searcher.createWeight(filter, ScoreMode.COMPLETE_NO_SCORES, 1));
+    }
+    return wrapWeight(
+        searcher.createWeight(innerQuery, ScoreMode.COMPLETE, boost),
+        (leaf, scorer) -> new FunctionScorer(scorer, openFunctions(leaf, filters)));
+  }
+
+  private List<SegmentFunction> openFunctions(LeafReaderContext leaf, List<Weight> filters)
+      throws IOException {
+    List<SegmentFunction> opened = new ArrayList<>();
+    for (int i = 0; i < functions.size(); i++) {
+      Scorer filter = filters.get(i).scorer(leaf);
+      if (filter != null) {
+        CompiledFunction function = functions.get(i);
+        opened.add(
+            new SegmentFunction(
+                filter, function.weight(), function.values().openSegment(leaf.reader())));
+      }
+    }
+    return opened;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof ScoreFunctionsQuery query
+        && innerQuery.equals(query.innerQuery)
+        && definition.equals(query.definition);
+  }
+
+  @Override
+  public int hashCode() {
+    return Objects.hash(innerQuery, definition.functions().size());
+  }
+
+  private final class FunctionScorer extends FilterScorer {
+    private final List<SegmentFunction> segmentFunctions;
+    private int scoredDocument = -1;
+    private float score;
+
+    FunctionScorer(Scorer inner, List<SegmentFunction> segmentFunctions) {
+      super(inner);
+      this.segmentFunctions = segmentFunctions;
+    }
+
+    /** A filter can confirm a match only once per document, so the score is kept. */
+    @Override
+    public float score() throws IOException {
+      if (scoredDocument != docID()) {
+        scoredDocument = docID();
+        double value = Math.min(combineFunctions(scoredDocument), definition.maxBoost());
+        score = (float) definition.boostMode().combine(in.score(), value);
+        if (score < 0 || Float.isNaN(score)) {
+          throw new CedarlineException(
+              ErrorType.ILLEGAL_ARGUMENT, "[function_score] computed the invalid score " + score);
+        }
+      }
+      return score;
+    }
+
+    /** Returns 1 if no function applies to {@code document}. */
+    private double combineFunctions(int document) throws IOException {
+      ScoreFunction.ScoreMode mode = definition.scoreMode();
+      boolean found = false;
+      double result = 1;
+      double weightSum = 0;
+      for (SegmentFunction function : segmentFunctions) {
+        if (function.matches(document)) {
+          double value = function.weight() * function.values().getValue(document);
+          result = found ? mode.combine(result, value) : value;
+          weightSum += function.weight();
+          found = true;
+          if (mode == ScoreFunction.ScoreMode.FIRST) {
+            break;
+          }
+        }
+      }
+      return switch (mode) {
+        case SUM -> weightSum == 0 ? 1 : result;
+        case AVG -> weightSum == 0 ? 1 : result / weightSum;
+        case MULTIPLY, FIRST, MAX, MIN -> result;
+      };
+    }
+
+    @Override
+    public float getMaxScore(int upTo) {
+      return Float.POSITIVE_INFINITY;
+    }
+  }
+}

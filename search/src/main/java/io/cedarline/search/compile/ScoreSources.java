@@ -1,0 +1,196 @@
+package io.cedarline.search.compile;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.runtime.TimeValues;
+import io.cedarline.search.mapping.DateFieldType;
+import io.cedarline.search.mapping.FieldType;
+import io.cedarline.search.mapping.GeoPoint;
+import io.cedarline.search.mapping.GeoPointFieldType;
+import io.cedarline.search.mapping.KeywordFieldType;
+import io.cedarline.search.mapping.MetadataFields;
+import io.cedarline.search.mapping.NumberFieldType;
+import io.cedarline.search.mapping.NumericFieldType;
+import io.cedarline.search.parse.JsonOptions;
+import io.cedarline.search.query.DistanceUnit;
+import io.cedarline.search.query.MultiValueMode;
+import io.cedarline.search.query.ScoreFunction;
+import java.util.SplittableRandom;
+import java.util.function.LongToDoubleFunction;
+import java.util.function.ToDoubleFunction;
+import org.apache.lucene.index.DocValues;
+import org.apache.lucene.index.SortedSetDocValues;
+import org.apache.lucene.util.StringHelper;
+
+/** Compiles the functions of a {@code function_score} query. */
+final class ScoreSources {
+  private ScoreSources() {}
+
+  static DocumentValues compile(CompileContext context, ScoreFunction.Source source) {
+    return switch (source) {
+      case ScoreFunction.One _ -> _ -> _ -> 1;
+      case ScoreFunction.FieldValueFactor factor -> compileFieldValueFactor(context, factor);
+      case ScoreFunction.RandomScore random -> compileRandomScore(context, random);
+      case ScoreFunction.Decay decay -> compileDecay(context, decay);
+    };
+  }
+
+  private static DocumentValues compileFieldValueFactor(
+      CompileContext context, ScoreFunction.FieldValueFactor function) {
+    double missing = function.missing() == null ? Double.NaN : function.missing();
+    FieldType field = context.findField(function.field());
+    DocumentValues values =
+        switch (field) {
+          case null -> {
+            if (function.missing() == null) {
+              throw createUnmappedError(function.field(), "field_value_factor");
+            }
+            yield _ -> _ -> missing;
+          }
+          case NumericFieldType numeric -> {
+            numeric.requireDocValues();
+            yield DocumentValues.fromField(
+                numeric.getName(), numeric::decode, MultiValueMode.MIN, missing);
+          }
+          default -> throw CompileContext.createTypeError(field, "[field_value_factor]");
+        };
+    return reader -> {
+      DocumentValues.Segment segment = values.openSegment(reader);
+      return document -> applyFactor(function, segment.getValue(document));
+    };
+  }
+
+  private static double applyFactor(ScoreFunction.FieldValueFactor function, double value) {
+    if (Double.isNaN(value)) {
+      throw new CedarlineException(
+          ErrorType.ILLEGAL_ARGUMENT,
+          "[field_value_factor] requires [missing], because a document has no value for field [%s]"
+              .formatted(function.field()));
+    }
+    double result = function.modifier().apply(value * function.factor());
+    if (result < 0) {
+      throw new CedarlineException(
+          ErrorType.ILLEGAL_ARGUMENT,
+          "[field_value_factor] must not be negative, but is [%s] for the value [%s] of field [%s]"
+              .formatted(result, value, function.field()));
+    }
+    return result;
+  }
+
+  /** The value depends only on the seed and the document, so that all replicas agree on it. */
+  private static DocumentValues compileRandomScore(
+      CompileContext context, ScoreFunction.RandomScore function) {
+    long salt =
+        new SplittableRandom(function.seed() == null ? context.nowMillis() : function.seed())
+            .nextLong();
+    LongToDoubleFunction toUnitInterval = key -> new SplittableRandom(key ^ salt).nextFloat();
+    double missing = toUnitInterval.applyAsDouble(0);
+    String metadataField =
+        switch (function.field()) {
+          case MetadataFields.ID -> MetadataFields.ROUTING_HASH;
+          case "_seq_no" -> MetadataFields.SEQ_NO;
+          default -> null;
+        };
+    if (metadataField != null) {
+      return DocumentValues.fromField(metadataField, toUnitInterval, MultiValueMode.MIN, missing);
+    }
+    FieldType field = context.findField(function.field());
+    if (field == null) {
+      throw createUnmappedError(function.field(), "random_score");
+    }
+    field.requireDocValues();
+    if (!(field instanceof KeywordFieldType)) {
+      return DocumentValues.fromField(field.getName(), toUnitInterval, MultiValueMode.MIN, missing);
+    }
+    return reader -> {
+      SortedSetDocValues values = DocValues.getSortedSet(reader, field.getName());
+      return document ->
+          values.advanceExact(document)
+              ? toUnitInterval.applyAsDouble(
+                  StringHelper.murmurhash3_x86_32(values.lookupOrd(values.nextOrd()), 0))
+              : missing;
+    };
+  }
+
+  private static DocumentValues compileDecay(CompileContext context, ScoreFunction.Decay decay) {
+    FieldType field = context.findField(decay.field());
+    return switch (field) {
+      case null ->
+          throw new CedarlineException(ErrorType.PARSING, "unknown field [" + decay.field() + "]");
+      case NumberFieldType number -> {
+        double origin = parseNumber(requireOrigin(decay).asText());
+        yield createDecay(
+            field,
+            decay,
+            value -> Math.abs(number.decode(value) - origin),
+            ScoreSources::parseNumber);
+      }
+      case DateFieldType date -> {
+        double origin =
+            decay.origin() == null
+                ? context.nowMillis()
+                : date.parseDateMath(decay.origin(), context.nowMillis());
+        yield createDecay(
+            field,
+            decay,
+            value -> Math.abs(date.decode(value) - origin),
+            text -> TimeValues.parse("scale or offset", text).toMillis());
+      }
+      case GeoPointFieldType _ -> {
+        GeoPoint origin = GeoPoint.parse(requireOrigin(decay));
+        yield createDecay(
+            field,
+            decay,
+            value -> DocumentValues.measureMeters(origin, value),
+            DistanceUnit.METERS::parseMeters);
+      }
+      default ->
+          throw new CedarlineException(
+              ErrorType.PARSING,
+              CompileContext.createTypeError(field, "decay functions").getReason());
+    };
+  }
+
+  private static DocumentValues createDecay(
+      FieldType field,
+      ScoreFunction.Decay decay,
+      LongToDoubleFunction distance,
+      ToDoubleFunction<String> distanceParser) {
+    field.requireDocValues();
+    double scale = distanceParser.applyAsDouble(decay.scale());
+    double offset = decay.offset() == null ? 0 : distanceParser.applyAsDouble(decay.offset());
+    if (scale <= 0 || offset < 0) {
+      throw CompileContext.createError(
+          "a decay function requires [scale] > 0 and [offset] >= 0, found %s and %s"
+              .formatted(scale, offset));
+    }
+    DocumentValues distances =
+        DocumentValues.fromField(
+            field.getName(),
+            value -> Math.max(0, distance.applyAsDouble(value) - offset),
+            decay.mode(),
+            0);
+    return reader -> {
+      DocumentValues.Segment segment = distances.openSegment(reader);
+      return document -> decay.curve().evaluate(segment.getValue(document) / scale, decay.decay());
+    };
+  }
+
+  private static JsonNode requireOrigin(ScoreFunction.Decay decay) {
+    if (decay.origin() == null) {
+      throw new CedarlineException(
+          ErrorType.PARSING, "a decay function on field [" + decay.field() + "] requires [origin]");
+    }
+    return decay.origin();
+  }
+
+  private static double parseNumber(String text) {
+    return JsonOptions.parseNumber("[origin], [scale] or [offset]", text);
+  }
+
+  private static CedarlineException createUnmappedError(String field, String function) {
+    return CompileContext.createError(
+        "[%s] refers to the unmapped field [%s]".formatted(function, field));
+  }
+}

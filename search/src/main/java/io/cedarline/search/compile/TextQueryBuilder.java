@@ -1,0 +1,196 @@
+package io.cedarline.search.compile;
+
+import com.fasterxml.jackson.databind.node.TextNode;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.search.mapping.FieldType;
+import io.cedarline.search.mapping.StringFieldType;
+import io.cedarline.search.mapping.TextFieldType;
+import io.cedarline.search.query.Fuzziness;
+import io.cedarline.search.query.MatchOptions;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.function.Supplier;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.search.BooleanClause;
+import org.apache.lucene.search.BooleanClause.Occur;
+import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.MatchNoDocsQuery;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.TermQuery;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.QueryBuilder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns text into a query on one field. Lucene's builder handles positions, synonyms and token
+ * graphs; this one adds field types, fuzziness and prefixes. An instance builds one query.
+ */
+class TextQueryBuilder extends QueryBuilder {
+  private final CompileContext context;
+  private final MatchOptions options;
+  private final FieldType field;
+  private final boolean lenient;
+  private @Nullable LastTerm lastTerm;
+
+  private record LastTerm(String text, Query query) {}
+
+  TextQueryBuilder(
+      CompileContext context,
+      Analyzer analyzer,
+      MatchOptions options,
+      FieldType field,
+      boolean lenient) {
+    super(analyzer);
+    this.context = context;
+    this.options = options;
+    this.field = field;
+    this.lenient = lenient;
+    setAutoGenerateMultiTermSynonymsPhraseQuery(options.synonymPhrases() && hasPositions(field));
+  }
+
+  private static boolean hasPositions(FieldType field) {
+    return field instanceof StringFieldType stringField && stringField.hasPositions();
+  }
+
+  /** Returns null if analysis leaves no terms. */
+  final @Nullable Query buildQuery(String text) {
+    String name = field.getName();
+    Occur occur = options.operator() == MatchOptions.Operator.AND ? Occur.MUST : Occur.SHOULD;
+    return switch (options.type()) {
+      case BOOLEAN -> createBooleanQuery(name, text, occur);
+      case BOOLEAN_PREFIX -> {
+        Query query = createBooleanQuery(name, text, occur);
+        yield query != null && endsInToken(text) ? replaceLastTermWithPrefix(query) : query;
+      }
+      case PHRASE -> createPhraseQuery(name, text, options.slop());
+      case PHRASE_PREFIX ->
+          field instanceof TextFieldType
+              ? createPhraseQuery(name, text, options.slop())
+              : rejectUnlessLenient(field, "phrase prefix queries");
+    };
+  }
+
+  /** A word that a separator follows is complete, so it is not a prefix. */
+  private boolean endsInToken(String text) {
+    try (TokenStream stream = analyzer.tokenStream(field.getName(), text)) {
+      OffsetAttribute offsets = stream.addAttribute(OffsetAttribute.class);
+      stream.reset();
+      int lastTokenEnd = 0;
+      while (stream.incrementToken()) {
+        lastTokenEnd = offsets.endOffset();
+      }
+      stream.end();
+      return lastTokenEnd == offsets.endOffset();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Leaves {@code query} unchanged if its last position holds synonyms. */
+  private Query replaceLastTermWithPrefix(Query query) {
+    LastTerm last = lastTerm;
+    if (last == null) {
+      return query;
+    }
+    Supplier<Query> prefix = () -> PatternQueries.createPrefix(field, last.text(), false);
+    if (query.equals(last.query())) {
+      return createLeniently(prefix);
+    }
+    if (!(query instanceof BooleanQuery bool)
+        || bool.clauses().isEmpty()
+        || !bool.clauses().getLast().query().equals(last.query())) {
+      return query;
+    }
+    List<BooleanClause> clauses = bool.clauses();
+    return new BooleanQuery.Builder()
+        .add(clauses.subList(0, clauses.size() - 1))
+        .add(createLeniently(prefix), clauses.getLast().occur())
+        .build();
+  }
+
+  @Override
+  protected Query newTermQuery(Term term, float boost) {
+    Query query = createTermQuery(field, term.bytes());
+    if (options.type() == MatchOptions.Type.BOOLEAN_PREFIX) {
+      lastTerm = new LastTerm(term.text(), query);
+    }
+    return query;
+  }
+
+  final Query createTermQuery(FieldType target, BytesRef term) {
+    return createLeniently(
+        () -> {
+          Fuzziness fuzziness = options.fuzziness();
+          if (fuzziness != null) {
+            return PatternQueries.createFuzzy(target, term.utf8ToString(), fuzziness);
+          }
+          if (target instanceof TextFieldType textField) {
+            textField.requireIndexed();
+            return new TermQuery(new Term(target.getName(), term));
+          }
+          return target.createTermQuery(TextNode.valueOf(term.utf8ToString()), context.nowMillis());
+        });
+  }
+
+  @Override
+  protected Query analyzeTerm(String name, TokenStream stream) throws IOException {
+    return isPhrasePrefix() ? analyzePhrasePrefix(stream, 0) : super.analyzeTerm(name, stream);
+  }
+
+  @Override
+  protected Query analyzeBoolean(String name, TokenStream stream) throws IOException {
+    return isPhrasePrefix() ? analyzePhrasePrefix(stream, 0) : super.analyzeBoolean(name, stream);
+  }
+
+  @Override
+  protected Query analyzePhrase(String name, TokenStream stream, int slop) throws IOException {
+    if (!hasPositions(field)) {
+      return rejectUnlessLenient(field, "phrase queries, because it has no positions");
+    }
+    return isPhrasePrefix()
+        ? analyzePhrasePrefix(stream, slop)
+        : super.analyzePhrase(name, stream, slop);
+  }
+
+  @Override
+  protected Query analyzeMultiPhrase(String name, TokenStream stream, int slop) throws IOException {
+    return isPhrasePrefix() || !hasPositions(field)
+        ? analyzePhrase(name, stream, slop)
+        : super.analyzeMultiPhrase(name, stream, slop);
+  }
+
+  private boolean isPhrasePrefix() {
+    return options.type() == MatchOptions.Type.PHRASE_PREFIX;
+  }
+
+  private Query analyzePhrasePrefix(TokenStream stream, int slop) throws IOException {
+    return PhrasePrefixQueries.createQuery(
+        context.searcher().getIndexReader(),
+        field.getName(),
+        stream,
+        slop,
+        options.maxExpansions());
+  }
+
+  private Query rejectUnlessLenient(FieldType target, String feature) {
+    if (!lenient) {
+      throw CompileContext.createTypeError(target, feature);
+    }
+    return MatchNoDocsQuery.INSTANCE;
+  }
+
+  private Query createLeniently(Supplier<Query> factory) {
+    try {
+      return factory.get();
+    } catch (CedarlineException e) {
+      if (!lenient) {
+        throw e;
+      }
+      return MatchNoDocsQuery.INSTANCE;
+    }
+  }
+}

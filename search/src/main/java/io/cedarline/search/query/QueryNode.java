@@ -1,0 +1,84 @@
+package io.cedarline.search.query;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cedarline.search.mapping.GeoPoint;
+import io.cedarline.search.mapping.RangeBounds;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A parsed query. Values stay JSON scalars until a field's type interprets them. */
+public sealed interface QueryNode {
+  QueryNode MATCH_ALL = new MatchAll();
+
+  record MatchAll() implements QueryNode {}
+
+  record MatchNone() implements QueryNode {}
+
+  /** The {@code boost} option, which every query has. */
+  record Boost(QueryNode query, float boost) implements QueryNode {}
+
+  record Bool(
+      List<QueryNode> must,
+      List<QueryNode> filter,
+      List<QueryNode> should,
+      List<QueryNode> mustNot,
+      @Nullable MinimumShouldMatch minimumShouldMatch)
+      implements QueryNode {}
+
+  record DisMax(List<QueryNode> queries, float tieBreaker) implements QueryNode {}
+
+  record ConstantScore(QueryNode filter) implements QueryNode {}
+
+  record Boosting(QueryNode positive, QueryNode negative, float negativeBoost)
+      implements QueryNode {}
+
+  record FunctionScore(
+      QueryNode query,
+      List<ScoreFunction> functions,
+      ScoreFunction.ScoreMode scoreMode,
+      ScoreFunction.BoostMode boostMode,
+      float maxBoost,
+      @Nullable Float minScore)
+      implements QueryNode {}
+
+  record Term(String field, JsonNode value, boolean caseInsensitive) implements QueryNode {}
+
+  /** The {@code terms} query, and the {@code ids} query on the field {@code _id}. */
+  record Terms(String field, List<JsonNode> values) implements QueryNode {}
+
+  record Range(String field, RangeBounds bounds) implements QueryNode {}
+
+  record Exists(String fieldPattern) implements QueryNode {}
+
+  record Prefix(String field, String prefix, boolean caseInsensitive) implements QueryNode {}
+
+  record Wildcard(String field, String pattern, boolean caseInsensitive) implements QueryNode {}
+
+  record Fuzzy(String field, String text, Fuzziness fuzziness) implements QueryNode {}
+
+  /** The four match queries on one field. */
+  record Match(String field, JsonNode text, MatchOptions options) implements QueryNode {}
+
+  /**
+   * The {@code multi_match} query.
+   *
+   * @param crossFields whether each term may match in any field, rather than each field alone
+   */
+  record MultiMatch(
+      List<FieldBoost> fields,
+      JsonNode text,
+      MatchOptions options,
+      boolean crossFields,
+      float tieBreaker)
+      implements QueryNode {}
+
+  /** A field name or wildcard pattern, and the boost that follows it after {@code ^}. */
+  record FieldBoost(String pattern, float boost) {}
+
+  record GeoDistance(String field, GeoPoint center, double meters, boolean ignoreUnmapped)
+      implements QueryNode {}
+
+  record GeoBoundingBox(
+      String field, GeoPoint topLeft, GeoPoint bottomRight, boolean ignoreUnmapped)
+      implements QueryNode {}
+}

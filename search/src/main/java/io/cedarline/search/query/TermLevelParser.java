@@ -1,0 +1,117 @@
+package io.cedarline.search.query;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import io.cedarline.search.date.TimeZones;
+import io.cedarline.search.mapping.MetadataFields;
+import io.cedarline.search.mapping.RangeBounds;
+import io.cedarline.search.parse.JsonOptions;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Parses the queries that match exact values, without analysis. */
+final class TermLevelParser {
+  private TermLevelParser() {}
+
+  private record Bound(@Nullable JsonNode value, boolean inclusive) {}
+
+  static QueryNode parseTerm(String field, JsonOptions options) {
+    boolean caseInsensitive = options.getBoolean("case_insensitive", false);
+    if (caseInsensitive) {
+      requirePattern(options, "value");
+    }
+    return new QueryNode.Term(field, options.requireScalar("value"), caseInsensitive);
+  }
+
+  static QueryNode parseTerms(JsonOptions options) {
+    Map.Entry<String, JsonNode> field = options.requireFieldEntry();
+    if (field.getValue().isObject()) {
+      throw options.createError("does not support a terms lookup");
+    }
+    if (!field.getValue().isArray()) {
+      throw options.createError("[" + field.getKey() + "] must be an array");
+    }
+    List<JsonNode> values = field.getValue().valueStream().toList();
+    return new QueryNode.Terms(field.getKey(), checkValues(options, values));
+  }
+
+  static QueryNode parseIds(JsonOptions options) {
+    List<JsonNode> ids = checkValues(options, options.getList("values", id -> id));
+    return new QueryNode.Terms(
+        MetadataFields.ID,
+        ids.stream().<JsonNode>map(id -> TextNode.valueOf(id.asText())).toList());
+  }
+
+  private static List<JsonNode> checkValues(JsonOptions options, List<JsonNode> values) {
+    QueryLimits.checkLimit("the number of terms", values.size(), QueryLimits.MAX_TERMS_COUNT);
+    for (JsonNode value : values) {
+      if (value.isContainerNode() || value.isNull()) {
+        throw options.createError("expects single values, found " + value.getNodeType());
+      }
+    }
+    return values;
+  }
+
+  static QueryNode parseRange(String field, JsonOptions options) {
+    Bound lower = parseBound(options, "gt", "from", "include_lower");
+    Bound upper = parseBound(options, "lt", "to", "include_upper");
+    return new QueryNode.Range(
+        field,
+        new RangeBounds(
+            lower.value(),
+            lower.inclusive(),
+            upper.value(),
+            upper.inclusive(),
+            options.findString("format"),
+            options.findString("time_zone", TimeZones::parse)));
+  }
+
+  private static Bound parseBound(
+      JsonOptions options, String exclusiveKey, String legacyKey, String legacyInclusiveKey) {
+    String inclusiveKey = exclusiveKey + "e";
+    List<Bound> bounds =
+        List.of(
+            new Bound(options.findScalar(legacyKey), options.getBoolean(legacyInclusiveKey, true)),
+            new Bound(options.findScalar(exclusiveKey), false),
+            new Bound(options.findScalar(inclusiveKey), true));
+    List<Bound> present = bounds.stream().filter(bound -> bound.value() != null).toList();
+    if (present.size() > 1) {
+      throw options.createError(
+          "accepts only one of [%s], [%s] and [%s]"
+              .formatted(exclusiveKey, inclusiveKey, legacyKey));
+    }
+    return present.isEmpty() ? new Bound(null, true) : present.getFirst();
+  }
+
+  static QueryNode parseExists(JsonOptions options) {
+    return new QueryNode.Exists(options.requireString("field"));
+  }
+
+  static QueryNode parsePrefix(String field, JsonOptions options) {
+    return new QueryNode.Prefix(
+        field, requirePattern(options, "value"), options.getBoolean("case_insensitive", false));
+  }
+
+  static QueryNode parseWildcard(String field, JsonOptions options) {
+    String pattern =
+        requirePattern(options, options.find("wildcard") != null ? "wildcard" : "value");
+    return new QueryNode.Wildcard(field, pattern, options.getBoolean("case_insensitive", false));
+  }
+
+  static QueryNode parseFuzzy(String field, JsonOptions options) {
+    String fuzziness = Objects.requireNonNullElse(options.findString("fuzziness"), "AUTO");
+    return new QueryNode.Fuzzy(
+        field,
+        requirePattern(options, "value"),
+        Fuzziness.parse(fuzziness, options, "transpositions"));
+  }
+
+  private static String requirePattern(JsonOptions options, String key) {
+    String pattern = options.requireString(key);
+    QueryLimits.checkLimit(
+        "the length of [" + key + "]", pattern.length(), QueryLimits.MAX_PATTERN_LENGTH);
+    return pattern;
+  }
+}

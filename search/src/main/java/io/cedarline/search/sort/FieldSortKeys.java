@@ -1,0 +1,76 @@
+package io.cedarline.search.sort;
+
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.search.compile.CompileContext;
+import io.cedarline.search.compile.DocumentValues;
+import io.cedarline.search.mapping.FieldType;
+import io.cedarline.search.mapping.GeoPointFieldType;
+import io.cedarline.search.mapping.KeywordFieldType;
+import io.cedarline.search.mapping.NumericFieldType;
+
+/** Chooses the sort key for a field's type. */
+final class FieldSortKeys {
+  /** No document has a field with this name. */
+  private static final String ABSENT_FIELD = "";
+
+  private FieldSortKeys() {}
+
+  static SortKey compileField(CompileContext context, SortClause.Field clause) {
+    FieldType field = context.findField(clause.name());
+    if (field == null) {
+      return compileUnmappedField(clause);
+    }
+    field.requireDocValues();
+    return switch (field) {
+      case KeywordFieldType _ -> KeywordSortKeys.compile(field.getName(), clause);
+      case NumericFieldType numeric ->
+          NumericSortKeys.compile(numeric, clause, context.nowMillis());
+      default ->
+          throw new CedarlineException(
+              ErrorType.ILLEGAL_ARGUMENT,
+              CompileContext.createTypeError(field, "sorting").getReason());
+    };
+  }
+
+  private static SortKey compileUnmappedField(SortClause.Field clause) {
+    return switch (clause.unmappedType()) {
+      case null -> throw createUnmappedError(clause.name());
+      case "keyword" -> KeywordSortKeys.compile(ABSENT_FIELD, clause);
+      case "long", "integer", "short", "byte", "date", "boolean" ->
+          NumericSortKeys.createAllMissingKey(clause, true);
+      case "double", "float", "half_float", "scaled_float" ->
+          NumericSortKeys.createAllMissingKey(clause, false);
+      default ->
+          throw new CedarlineException(
+              ErrorType.ILLEGAL_ARGUMENT,
+              "[unmapped_type] [" + clause.unmappedType() + "] is not a sortable type");
+    };
+  }
+
+  /** A document without a point is infinitely far away. */
+  static SortKey compileDistance(CompileContext context, SortClause.Distance clause) {
+    FieldType field = context.findField(clause.field());
+    if (field == null && !clause.ignoreUnmapped()) {
+      throw createUnmappedError(clause.field());
+    }
+    if (field != null) {
+      if (!(field instanceof GeoPointFieldType)) {
+        throw CompileContext.createTypeError(field, "sorting by distance");
+      }
+      field.requireDocValues();
+    }
+    DocumentValues distances =
+        DocumentValues.fromField(
+            field == null ? ABSENT_FIELD : field.getName(),
+            point ->
+                DocumentValues.measureMeters(clause.origin(), point) / clause.unit().getMeters(),
+            clause.mode(),
+            Double.POSITIVE_INFINITY);
+    return NumericSortKeys.createComputedKey(distances, clause.descending(), false);
+  }
+
+  private static CedarlineException createUnmappedError(String field) {
+    return CompileContext.createError("no mapping found for [" + field + "] in order to sort on");
+  }
+}

@@ -1,0 +1,108 @@
+package io.cedarline.search.sort;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.FloatNode;
+import io.cedarline.common.id.RoutingHash;
+import io.cedarline.search.compile.CompileContext;
+import io.cedarline.search.mapping.MetadataFields;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import org.apache.lucene.search.FieldDoc;
+import org.apache.lucene.search.Sort;
+import org.apache.lucene.search.SortField;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+
+/** A request's sort, compiled for one schema. Its last two fields are the routing hash and id. */
+public final class LuceneSort {
+  private final Sort sort;
+  private final List<SortKey> keys = new ArrayList<>();
+
+  /** For each of {@link #keys}, the index of the clause that it belongs to. */
+  private final List<Integer> clauseIndexes = new ArrayList<>();
+
+  public LuceneSort(CompileContext context, List<SortClause> clauses) throws IOException {
+    for (int i = 0; i < clauses.size(); i++) {
+      for (SortKey key : compileClause(context, clauses.get(i))) {
+        keys.add(key);
+        clauseIndexes.add(i);
+      }
+    }
+    List<SortField> fields = new ArrayList<>(keys.stream().map(SortKey::field).toList());
+    fields.add(createHashKey(false).field());
+    fields.add(createIdKey(false).field());
+    sort = new Sort(fields.toArray(SortField[]::new)).rewrite(context.searcher());
+  }
+
+  private static List<SortKey> compileClause(CompileContext context, SortClause clause) {
+    return switch (clause) {
+      case SortClause.Score(boolean descending) ->
+          List.of(
+              new SortKey(
+                  new SortField(null, SortField.Type.SCORE, !descending),
+                  score -> FloatNode.valueOf((Float) Objects.requireNonNull(score)),
+                  after -> (float) NumericSortKeys.parseDouble(after)));
+      case SortClause.Id(boolean descending) -> List.of(createIdKey(descending));
+      case SortClause.DocumentOrder(boolean descending) ->
+          List.of(createHashKey(descending), createIdKey(descending));
+      case SortClause.Field field -> List.of(FieldSortKeys.compileField(context, field));
+      case SortClause.Distance distance ->
+          List.of(FieldSortKeys.compileDistance(context, distance));
+    };
+  }
+
+  private static SortKey createHashKey(boolean descending) {
+    return new SortKey(
+        // Every document has a hash. A missing value that sorts last lets Lucene skip by points.
+        new SortField(
+            MetadataFields.ROUTING_HASH,
+            SortField.Type.LONG,
+            descending,
+            descending ? Long.MIN_VALUE : Long.MAX_VALUE),
+        null,
+        id -> RoutingHash.compute(id.asText()));
+  }
+
+  private static SortKey createIdKey(boolean descending) {
+    return KeywordSortKeys.createKey(
+        new SortField(MetadataFields.ID, SortField.Type.STRING_VAL, descending));
+  }
+
+  public Sort getSort() {
+    return sort;
+  }
+
+  /** Returns the position after every document that has the sort values {@code searchAfter}. */
+  public FieldDoc createPositionAfter(List<JsonNode> searchAfter) {
+    @Nullable Object[] values = new Object[keys.size() + 2];
+    for (int i = 0; i < keys.size(); i++) {
+      values[i] = keys.get(i).parser().apply(searchAfter.get(clauseIndexes.get(i)));
+    }
+    values[keys.size()] = Long.MAX_VALUE;
+    values[keys.size() + 1] = new BytesRef();
+    return new FieldDoc(0, Float.NaN, values);
+  }
+
+  /** Returns one value for each clause. */
+  public List<JsonNode> getSortValues(FieldDoc document) {
+    List<JsonNode> values = new ArrayList<>(keys.size());
+    for (int i = 0; i < keys.size(); i++) {
+      Function<@Nullable Object, JsonNode> formatter = keys.get(i).formatter();
+      if (formatter != null) {
+        values.add(formatter.apply(document.fields[i]));
+      }
+    }
+    return values;
+  }
+
+  public long getRoutingHash(FieldDoc document) {
+    return (Long) document.fields[keys.size()];
+  }
+
+  public String getId(FieldDoc document) {
+    return ((BytesRef) document.fields[keys.size() + 1]).utf8ToString();
+  }
+}

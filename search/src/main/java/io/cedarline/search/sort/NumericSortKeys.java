@@ -1,0 +1,98 @@
+package io.cedarline.search.sort;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.DoubleNode;
+import com.fasterxml.jackson.databind.node.LongNode;
+import io.cedarline.search.compile.DocumentValues;
+import io.cedarline.search.mapping.NumericFieldType;
+import io.cedarline.search.parse.JsonOptions;
+import io.cedarline.search.query.MultiValueMode;
+import java.util.Objects;
+import org.apache.lucene.search.SortField;
+import org.apache.lucene.search.SortedNumericSelector;
+import org.apache.lucene.search.SortedNumericSortField;
+
+/**
+ * Creates the sort keys whose values are numbers. A missing value is reported as the least or
+ * greatest long for an integral field, and as an infinity for any other.
+ */
+final class NumericSortKeys {
+  private NumericSortKeys() {}
+
+  static SortKey compile(NumericFieldType field, SortClause.Field clause, long nowMillis) {
+    boolean integral = field.isIntegral();
+    long extreme = clause.isMissingGreatest() ? Long.MAX_VALUE : Long.MIN_VALUE;
+    JsonNode substitute = clause.missingValue();
+    long missing = substitute == null ? extreme : field.parseSortValue(substitute, nowMillis);
+    if (clause.mode() != MultiValueMode.MIN && clause.mode() != MultiValueMode.MAX) {
+      double missingValue = substitute == null ? getInfinity(clause) : field.decode(missing);
+      return createComputedKey(
+          DocumentValues.fromField(field.getName(), field::decode, clause.mode(), missingValue),
+          clause.descending(),
+          integral);
+    }
+    SortedNumericSelector.Type selector =
+        clause.mode() == MultiValueMode.MIN
+            ? SortedNumericSelector.Type.MIN
+            : SortedNumericSelector.Type.MAX;
+    JsonNode formattedExtreme = formatComputedValue(getInfinity(clause), integral);
+    return new SortKey(
+        new SortedNumericSortField(
+            field.getName(), SortField.Type.LONG, clause.descending(), selector, missing),
+        value -> {
+          long stored = (Long) Objects.requireNonNull(value);
+          return stored == extreme ? formattedExtreme : field.formatSortValue(stored);
+        },
+        after -> isExtreme(after, clause) ? extreme : field.parseSortValue(after, nowMillis));
+  }
+
+  /**
+   * Returns whether {@code after} is the reported value of a missing field. JavaScript rounds the
+   * extreme longs to just outside their range.
+   */
+  private static boolean isExtreme(JsonNode after, SortClause.Field clause) {
+    boolean greatest = clause.isMissingGreatest();
+    if (after.isIntegralNumber() && !after.canConvertToLong()) {
+      return after.doubleValue() == (greatest ? 0x1p63 : -0x1p63);
+    }
+    return after.isNull()
+        || after.asText().equals(Double.toString(getInfinity(clause)))
+        || after.asText().equals(Long.toString(greatest ? Long.MAX_VALUE : Long.MIN_VALUE));
+  }
+
+  private static double getInfinity(SortClause.Field clause) {
+    return clause.isMissingGreatest() ? Double.POSITIVE_INFINITY : Double.NEGATIVE_INFINITY;
+  }
+
+  /** Returns the key for an index that does not map the field. */
+  static SortKey createAllMissingKey(SortClause.Field clause, boolean integral) {
+    JsonNode substitute = clause.missingValue();
+    double value = substitute == null ? getInfinity(clause) : parseDouble(substitute);
+    return createComputedKey(_ -> _ -> value, clause.descending(), integral);
+  }
+
+  /** Sorts by {@code values}, which are first rounded to longs if the key is {@code integral}. */
+  static SortKey createComputedKey(DocumentValues values, boolean descending, boolean integral) {
+    DocumentValues rounded =
+        reader -> {
+          DocumentValues.Segment segment = values.openSegment(reader);
+          return document -> (double) Math.round(segment.getValue(document));
+        };
+    return new SortKey(
+        new ComputedValuesSource(integral ? rounded : values).getSortField(descending),
+        value -> formatComputedValue((Double) Objects.requireNonNull(value), integral),
+        NumericSortKeys::parseDouble);
+  }
+
+  private static JsonNode formatComputedValue(double value, boolean integral) {
+    return integral ? LongNode.valueOf((long) value) : DoubleNode.valueOf(value);
+  }
+
+  static double parseDouble(JsonNode value) {
+    return switch (value.asText()) {
+      case "Infinity" -> Double.POSITIVE_INFINITY;
+      case "-Infinity" -> Double.NEGATIVE_INFINITY;
+      default -> JsonOptions.parseNumber("a sort value", value.asText());
+    };
+  }
+}
