@@ -66,6 +66,11 @@ record DurableGroupLog(GroupState state, GroupCommitter committer, LogCopier cop
   }
 
   @Override
+  public long getLastSplitIndex() {
+    return state.getSplits().isEmpty() ? 0 : state.getSplits().getLast().index();
+  }
+
+  @Override
   public void append(@Nullable HardState hardState, List<LogEntry> entries, Runnable onDurable) {
     committer.submitChange(
         state, new LogRecord.Append(getShardId(), hardState, List.copyOf(entries)), onDurable);

@@ -47,6 +47,9 @@ public interface GroupLog {
   /** Returns the index of the entry that split {@code ancestor}, if this log descends from it. */
   OptionalLong findSplitIndex(ShardId ancestor);
 
+  /** Returns the index of the entry that created this group by a split, or 0. It is committed. */
+  long getLastSplitIndex();
+
   /**
    * Stores a hard state and entries atomically. The entries have consecutive indices, start between
    * {@code getFirstIndex()} and {@code getLastIndex() + 1}, and replace all entries from there on.
