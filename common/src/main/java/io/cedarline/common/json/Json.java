@@ -1,5 +1,7 @@
 package io.cedarline.common.json;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -16,6 +18,8 @@ import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.index.Limits;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 
 /** Parses and writes JSON. Thread-safe. */
 public final class Json {
@@ -48,9 +52,27 @@ public final class Json {
    * @param subject what the bytes are, for the error message, such as {@code "request body"}
    */
   public static ObjectNode parseObject(byte[] bytes, ErrorType errorType, String subject) {
+    return parseTree(() -> MAPPER.readTree(bytes), errorType, subject);
+  }
+
+  /** Like {@link #parseObject}, but accepts only well-formed UTF-8 without a byte order mark. */
+  public static ObjectNode parseUtf8Object(byte[] bytes, ErrorType errorType, String subject) {
+    return parseTree(
+        () -> MAPPER.readTree(UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString()),
+        errorType,
+        subject);
+  }
+
+  private interface TreeSource {
+    JsonNode read() throws IOException;
+  }
+
+  private static ObjectNode parseTree(TreeSource source, ErrorType errorType, String subject) {
     JsonNode root;
     try {
-      root = MAPPER.readTree(bytes);
+      root = source.read();
+    } catch (CharacterCodingException e) {
+      throw new CedarlineException(errorType, subject + " is not valid UTF-8", e);
     } catch (IOException | NumberFormatException e) {
       throw new CedarlineException(
           errorType, "failed to parse " + subject + ": " + describeFailure(e), e);

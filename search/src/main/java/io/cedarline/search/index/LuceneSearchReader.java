@@ -15,6 +15,7 @@ import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.NumericDocValues;
+import org.apache.lucene.index.PointValues;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
@@ -48,6 +49,19 @@ record LuceneSearchReader(SearchIndexId id, IndexReader reader) implements Searc
   @Override
   public int getDeletedDocumentCount() {
     return reader.numDeletedDocs();
+  }
+
+  @Override
+  public boolean holdsDocumentsOutside(HashRange range) {
+    return LuceneCalls.call(
+        id,
+        () -> {
+          byte[] lowest = PointValues.getMinPackedValue(reader, MetadataFields.ROUTING_HASH);
+          byte[] highest = PointValues.getMaxPackedValue(reader, MetadataFields.ROUTING_HASH);
+          return lowest != null
+              && !(range.contains(LongPoint.decodeDimension(lowest, 0))
+                  && range.contains(LongPoint.decodeDimension(highest, 0)));
+        });
   }
 
   @Override

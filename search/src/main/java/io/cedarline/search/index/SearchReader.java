@@ -23,6 +23,9 @@ public interface SearchReader {
   /** Returns the number of deleted documents that still take space. */
   int getDeletedDocumentCount();
 
+  /** Returns whether a document outside {@code range}, deleted or not, still takes space. */
+  boolean holdsDocumentsOutside(HashRange range);
+
   /** Returns up to {@code maxCount} ids with a value of a date field at or before the time. */
   List<String> findIdsAtOrBefore(String field, long epochMillis, int maxCount);
 

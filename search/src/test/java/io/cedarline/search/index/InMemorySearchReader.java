@@ -5,6 +5,7 @@ import io.cedarline.common.id.HashRange;
 import io.cedarline.common.json.Json;
 import io.cedarline.search.index.InMemoryCommit.Entry;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.apache.lucene.index.DirectoryReader;
@@ -69,6 +70,13 @@ final class InMemorySearchReader implements SearchReader {
   @Override
   public int getDeletedDocumentCount() {
     return 0;
+  }
+
+  @Override
+  public boolean holdsDocumentsOutside(HashRange range) {
+    List<IndexedDocument> inside = new ArrayList<>();
+    scanDocuments(range, inside::add);
+    return inside.size() < getDocumentCount();
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.cedarline.common.codec.BinaryWriter;
 import io.cedarline.common.codec.Codec;
 import io.cedarline.common.codec.CorruptDataException;
 import io.cedarline.common.id.RangePositions;
+import io.cedarline.common.id.ReplicaId;
 import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.shard.consumer.ConsumerRegistration;
 import java.util.List;
@@ -50,6 +51,9 @@ public sealed interface ShardCommand {
   /** Starts an anti-entropy round, unless {@code round} is not above the last one started. */
   record StartRepair(long round) implements ShardCommand {}
 
+  /** Logs a repair marker for a replica that replaced a lost one, once per replica number. */
+  record RecordRebuild(ReplicaId replica) implements ShardCommand {}
+
   static ShardCommand read(BinaryReader input) {
     int tag = input.readByte();
     return switch (tag) {
@@ -62,6 +66,7 @@ public sealed interface ShardCommand {
       case 7 -> new FinishRollover(input.readVarInt());
       case 8 -> new AbortRollover(input.readVarInt());
       case 9 -> new StartRepair(input.readVarLong());
+      case 10 -> new RecordRebuild(ReplicaId.read(input));
       default -> throw new CorruptDataException("unknown shard command tag " + tag);
     };
   }
@@ -81,6 +86,7 @@ public sealed interface ShardCommand {
       case FinishRollover finish -> output.writeByte(7).writeVarLong(finish.generation);
       case AbortRollover abort -> output.writeByte(8).writeVarLong(abort.generation);
       case StartRepair start -> output.writeByte(9).writeVarLong(start.round);
+      case RecordRebuild rebuild -> rebuild.replica.write(output.writeByte(10));
     }
   }
 }

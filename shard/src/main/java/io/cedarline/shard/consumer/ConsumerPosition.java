@@ -23,6 +23,10 @@ public record ConsumerPosition(
     acknowledged.write(output.writeVarLong(startSequence));
   }
 
+  public ConsumerPosition withAcknowledged(RangePositions positions) {
+    return new ConsumerPosition(registration, startSequence, positions);
+  }
+
   /** Returns the lowest sequence number that this consumer still needs. */
   public long getLowestAcknowledged() {
     return acknowledged.findMinimum().orElseThrow();

@@ -1,0 +1,18 @@
+package io.cedarline.shard;
+
+import java.time.Duration;
+
+/**
+ * The tunable parameters of a node's shards.
+ *
+ * @param checkpointInterval how often the store is flushed and search indices are committed, which
+ *     bounds the replay after a crash
+ * @param sweepInterval how often forgotten outcomes of generated keys are removed from the disk
+ * @param minUsableDiskBytes a shard refuses client writes while a voter has less space than this
+ */
+public record ShardOptions(
+    Duration checkpointInterval, Duration sweepInterval, long minUsableDiskBytes) {
+
+  public static final ShardOptions DEFAULT =
+      new ShardOptions(Duration.ofSeconds(30), Duration.ofMinutes(5), 512L << 20);
+}

@@ -1,0 +1,35 @@
+package io.cedarline.shard;
+
+import io.cedarline.common.id.HashRange;
+import io.cedarline.common.id.ShardId;
+import io.cedarline.search.index.SearchReader;
+import io.cedarline.search.mapping.IndexSchema;
+import java.util.Optional;
+
+/**
+ * A reference to a search reader and a document store snapshot at the same log index, so that a
+ * hit's source is the version that matched. Thread-safe. Close it exactly once per acquisition.
+ */
+public interface ShardView extends AutoCloseable {
+  /** Returns the shard whose documents the reader holds. */
+  ShardId getShardId();
+
+  /**
+   * Returns the range that this view serves. Just after a split it is narrower than the range of
+   * {@link #getShardId}, and the documents outside it must be filtered out.
+   */
+  HashRange getRange();
+
+  /** Returns the log index that the view reflects. */
+  long getLogIndex();
+
+  IndexSchema getSchema();
+
+  SearchReader getReader();
+
+  /** Reads a document of this view from the store. It may block on the disk. */
+  Optional<Document> findDocument(String documentId);
+
+  @Override
+  void close();
+}

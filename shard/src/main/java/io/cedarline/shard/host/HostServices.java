@@ -1,0 +1,22 @@
+package io.cedarline.shard.host;
+
+import io.cedarline.common.runtime.NodeRuntime;
+import io.cedarline.common.transport.Transport;
+import io.cedarline.shard.MappingRegistry;
+import io.cedarline.shard.ShardListener;
+import io.cedarline.shard.ShardOptions;
+import io.cedarline.shard.view.IndexCatalog;
+import io.cedarline.shard.view.ViewRegistry;
+import io.cedarline.storage.document.DocumentStore;
+import java.util.List;
+
+/** What the replicas of one node share. Each part is thread-safe. */
+record HostServices(
+    NodeRuntime runtime,
+    ShardOptions options,
+    Transport transport,
+    DocumentStore store,
+    MappingRegistry mappingRegistry,
+    IndexCatalog catalog,
+    ViewRegistry viewRegistry,
+    List<ShardListener> listeners) {}

@@ -1,0 +1,279 @@
+package io.cedarline.shard.host;
+
+import io.cedarline.common.codec.CorruptDataException;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.id.ShardId;
+import io.cedarline.common.index.Limits;
+import io.cedarline.common.runtime.Futures;
+import io.cedarline.common.runtime.WorkerPool;
+import io.cedarline.replication.LogUnavailableException;
+import io.cedarline.replication.NotLeaderException;
+import io.cedarline.replication.ReplicatedGroup;
+import io.cedarline.replication.StateMachine;
+import io.cedarline.shard.Document;
+import io.cedarline.shard.ShardReplica;
+import io.cedarline.shard.ShardStatus;
+import io.cedarline.shard.ShardUnavailableException;
+import io.cedarline.shard.command.ShardCommand;
+import io.cedarline.shard.consumer.FeedState;
+import io.cedarline.shard.event.EventPage;
+import io.cedarline.shard.log.HistoryReader;
+import io.cedarline.shard.mutation.ClientMutation;
+import io.cedarline.shard.mutation.WriteOutcome;
+import io.cedarline.shard.repair.RepairProtocol.InspectRequest;
+import io.cedarline.shard.repair.RepairProtocol.SliceReport;
+import io.cedarline.shard.state.ShardState;
+import io.cedarline.shard.store.StoredValue;
+import io.cedarline.shard.store.TableKey;
+import io.cedarline.shard.task.ReplicaContext;
+import io.cedarline.shard.write.ClientRequest;
+import io.cedarline.shard.write.CommandEvaluator;
+import io.cedarline.shard.write.Leadership;
+import io.cedarline.storage.document.StoreSnapshot;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The thread-safe face of a replica. It passes requests to the event loop or to a read thread. */
+final class LocalReplica implements ShardReplica, ShardStateMachine.Observer {
+  private final HostServices services;
+  private final ReplicatedGroup group;
+  private final ShardStateMachine machine;
+  private final ReplicaContext context;
+  private final Runnable deregistration;
+
+  /** Written on the event loop. */
+  private volatile @Nullable String writeBlockReason;
+
+  LocalReplica(
+      HostServices services, ReplicatedGroup group, ShardState state, Runnable deregistration) {
+    this.services = services;
+    this.group = group;
+    this.deregistration = deregistration;
+    machine = new ShardStateMachine(services, group, state, this);
+    context = machine.getContext();
+  }
+
+  StateMachine start() {
+    machine.start();
+    onRoleChange();
+    return machine;
+  }
+
+  /** Returns what to run after a store flush that starts after this call. */
+  Runnable prepareCheckpoint() {
+    long appliedIndex = context.getState().appliedIndex();
+    return () -> machine.setFlushedIndex(appliedIndex);
+  }
+
+  @Override
+  public void onApply() {
+    updateWriteBlock();
+    services.listeners().forEach(listener -> listener.onApply(this));
+  }
+
+  @Override
+  public void onRoleChange() {
+    services.listeners().forEach(listener -> listener.onRoleChange(this));
+  }
+
+  @Override
+  public void onClose() {
+    deregistration.run();
+    onRoleChange();
+  }
+
+  private void updateWriteBlock() {
+    writeBlockReason =
+        isLeader() && context.isDiskFull()
+            ? StatusReports.describeFullDisk(context.getState())
+            : null;
+  }
+
+  @Override
+  public ShardId getShardId() {
+    return group.getShardId();
+  }
+
+  @Override
+  public CompletableFuture<List<WriteOutcome>> write(List<ClientMutation> mutations) {
+    ClientRequest request = new ClientRequest(getShardId(), mutations);
+    return callOnLoop(
+        () -> {
+          Leadership leadership = requireLeadership();
+          if (leadership.log().getPendingState().generations().active() == null) {
+            throw new ShardUnavailableException(
+                "shard [" + getShardId() + "] has no index definition yet", false);
+          }
+          updateWriteBlock();
+          String blockReason = writeBlockReason;
+          if (blockReason != null) {
+            throw new CedarlineException(StatusReports.DISK_FULL, blockReason);
+          }
+          leadership.queue().submit(request);
+          return request.getResult();
+        });
+  }
+
+  /**
+   * Commands bypass the write queue, so acknowledgements work under overload and on a full disk.
+   */
+  @Override
+  public CompletableFuture<Void> execute(ShardCommand command) {
+    return callOnLoop(
+        () -> {
+          Leadership leadership = requireLeadership();
+          if (!leadership.log().canAppend()) {
+            throw new ShardUnavailableException(
+                "shard [" + getShardId() + "] is splitting or changing its leader", false);
+          }
+          ShardState pending = leadership.log().getPendingState();
+          return leadership
+              .log()
+              .append(CommandEvaluator.evaluate(command, pending, group))
+              .thenAccept(_ -> {});
+        });
+  }
+
+  private Leadership requireLeadership() {
+    Leadership leadership = machine.getLeadership();
+    if (leadership == null) {
+      throw new NotLeaderException(getShardId(), group.getLeaderHint());
+    }
+    return leadership;
+  }
+
+  @Override
+  public CompletableFuture<List<Optional<Document>>> getDocuments(List<String> documentIds) {
+    return callAtReadIndex(
+        () -> {
+          StoreSnapshot snapshot = context.store().openSnapshot();
+          return callOnReadThread(() -> readDocuments(snapshot, documentIds));
+        });
+  }
+
+  private List<Optional<Document>> readDocuments(StoreSnapshot snapshot, List<String> documentIds) {
+    try (snapshot) {
+      List<Optional<Document>> documents = new ArrayList<>(documentIds.size());
+      long byteCount = 0;
+      for (String id : documentIds) {
+        Optional<Document> document =
+            StoredValue.findDocument(snapshot, TableKey.ofDocument(getShardId().indexUuid(), id));
+        byteCount += document.map(found -> found.source().length).orElse(0);
+        if (byteCount > Limits.MAX_REQUEST_BYTES) {
+          throw new CedarlineException(
+              ErrorType.CONTENT_TOO_LONG,
+              "the requested documents exceed " + Limits.MAX_REQUEST_BYTES + " bytes");
+        }
+        documents.add(document);
+      }
+      return documents;
+    }
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitCommittedState() {
+    return callAtReadIndex(() -> CompletableFuture.completedFuture(null));
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitSearchable(boolean immediate) {
+    return callOnLoop(() -> machine.getViews().awaitSearchable(immediate));
+  }
+
+  @Override
+  public FeedState getFeedState() {
+    return context.getState().toFeedState();
+  }
+
+  @Override
+  public CompletableFuture<EventPage> readEvents(
+      long fromSequence, int maxEventCount, int maxByteCount) {
+    return callOnReadThread(
+        () ->
+            machine
+                .getHistory()
+                .readEvents(
+                    context.getState().getBounds(), fromSequence, maxEventCount, maxByteCount));
+  }
+
+  @Override
+  public CompletableFuture<Long> measureRetainedBytes(long fromSequence) {
+    HistoryReader history = machine.getHistory();
+    return callOnReadThread(() -> history.locate(context.getState().getBounds(), fromSequence))
+        .thenCompose(
+            position ->
+                callOnLoop(
+                    () ->
+                        CompletableFuture.completedFuture(
+                            group.getRetainedByteCount(position.index()))));
+  }
+
+  CompletableFuture<SliceReport> inspect(InspectRequest request) {
+    return callOnLoop(() -> machine.getInspector().inspect(request));
+  }
+
+  CompletableFuture<Optional<StoredValue>> readValue(TableKey key) {
+    return callOnReadThread(() -> Optional.ofNullable(key.readValue(context.store())));
+  }
+
+  @Override
+  public boolean isLeader() {
+    return machine.getLeadership() != null;
+  }
+
+  @Override
+  public ShardStatus getStatus() {
+    return StatusReports.create(context.getState(), machine.getViews(), writeBlockReason);
+  }
+
+  private <T> CompletableFuture<T> callAtReadIndex(Supplier<CompletableFuture<T>> action) {
+    return callOnLoop(() -> group.readIndex().thenCompose(_ -> callIfOpen(action)));
+  }
+
+  private <T> CompletableFuture<T> callOnLoop(Supplier<CompletableFuture<T>> action) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    group.getLoop().execute(() -> Futures.forward(callIfOpen(action), result));
+    return result;
+  }
+
+  private <T> CompletableFuture<T> callIfOpen(Supplier<CompletableFuture<T>> action) {
+    ShardUnavailableException closeCause = machine.getCloseCause();
+    if (closeCause != null) {
+      return CompletableFuture.failedFuture(closeCause);
+    }
+    try {
+      return action.get();
+    } catch (CedarlineException | NotLeaderException | ShardUnavailableException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  /** Another replica can serve what this one fails to read, so such failures ask for a retry. */
+  private <T> CompletableFuture<T> callOnReadThread(Supplier<T> read) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            return read.get();
+          } catch (CorruptDataException e) {
+            group.reportCorruption(e);
+            throw createUnreadable(e);
+          } catch (LogUnavailableException e) {
+            throw createUnreadable(e);
+          }
+        },
+        services.runtime().getExecutor(WorkerPool.READ));
+  }
+
+  private ShardUnavailableException createUnreadable(RuntimeException cause) {
+    ShardUnavailableException closeCause = machine.getCloseCause();
+    return closeCause != null
+        ? closeCause
+        : new ShardUnavailableException(
+            "failed to read shard [" + getShardId() + "]: " + cause.getMessage(), false);
+  }
+}

@@ -1,0 +1,185 @@
+package io.cedarline.shard.host;
+
+import io.cedarline.common.codec.CorruptDataException;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.id.HashRange;
+import io.cedarline.common.id.ShardId;
+import io.cedarline.common.runtime.EventLoop;
+import io.cedarline.common.runtime.NodeRuntime;
+import io.cedarline.common.runtime.WorkerPool;
+import io.cedarline.common.transport.Transport;
+import io.cedarline.replication.ReplicatedGroup;
+import io.cedarline.replication.StateMachine;
+import io.cedarline.replication.StateMachineFactory;
+import io.cedarline.search.index.SearchIndexStore;
+import io.cedarline.shard.LocalShards;
+import io.cedarline.shard.MappingRegistry;
+import io.cedarline.shard.ShardListener;
+import io.cedarline.shard.ShardOptions;
+import io.cedarline.shard.ShardReplica;
+import io.cedarline.shard.ShardView;
+import io.cedarline.shard.repair.RepairProtocol;
+import io.cedarline.shard.state.StateStore;
+import io.cedarline.shard.view.IndexCatalog;
+import io.cedarline.shard.view.ViewRegistry;
+import io.cedarline.storage.disk.Disk;
+import io.cedarline.storage.disk.DiskFullException;
+import io.cedarline.storage.document.DocumentStore;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** All shard replicas of one node. Thread-safe. */
+public final class ShardHost implements LocalShards, StateMachineFactory {
+  private static final Logger LOG = LoggerFactory.getLogger(ShardHost.class);
+
+  private final HostServices services;
+  private final Disk disk;
+  private final StateStore stateStore;
+  private final ConcurrentNavigableMap<ShardId, LocalReplica> replicas =
+      new ConcurrentSkipListMap<>();
+  private final List<ShardListener> listeners = new CopyOnWriteArrayList<>();
+
+  public ShardHost(
+      NodeRuntime runtime,
+      Transport transport,
+      Disk disk,
+      DocumentStore store,
+      SearchIndexStore searchIndexStore,
+      MappingRegistry mappingRegistry,
+      ShardOptions options) {
+    this.disk = disk;
+    stateStore = new StateStore(store);
+    services =
+        new HostServices(
+            runtime,
+            options,
+            transport,
+            store,
+            mappingRegistry,
+            new IndexCatalog(searchIndexStore),
+            new ViewRegistry(runtime.getClock()),
+            listeners);
+    transport.register(
+        RepairProtocol.INSPECT,
+        (_, request) -> callReplica(request.shardId(), replica -> replica.inspect(request)));
+    transport.register(
+        RepairProtocol.READ_VALUE,
+        (_, request) ->
+            callReplica(request.shardId(), replica -> replica.readValue(request.key())));
+  }
+
+  private <T> CompletableFuture<T> callReplica(
+      ShardId shardId, Function<LocalReplica, CompletableFuture<T>> call) {
+    LocalReplica replica = replicas.get(shardId);
+    return replica != null
+        ? call.apply(replica)
+        : CompletableFuture.failedFuture(
+            new CedarlineException(
+                ErrorType.NO_QUORUM, "this node has no open replica of shard [" + shardId + "]"));
+  }
+
+  @Override
+  public void recover(List<ShardId> hostedShards) {
+    stateStore.recover(hostedShards);
+    hostedShards.forEach(services.catalog()::addShard);
+    services.catalog().deleteUnusedIndices();
+    scheduleCheckpoint(services.runtime().createEventLoop("checkpoint"));
+  }
+
+  private void scheduleCheckpoint(EventLoop timer) {
+    Runnable checkpoint =
+        () -> {
+          writeCheckpoint();
+          scheduleCheckpoint(timer);
+        };
+    timer.schedule(
+        services.options().checkpointInterval(),
+        () -> services.runtime().getExecutor(WorkerPool.BACKGROUND).execute(checkpoint));
+  }
+
+  /** Flushes the store, which lets each replica drop the log entries that it had applied before. */
+  private void writeCheckpoint() {
+    List<Runnable> notifications =
+        replicas.values().stream().map(LocalReplica::prepareCheckpoint).toList();
+    try {
+      services.store().flush();
+      notifications.forEach(Runnable::run);
+      services.catalog().deleteUnusedIndices();
+    } catch (DiskFullException e) {
+      LOG.warn("skipped a checkpoint, because the disk is full", e);
+    }
+  }
+
+  @Override
+  public CompletableFuture<StateMachine> open(ReplicatedGroup group) {
+    ShardId shardId = group.getShardId();
+    try {
+      for (ShardId stored : services.store().listShardStates().keySet()) {
+        if (stored.isAncestorOf(shardId)) {
+          stateStore.passToDescendants(stored, stored.getChildren());
+        }
+      }
+      LocalReplica replica =
+          new LocalReplica(
+              services, group, stateStore.load(shardId), () -> replicas.remove(shardId));
+      replicas.put(shardId, replica);
+      return CompletableFuture.completedFuture(replica.start());
+    } catch (CorruptDataException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  @Override
+  public void installCopy(ShardId shardId, Path directory) {
+    services.catalog().addShard(shardId);
+    CopyFiles.install(shardId, directory, disk, services.store(), services.catalog());
+  }
+
+  @Override
+  public void delete(ShardId shardId) {
+    services.viewRegistry().remove(shardId, _ -> true);
+    services.catalog().removeShard(shardId);
+    services.catalog().deleteUnusedIndices();
+    services.store().deleteRange(shardId);
+  }
+
+  @Override
+  public Optional<ShardReplica> findReplica(ShardId shardId) {
+    return Optional.ofNullable(replicas.get(shardId));
+  }
+
+  @Override
+  public List<ShardReplica> findReplicas(UUID indexUuid, HashRange range) {
+    ShardId requested = new ShardId(indexUuid, range);
+    return replicas.tailMap(new ShardId(indexUuid, HashRange.ALL)).values().stream()
+        .takeWhile(replica -> replica.getShardId().indexUuid().equals(indexUuid))
+        .filter(replica -> replica.getShardId().overlaps(requested))
+        .map(ShardReplica.class::cast)
+        .toList();
+  }
+
+  @Override
+  public List<ShardReplica> getReplicas() {
+    return List.copyOf(replicas.values());
+  }
+
+  @Override
+  public List<ShardView> acquireViews(UUID indexUuid, int generation, HashRange range) {
+    return services.viewRegistry().acquireViews(indexUuid, generation, range);
+  }
+
+  @Override
+  public void addListener(ShardListener listener) {
+    listeners.add(listener);
+  }
+}

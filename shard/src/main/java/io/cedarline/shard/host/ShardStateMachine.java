@@ -1,0 +1,274 @@
+package io.cedarline.shard.host;
+
+import io.cedarline.raft.LogEntry;
+import io.cedarline.replication.NotLeaderException;
+import io.cedarline.replication.ReplicatedGroup;
+import io.cedarline.replication.StateMachine;
+import io.cedarline.shard.ShardUnavailableException;
+import io.cedarline.shard.command.ShardCommand;
+import io.cedarline.shard.housekeeping.AgeLogger;
+import io.cedarline.shard.housekeeping.CopyLogger;
+import io.cedarline.shard.housekeeping.Expirer;
+import io.cedarline.shard.housekeeping.RolloverValidator;
+import io.cedarline.shard.housekeeping.Sweeper;
+import io.cedarline.shard.housekeeping.Trimmer;
+import io.cedarline.shard.log.HistoryReader;
+import io.cedarline.shard.log.LogRecord;
+import io.cedarline.shard.log.ShardEntry;
+import io.cedarline.shard.repair.Repairer;
+import io.cedarline.shard.repair.SliceInspector;
+import io.cedarline.shard.state.ShardState;
+import io.cedarline.shard.state.StateStore;
+import io.cedarline.shard.store.StoreChange;
+import io.cedarline.shard.task.ReplicaContext;
+import io.cedarline.shard.task.TaskScope;
+import io.cedarline.shard.view.ReplicaViews;
+import io.cedarline.shard.write.Leadership;
+import io.cedarline.storage.document.StoreBatch;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies a shard's log, and starts and stops the work of the replica and of its terms as leader.
+ * Owned by the event loop; other threads may read the volatile fields.
+ */
+final class ShardStateMachine implements StateMachine {
+  private static final Duration TRIM_INTERVAL = Duration.ofSeconds(1);
+
+  /** Told of changes, on the event loop. */
+  interface Observer {
+    void onApply();
+
+    void onRoleChange();
+
+    void onClose();
+  }
+
+  private final HostServices services;
+  private final ReplicatedGroup group;
+  private final Observer observer;
+  private final ReplicaContext context;
+  private final TaskScope scope;
+  private final ReplicaViews views;
+  private final HistoryReader history;
+  private final SliceInspector inspector;
+  private volatile ShardState state;
+  private volatile @Nullable Leadership leadership;
+  private volatile @Nullable ShardUnavailableException closeCause;
+
+  /** The store holds the effects of the log up to here, even after a crash. */
+  private volatile long flushedIndex;
+
+  ShardStateMachine(
+      HostServices services, ReplicatedGroup group, ShardState initialState, Observer observer) {
+    this.services = services;
+    this.group = group;
+    this.observer = observer;
+    state = initialState;
+    context =
+        new ReplicaContext(
+            services.runtime(), services.options(), group, services.store(), () -> state);
+    scope = context.createScope();
+    views = new ReplicaViews(context, scope, services.catalog(), services.viewRegistry());
+    history = new HistoryReader(group);
+    inspector = new SliceInspector(context, scope, views);
+  }
+
+  void start() {
+    views.start();
+    Sweeper.startAll(context, scope);
+    scope.start(this::trimLog);
+  }
+
+  ReplicaContext getContext() {
+    return context;
+  }
+
+  ReplicaViews getViews() {
+    return views;
+  }
+
+  HistoryReader getHistory() {
+    return history;
+  }
+
+  SliceInspector getInspector() {
+    return inspector;
+  }
+
+  @Nullable Leadership getLeadership() {
+    return leadership;
+  }
+
+  /** Returns why the replica takes no more requests, or null while it is open. */
+  @Nullable ShardUnavailableException getCloseCause() {
+    return closeCause;
+  }
+
+  /** Any thread. */
+  void setFlushedIndex(long index) {
+    flushedIndex = index;
+  }
+
+  private CompletableFuture<Duration> trimLog() {
+    long belowFloor = state.history().floor().index() - 1;
+    long index = Math.min(belowFloor, Math.min(flushedIndex, views.getReleasedLogIndex()));
+    if (index >= group.getFirstIndex()) {
+      group.trimPrefix(index);
+    }
+    return CompletableFuture.completedFuture(TRIM_INTERVAL);
+  }
+
+  @Override
+  public long getAppliedIndex() {
+    return state.appliedIndex();
+  }
+
+  @Override
+  public boolean canApply() {
+    return !services.store().isOverloaded();
+  }
+
+  @Override
+  public void apply(List<LogEntry> entries) {
+    ApplyBatch batch = new ApplyBatch(state);
+    for (LogEntry logEntry : entries) {
+      ShardEntry entry = ShardEntry.decode(logEntry);
+      List<LogRecord> ownRecords =
+          entry != null && entry.shard().equals(state.shardId()) ? entry.records() : List.of();
+      if (ownRecords.contains(LogRecord.createSplit())) {
+        commit(batch);
+        split(logEntry);
+        return;
+      }
+      batch.add(logEntry, entry);
+      if (!ownRecords.isEmpty()
+          && ownRecords.getFirst() instanceof LogRecord.CaptureSlice capture) {
+        commit(batch);
+        inspector.capture(capture.slice());
+        batch = new ApplyBatch(state);
+      }
+    }
+    commit(batch);
+  }
+
+  /** Writes the changes and the state that they lead to atomically, and then announces them. */
+  private void commit(ApplyBatch batch) {
+    if (batch.state.appliedIndex() == state.appliedIndex()) {
+      return;
+    }
+    StateStore.addTo(batch.changes, batch.state, state);
+    services.store().write(batch.changes);
+    state = batch.state;
+    views.handleApplied(batch.byteCount, batch.changesDocuments, batch.requestsRefresh);
+    Leadership current = leadership;
+    if (current != null) {
+      current.log().handleApplied(state.appliedIndex(), batch.lastTerm);
+    }
+    observer.onApply();
+  }
+
+  /**
+   * The parent never applies its split entry; each child does. After a crash before the fork is
+   * durable, the parent therefore meets the entry again.
+   */
+  private void split(LogEntry splitEntry) {
+    ShardUnavailableException cause =
+        new ShardUnavailableException("shard [" + state.shardId() + "] has split", true);
+    group.fork(splitEntry.index());
+    closeCause = cause;
+    views.closeForSplit(cause);
+    Leadership current = leadership;
+    if (current != null) {
+      current.log().handleApplied(splitEntry.index(), splitEntry.term());
+    }
+    stop(cause);
+  }
+
+  @Override
+  public void onLeaderStart(long term) {
+    Leadership started =
+        Leadership.start(context, term, services.mappingRegistry(), views::isIndexingLagging);
+    leadership = started;
+    started.scope().start(new AgeLogger(started));
+    started.scope().start(new Trimmer(started, history));
+    started.scope().start(new Expirer(started, views));
+    started.scope().start(new CopyLogger(started));
+    started.scope().start(new RolloverValidator(started));
+    started.scope().start(new Repairer(started, services.transport()));
+    observer.onRoleChange();
+  }
+
+  @Override
+  public void onLeaderStop() {
+    if (stopLeading(new NotLeaderException(state.shardId(), group.getLeaderHint()))) {
+      observer.onRoleChange();
+    }
+  }
+
+  private boolean stopLeading(RuntimeException cause) {
+    Leadership ended = leadership;
+    leadership = null;
+    if (ended != null) {
+      ended.stop(cause);
+    }
+    return ended != null;
+  }
+
+  @Override
+  public CompletableFuture<Long> exportCopy(Path directory) {
+    return CopyFiles.export(context, views, directory);
+  }
+
+  /** After a split this completes at once, so the children do not wait for Lucene's last commit. */
+  @Override
+  public CompletableFuture<Void> close() {
+    if (closeCause != null) {
+      return CompletableFuture.completedFuture(null);
+    }
+    ShardUnavailableException cause =
+        new ShardUnavailableException(
+            "the replica of shard [" + state.shardId() + "] has closed", false);
+    closeCause = cause;
+    stop(cause);
+    return views.close(cause);
+  }
+
+  private void stop(ShardUnavailableException cause) {
+    scope.close();
+    stopLeading(cause);
+    inspector.releaseCapture();
+    observer.onClose();
+  }
+
+  /** The effects of consecutive entries, before they are written. */
+  private static final class ApplyBatch {
+    private final StoreBatch changes = new StoreBatch();
+    private ShardState state;
+    private long lastTerm;
+    private long byteCount;
+    private boolean changesDocuments;
+    private boolean requestsRefresh;
+
+    ApplyBatch(ShardState state) {
+      this.state = state;
+    }
+
+    void add(LogEntry logEntry, @Nullable ShardEntry entry) {
+      state = state.apply(logEntry.index(), entry);
+      lastTerm = logEntry.term();
+      byteCount += logEntry.estimateByteCount();
+      if (entry == null) {
+        return;
+      }
+      for (StoreChange change : entry.getChanges(state.shardId().range())) {
+        change.addTo(changes);
+        changesDocuments |= change.key().isDocument();
+      }
+      requestsRefresh |= entry.getCommands().contains(new ShardCommand.Refresh());
+    }
+  }
+}

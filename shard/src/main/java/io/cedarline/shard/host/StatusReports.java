@@ -1,0 +1,89 @@
+package io.cedarline.shard.host;
+
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.index.IndexDefinition;
+import io.cedarline.shard.ShardStatus;
+import io.cedarline.shard.state.Generations;
+import io.cedarline.shard.state.RepairRound;
+import io.cedarline.shard.state.ShardState;
+import io.cedarline.shard.view.ReplicaViews;
+import org.jspecify.annotations.Nullable;
+
+/** Describes a replica's state to the rest of the cluster. */
+final class StatusReports {
+  static final ErrorType DISK_FULL = new ErrorType(429, "cluster_block_exception");
+
+  /** The share of a rollover's progress that stands for validation; the rest is the build. */
+  private static final double VALIDATION_SHARE = 0.2;
+
+  private StatusReports() {}
+
+  static ShardStatus create(
+      ShardState state, ReplicaViews views, @Nullable String writeBlockReason) {
+    IndexDefinition active = state.generations().active();
+    ReplicaViews.Summary summary = views.getSummary();
+    return new ShardStatus(
+        state.shardId(),
+        active == null ? 0 : active.generation(),
+        active == null ? 0 : active.version(),
+        state.history().consumerSetVersion(),
+        state.appliedIndex(),
+        state.nextSequence(),
+        views.countDocuments(),
+        views.isSearchable(),
+        describeRollover(state, summary),
+        describeRepair(state),
+        summary.cleanupPending() || !state.copyJobs().isEmpty(),
+        writeBlockReason);
+  }
+
+  private static ShardStatus.@Nullable Rollover describeRollover(
+      ShardState state, ReplicaViews.Summary summary) {
+    Generations.Pending pending = state.generations().pending();
+    if (pending == null) {
+      return null;
+    }
+    int generation = pending.definition().generation();
+    boolean building = summary.pendingGeneration() == generation;
+    double progress =
+        VALIDATION_SHARE * state.measureProgress(pending.nextHash())
+            + (1 - VALIDATION_SHARE) * (building ? summary.buildProgress() : 0);
+    return new ShardStatus.Rollover(
+        generation,
+        pending.definition().version(),
+        progress,
+        building && summary.pendingReady(),
+        pending.failure());
+  }
+
+  private static ShardStatus.@Nullable Repair describeRepair(ShardState state) {
+    RepairRound repair = state.repair();
+    if (repair.round() == 0) {
+      return null;
+    }
+    return new ShardStatus.Repair(
+        repair.round(),
+        state.measureProgress(repair.nextHash()),
+        state.findRemainder(repair.nextHash()) == null,
+        repair.repairedCount(),
+        repair.unresolvedCount());
+  }
+
+  /** Says why writes are refused, and names the consumer that holds the oldest history. */
+  static String describeFullDisk(ShardState state) {
+    String holder =
+        state
+            .history()
+            .findSlowestConsumer()
+            .filter(consumer -> consumer.getLowestAcknowledged() < state.nextSequence())
+            .map(
+                consumer ->
+                    "; consumer [%s] holds %d unacknowledged events"
+                        .formatted(
+                            consumer.registration().name(),
+                            state.nextSequence() - consumer.getLowestAcknowledged()))
+            .orElse("");
+    return "shard [%s] refuses writes, because the disk of one of its replicas is nearly full%s"
+        .formatted(state.shardId(), holder);
+  }
+}

@@ -1,0 +1,87 @@
+package io.cedarline.shard.housekeeping;
+
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.id.ShardId;
+import io.cedarline.common.index.IndexDefinition;
+import io.cedarline.common.runtime.WorkerPool;
+import io.cedarline.shard.log.LogRecord;
+import io.cedarline.shard.state.Generations;
+import io.cedarline.shard.state.ShardState;
+import io.cedarline.shard.task.Job;
+import io.cedarline.shard.write.DocumentSources;
+import io.cedarline.shard.write.DocumentValidator;
+import io.cedarline.shard.write.Leadership;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks the documents that existed at the start of a rollover against the new mappings, and adds
+ * the dynamic fields that they need. Later writes are checked when they are evaluated.
+ */
+public final class RolloverValidator implements Job {
+  private static final int PAGES_PER_STEP = 16;
+  private static final Duration STEP_DELAY = Duration.ofMillis(10);
+
+  private record Result(
+      long nextHash, @Nullable String failure, Optional<IndexDefinition> extendedDefinition) {}
+
+  private final Leadership leadership;
+
+  public RolloverValidator(Leadership leadership) {
+    this.leadership = leadership;
+  }
+
+  @Override
+  public CompletableFuture<Duration> runStep() {
+    ShardState state = leadership.context().getState();
+    Generations.Pending pending = state.generations().pending();
+    if (pending == null
+        || pending.failure() != null
+        || state.isRolloverValidated()
+        || leadership.context().isDiskLow()) {
+      return Job.skipStep();
+    }
+    return leadership
+        .scope()
+        .supplyAsync(WorkerPool.BACKGROUND, () -> validatePages(state, pending))
+        .thenCompose(result -> logResult(pending.definition().generation(), result))
+        .thenApply(_ -> STEP_DELAY);
+  }
+
+  private Result validatePages(ShardState state, Generations.Pending pending) {
+    DocumentValidator validator = new DocumentValidator(List.of(pending.definition()));
+    long nextHash = pending.nextHash();
+    for (int i = 0; i < PAGES_PER_STEP; i++) {
+      ShardId remainder = state.findRemainder(nextHash);
+      if (remainder == null) {
+        break;
+      }
+      DocumentPage page = DocumentPage.read(leadership.context().store(), remainder);
+      for (DocumentPage.Item item : page.items()) {
+        try {
+          validator.validate(DocumentSources.parse(item.source()));
+        } catch (CedarlineException e) {
+          String failure =
+              "document [%s] does not fit the new mappings: %s"
+                  .formatted(item.documentId(), e.getReason());
+          return new Result(nextHash, failure, Optional.empty());
+        }
+      }
+      nextHash = page.nextHash();
+    }
+    return new Result(nextHash, null, validator.findExtendedDefinition());
+  }
+
+  /** After an extension the same pages are checked again, against the definition that won. */
+  private CompletableFuture<Long> logResult(int generation, Result result) {
+    if (result.extendedDefinition.isPresent()) {
+      return leadership.queue().extendDefinition(result.extendedDefinition.get());
+    }
+    LogRecord progress =
+        new LogRecord.RolloverProgress(generation, result.nextHash, result.failure);
+    return leadership.queue().submitBackground(() -> List.of(progress));
+  }
+}

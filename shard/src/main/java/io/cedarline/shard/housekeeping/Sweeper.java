@@ -1,0 +1,82 @@
+package io.cedarline.shard.housekeeping;
+
+import io.cedarline.common.runtime.WorkerPool;
+import io.cedarline.shard.state.RetentionClock;
+import io.cedarline.shard.store.ScanPage;
+import io.cedarline.shard.store.StoreChange;
+import io.cedarline.shard.store.StoredValue;
+import io.cedarline.shard.store.TableKey;
+import io.cedarline.shard.task.Job;
+import io.cedarline.shard.task.ReplicaContext;
+import io.cedarline.shard.task.TaskScope;
+import io.cedarline.storage.document.StoreBatch;
+import io.cedarline.storage.document.StoreKey;
+import io.cedarline.storage.document.Table;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Removes the forgotten values of one table from the disk. Readers already treat them as absent, so
+ * each replica sweeps at its own pace, without the log.
+ */
+public final class Sweeper implements Job {
+  private static final Duration STEP_DELAY = Duration.ofMillis(10);
+
+  private final ReplicaContext context;
+  private final TaskScope scope;
+  private final Table table;
+  private final Duration interval;
+  private @Nullable StoreKey lastKey;
+
+  private Sweeper(ReplicaContext context, TaskScope scope, Table table, Duration interval) {
+    this.context = context;
+    this.scope = scope;
+    this.table = table;
+    this.interval = interval;
+  }
+
+  /** Starts a sweeper per table. Tables whose values live longer are swept less often. */
+  public static void startAll(ReplicaContext context, TaskScope scope) {
+    for (Table table : TableKey.TABLES) {
+      int intervalFactor =
+          switch (table) {
+            case GENERATED_OUTCOMES -> 1;
+            case OUTCOMES -> 24;
+            case DOCUMENTS -> 72;
+          };
+      Duration interval = context.options().sweepInterval().multipliedBy(intervalFactor);
+      scope.schedule(interval, () -> scope.start(new Sweeper(context, scope, table, interval)));
+    }
+  }
+
+  @Override
+  public CompletableFuture<Duration> runStep() {
+    StoreKey after = lastKey;
+    return scope
+        .supplyAsync(
+            WorkerPool.BACKGROUND,
+            () -> ScanPage.read(context.store(), table, context.getShardId(), after))
+        .thenApply(
+            page -> {
+              removeForgottenValues(page);
+              lastKey = page.isEnd() ? null : page.getLastKey();
+              return page.isEnd() ? interval : STEP_DELAY;
+            });
+  }
+
+  /** Reads each key again, because an entry may have rewritten it since the scan. */
+  private void removeForgottenValues(ScanPage page) {
+    RetentionClock retention = context.getState().retention();
+    StoreBatch batch = new StoreBatch();
+    for (ScanPage.Row row : page.rows()) {
+      if (retention.isForgotten(row.key(), row.value())) {
+        StoredValue current = row.key().readValue(context.store());
+        if (current != null && retention.isForgotten(row.key(), current)) {
+          new StoreChange(row.key(), null).addTo(batch);
+        }
+      }
+    }
+    context.store().write(batch);
+  }
+}

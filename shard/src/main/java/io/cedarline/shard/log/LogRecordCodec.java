@@ -1,0 +1,104 @@
+package io.cedarline.shard.log;
+
+import io.cedarline.common.codec.BinaryReader;
+import io.cedarline.common.codec.BinaryWriter;
+import io.cedarline.common.codec.CorruptDataException;
+import io.cedarline.common.id.HashRange;
+import io.cedarline.shard.command.ShardCommand;
+import io.cedarline.shard.event.EventType;
+import io.cedarline.shard.event.Origin;
+import io.cedarline.shard.log.LogRecord.AdvanceTime;
+import io.cedarline.shard.log.LogRecord.CaptureSlice;
+import io.cedarline.shard.log.LogRecord.Command;
+import io.cedarline.shard.log.LogRecord.CopyProgress;
+import io.cedarline.shard.log.LogRecord.DocumentEvent;
+import io.cedarline.shard.log.LogRecord.KeyOutcome;
+import io.cedarline.shard.log.LogRecord.Marker;
+import io.cedarline.shard.log.LogRecord.RepairProgress;
+import io.cedarline.shard.log.LogRecord.Restore;
+import io.cedarline.shard.log.LogRecord.RolloverProgress;
+import io.cedarline.shard.log.LogRecord.Trim;
+import io.cedarline.shard.mutation.WriteOutcome;
+import io.cedarline.shard.store.StoreChange;
+import io.cedarline.shard.store.StoredValue;
+import io.cedarline.shard.store.TableKey;
+
+/** Encodes a {@link LogRecord} as a tag byte and its fields in declaration order. */
+final class LogRecordCodec {
+  private LogRecordCodec() {}
+
+  static void write(LogRecord record, BinaryWriter output) {
+    switch (record) {
+      case DocumentEvent event -> {
+        output.writeByte(1).writeByte(event.origin().getCode()).writeByte(event.type().getCode());
+        output.writeString(event.documentId()).writeVarLong(event.version());
+        output.writeNullable(event.request(), RequestKey::write);
+        output.writeBoolean(event.returnsSource());
+        output.writeNullableBytes(event.after()).writeNullableBytes(event.before());
+      }
+      case Marker marker ->
+          output.writeByte(2).writeByte(marker.origin().getCode()).writeBytes(marker.details());
+      case KeyOutcome outcome -> {
+        output.writeByte(3).writeString(outcome.documentId());
+        outcome.request().write(output);
+        outcome.outcome().write(output);
+      }
+      case Command command -> command.command().write(output.writeByte(4));
+      case Trim trim ->
+          output.writeByte(5).writeVarLong(trim.index()).writeVarLong(trim.sequence());
+      case AdvanceTime time -> output.writeByte(6).writeVarLong(time.elapsedMillis());
+      case CopyProgress progress ->
+          output.writeByte(7).writeVarLong(progress.jobId()).writeVarLong(progress.nextHash());
+      case RolloverProgress progress -> {
+        output.writeByte(8).writeVarLong(progress.generation()).writeVarLong(progress.nextHash());
+        output.writeNullableString(progress.failure());
+      }
+      case CaptureSlice capture -> capture.slice().write(output.writeByte(9));
+      case Restore restore -> {
+        restore.change().key().write(output.writeByte(10));
+        output.writeNullable(restore.change().value(), StoredValue::write);
+      }
+      case RepairProgress progress -> {
+        output.writeByte(11).writeVarLong(progress.round()).writeVarLong(progress.nextHash());
+        output.writeVarLong(progress.unresolvedCount());
+      }
+    }
+  }
+
+  static LogRecord read(BinaryReader input) {
+    try {
+      return readFields(input.readByte(), input);
+    } catch (IllegalArgumentException e) {
+      throw new CorruptDataException("invalid log record: " + e.getMessage(), e);
+    }
+  }
+
+  private static LogRecord readFields(int tag, BinaryReader input) {
+    return switch (tag) {
+      case 1 ->
+          new DocumentEvent(
+              Origin.fromCode(input.readByte()),
+              EventType.fromCode(input.readByte()),
+              input.readString(),
+              input.readVarLong(),
+              input.readNullable(RequestKey::read),
+              input.readBoolean(),
+              input.readNullableBytes(),
+              input.readNullableBytes());
+      case 2 -> new Marker(Origin.fromCode(input.readByte()), input.readBytes());
+      case 3 ->
+          new KeyOutcome(input.readString(), RequestKey.read(input), WriteOutcome.read(input));
+      case 4 -> new Command(ShardCommand.read(input));
+      case 5 -> new Trim(input.readVarLong(), input.readVarLong());
+      case 6 -> new AdvanceTime(input.readVarLong());
+      case 7 -> new CopyProgress(input.readVarLong(), input.readVarLong());
+      case 8 ->
+          new RolloverProgress(input.readVarInt(), input.readVarLong(), input.readNullableString());
+      case 9 -> new CaptureSlice(HashRange.read(input));
+      case 10 ->
+          new Restore(new StoreChange(TableKey.read(input), input.readNullable(StoredValue::read)));
+      case 11 -> new RepairProgress(input.readVarLong(), input.readVarLong(), input.readVarLong());
+      default -> throw new CorruptDataException("unknown log record tag " + tag);
+    };
+  }
+}

@@ -1,0 +1,180 @@
+package io.cedarline.shard.log;
+
+import io.cedarline.common.codec.BinaryReader;
+import io.cedarline.common.codec.BinaryWriter;
+import io.cedarline.common.codec.Codec;
+import io.cedarline.common.id.HashRange;
+import io.cedarline.common.id.RoutingHash;
+import io.cedarline.common.id.ShardId;
+import io.cedarline.raft.LogEntry;
+import io.cedarline.shard.Document;
+import io.cedarline.shard.command.ShardCommand;
+import io.cedarline.shard.event.Event;
+import io.cedarline.shard.event.EventId;
+import io.cedarline.shard.event.EventType;
+import io.cedarline.shard.log.LogRecord.DocumentEvent;
+import io.cedarline.shard.log.LogRecord.EventRecord;
+import io.cedarline.shard.log.LogRecord.KeyOutcome;
+import io.cedarline.shard.log.LogRecord.Marker;
+import io.cedarline.shard.log.LogRecord.Restore;
+import io.cedarline.shard.mutation.WriteOutcome;
+import io.cedarline.shard.store.StoreChange;
+import io.cedarline.shard.store.StoredValue;
+import io.cedarline.shard.store.TableKey;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The payload of one log entry: a format version byte, then the fields in declaration order.
+ *
+ * @param shard the shard that logged the entry; its descendants inherit the entry unchanged
+ * @param firstSequence the sequence number of the first event at or after this entry
+ * @param timestampMillis the leader's wall clock
+ * @param ageMillis the shard's age, from which retention of this entry's outcomes counts
+ */
+public record ShardEntry(
+    ShardId shard,
+    long firstSequence,
+    long timestampMillis,
+    long ageMillis,
+    List<LogRecord> records) {
+
+  private static final int FORMAT_VERSION = 1;
+
+  public static final Codec<ShardEntry> CODEC = new Codec<>(ShardEntry::write, ShardEntry::read);
+
+  /** Returns the payload of {@code entry}, or null if it is one of Raft's own entries. */
+  public static @Nullable ShardEntry decode(LogEntry entry) {
+    return entry.payload() instanceof LogEntry.Command command
+        ? CODEC.decode(command.bytes())
+        : null;
+  }
+
+  private static ShardEntry read(BinaryReader input) {
+    input.expectVersion("shard log entry", FORMAT_VERSION);
+    return new ShardEntry(
+        ShardId.read(input),
+        input.readVarLong(),
+        input.readVarLong(),
+        input.readVarLong(),
+        input.readList(LogRecordCodec::read));
+  }
+
+  private void write(BinaryWriter output) {
+    shard.write(output.writeByte(FORMAT_VERSION));
+    output.writeVarLong(firstSequence).writeVarLong(timestampMillis).writeVarLong(ageMillis);
+    output.writeList(records, LogRecordCodec::write);
+  }
+
+  /** Returns the commands in this entry, in order. */
+  public List<ShardCommand> getCommands() {
+    List<ShardCommand> commands = new ArrayList<>();
+    for (LogRecord record : records) {
+      if (record instanceof LogRecord.Command command) {
+        commands.add(command.command());
+      }
+    }
+    return commands;
+  }
+
+  /** Returns every event of the entry, including those outside a descendant's range. */
+  public List<Event> getEvents() {
+    List<Event> events = new ArrayList<>(records.size());
+    for (LogRecord record : records) {
+      if (record instanceof EventRecord event) {
+        events.add(toEvent(event, new EventId(shard, firstSequence + events.size())));
+      }
+    }
+    return events;
+  }
+
+  private Event toEvent(EventRecord record, EventId id) {
+    return switch (record) {
+      case Marker marker ->
+          new Event(
+              id,
+              marker.origin(),
+              EventType.MARKER,
+              shard.range().start(),
+              null,
+              0,
+              timestampMillis,
+              null,
+              marker.details(),
+              null);
+      case DocumentEvent event -> {
+        RequestKey request = event.request();
+        yield new Event(
+            id,
+            event.origin(),
+            event.type(),
+            RoutingHash.compute(event.documentId()),
+            event.documentId(),
+            event.version(),
+            timestampMillis,
+            request == null || request.key().generated() ? null : request.key().text(),
+            event.after(),
+            event.before());
+      }
+    };
+  }
+
+  /**
+   * Returns what the entry changes inside {@code range}. The store, the leader's pending state and
+   * the search index are all derived from this one list.
+   */
+  public List<StoreChange> getChanges(HashRange range) {
+    List<StoreChange> changes = new ArrayList<>(2 * records.size());
+    long sequence = firstSequence;
+    for (LogRecord record : records) {
+      switch (record) {
+        case DocumentEvent event when event.changesDocument() ->
+            addChanges(event, sequence, changes);
+        case KeyOutcome outcome -> {
+          TableKey key = TableKey.ofDocument(shard.indexUuid(), outcome.documentId());
+          changes.add(createOutcomeChange(key, outcome.request(), outcome.outcome()));
+        }
+        case Restore restore -> changes.add(restore.change());
+        default -> {}
+      }
+      if (record instanceof EventRecord) {
+        sequence++;
+      }
+    }
+    changes.removeIf(change -> !range.contains(change.key().key().hash()));
+    return changes;
+  }
+
+  private void addChanges(DocumentEvent event, long sequence, List<StoreChange> changes) {
+    TableKey key = TableKey.ofDocument(shard.indexUuid(), event.documentId());
+    changes.add(new StoreChange(key, toStoredValue(event, sequence, ageMillis)));
+    RequestKey request = event.request();
+    if (request != null) {
+      changes.add(
+          createOutcomeChange(key, request, toOutcome(event, new EventId(shard, sequence))));
+    }
+  }
+
+  /** Returns the value that {@code event} leaves under its document's key. */
+  public static StoredValue toStoredValue(DocumentEvent event, long sequence, long ageMillis) {
+    byte[] after = event.after();
+    return after == null
+        ? new StoredValue.Tombstone(event.version(), ageMillis)
+        : new StoredValue.Live(new Document(event.version(), sequence, after));
+  }
+
+  /** Returns the answer to the client write that caused {@code event}, and to its retries. */
+  public static WriteOutcome toOutcome(DocumentEvent event, EventId id) {
+    return new WriteOutcome.Saved(
+        event.type(), id, event.version(), event.returnsSource() ? event.after() : null);
+  }
+
+  private StoreChange createOutcomeChange(
+      TableKey documentKey, RequestKey request, WriteOutcome outcome) {
+    long keyTimeMillis = request.key().findIssueTime().orElse(StoredValue.Outcome.UNDATED);
+    return new StoreChange(
+        documentKey.toOutcomeKey(request.key()),
+        new StoredValue.Outcome(request.fingerprint(), outcome, ageMillis, keyTimeMillis));
+  }
+}

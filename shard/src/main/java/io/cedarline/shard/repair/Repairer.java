@@ -1,0 +1,81 @@
+package io.cedarline.shard.repair;
+
+import io.cedarline.common.id.HashRange;
+import io.cedarline.common.id.ShardId;
+import io.cedarline.common.transport.Transport;
+import io.cedarline.shard.log.LogRecord;
+import io.cedarline.shard.state.ShardState;
+import io.cedarline.shard.task.Job;
+import io.cedarline.shard.write.Leadership;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Takes a repair round through the shard's range, slice by slice. Owned by the event loop. */
+public final class Repairer implements Job {
+  private static final Logger LOG = LoggerFactory.getLogger(Repairer.class);
+
+  private static final int INITIAL_SLICE_COUNT = 256;
+  private static final long TARGET_KEY_COUNT = 20_000;
+  private static final double MAX_GROWTH_FACTOR = 16;
+  private static final Duration STEP_DELAY = Duration.ofMillis(50);
+
+  /** A voter that does not answer is awaited for this many attempts, and then left out. */
+  private static final int MAX_INCOMPLETE_ATTEMPTS = 10;
+
+  private static final Duration INCOMPLETE_DELAY = Duration.ofSeconds(1);
+
+  private final Leadership leadership;
+  private final Transport transport;
+  private long sliceSize;
+  private long currentRound;
+  private int incompleteAttemptCount;
+
+  public Repairer(Leadership leadership, Transport transport) {
+    this.leadership = leadership;
+    this.transport = transport;
+    this.sliceSize =
+        Math.ceilDiv(leadership.context().getShardId().range().size(), INITIAL_SLICE_COUNT);
+  }
+
+  @Override
+  public CompletableFuture<Duration> runStep() {
+    ShardState state = leadership.context().getState();
+    ShardId remainder = state.findRemainder(state.repair().nextHash());
+    if (remainder == null || leadership.context().isDiskFull()) {
+      return Job.skipStep();
+    }
+    if (currentRound != state.repair().round()) {
+      currentRound = state.repair().round();
+      incompleteAttemptCount = 0;
+    }
+    long start = remainder.range().start();
+    HashRange slice = new HashRange(start, Math.min(start + sliceSize, remainder.range().end()));
+    return new SliceRepair(leadership, transport, slice)
+        .run()
+        .thenCompose(result -> finishSlice(slice, result));
+  }
+
+  private CompletableFuture<Duration> finishSlice(HashRange slice, SliceRepair.Result result) {
+    double growthFactor =
+        Math.min(MAX_GROWTH_FACTOR, (double) TARGET_KEY_COUNT / Math.max(1, result.keyCount()));
+    sliceSize = Math.clamp((long) (slice.size() * growthFactor), 1, HashRange.HASH_COUNT);
+    if (result.tooLarge() && slice.size() > 1) {
+      return CompletableFuture.completedFuture(STEP_DELAY);
+    }
+    if (!result.allAnswered() && incompleteAttemptCount++ < MAX_INCOMPLETE_ATTEMPTS) {
+      sliceSize = Math.min(sliceSize, slice.size());
+      if (incompleteAttemptCount == MAX_INCOMPLETE_ATTEMPTS) {
+        LOG.warn(
+            "repair of shard [{}] goes on without the replicas that do not answer",
+            leadership.context().getShardId());
+      }
+      return CompletableFuture.completedFuture(INCOMPLETE_DELAY);
+    }
+    long unresolvedCount = result.tooLarge() ? 1 : result.unresolvedCount();
+    LogRecord progress = new LogRecord.RepairProgress(currentRound, slice.end(), unresolvedCount);
+    return leadership.queue().submitBackground(() -> List.of(progress)).thenApply(_ -> STEP_DELAY);
+  }
+}

@@ -1,0 +1,94 @@
+package io.cedarline.shard.state;
+
+import io.cedarline.common.codec.BinaryReader;
+import io.cedarline.common.codec.BinaryWriter;
+import io.cedarline.common.id.HashRange;
+import io.cedarline.common.id.RangePositions;
+import io.cedarline.shard.consumer.ConsumerPosition;
+import io.cedarline.shard.consumer.ConsumerRegistration;
+import io.cedarline.shard.event.Origin;
+import io.cedarline.shard.log.HistoryReader.Position;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.UnaryOperator;
+
+/** The trim floor, and the consumers that hold it back. No consumer is ever below the floor. */
+public record FeedHistory(
+    Position floor, long consumerSetVersion, List<ConsumerPosition> consumers) {
+
+  static final FeedHistory EMPTY = new FeedHistory(new Position(1, 0), 0, List.of());
+
+  static FeedHistory read(BinaryReader input) {
+    return new FeedHistory(
+        new Position(input.readVarLong(), input.readVarLong()),
+        input.readVarLong(),
+        input.readList(ConsumerPosition::read));
+  }
+
+  void write(BinaryWriter output) {
+    output.writeVarLong(floor.index()).writeVarLong(floor.sequence());
+    output.writeVarLong(consumerSetVersion).writeList(consumers, ConsumerPosition::write);
+  }
+
+  /** Returns the consumer that holds the oldest history. */
+  public Optional<ConsumerPosition> findSlowestConsumer() {
+    return consumers.stream()
+        .min(Comparator.comparingLong(ConsumerPosition::getLowestAcknowledged));
+  }
+
+  /**
+   * Returns whether {@code position} is above the floor, and no consumer needs an earlier event.
+   */
+  public boolean canTrimTo(Position position) {
+    return position.index() > floor.index()
+        && consumers.stream().allMatch(each -> each.getLowestAcknowledged() >= position.sequence());
+  }
+
+  boolean isOptedIn(Origin origin) {
+    return consumers.stream().anyMatch(each -> each.registration().origins().contains(origin));
+  }
+
+  FeedHistory trimTo(Position position) {
+    if (!canTrimTo(position)) {
+      throw new IllegalStateException("cannot trim " + this + " to " + position);
+    }
+    return new FeedHistory(position, consumerSetVersion, consumers);
+  }
+
+  FeedHistory setConsumers(
+      long version, List<ConsumerRegistration> registrations, HashRange range, long nextSequence) {
+    if (version <= consumerSetVersion) {
+      return this;
+    }
+    List<ConsumerPosition> updated = new ArrayList<>();
+    for (ConsumerRegistration registration : registrations) {
+      long start = registration.startsAtEarliest() ? floor.sequence() : nextSequence;
+      updated.add(
+          consumers.stream()
+              .filter(known -> known.registration().uuid().equals(registration.uuid()))
+              .findFirst()
+              .orElse(new ConsumerPosition(registration, start, RangePositions.of(range, start))));
+    }
+    return new FeedHistory(floor, version, List.copyOf(updated));
+  }
+
+  FeedHistory acknowledge(UUID consumerUuid, RangePositions positions) {
+    return mapConsumers(
+        consumer ->
+            consumer.registration().uuid().equals(consumerUuid)
+                ? consumer.withAcknowledged(consumer.acknowledged().mergeByMaximum(positions))
+                : consumer);
+  }
+
+  FeedHistory narrowTo(HashRange range) {
+    return mapConsumers(
+        consumer -> consumer.withAcknowledged(consumer.acknowledged().restrictTo(range)));
+  }
+
+  private FeedHistory mapConsumers(UnaryOperator<ConsumerPosition> mapper) {
+    return new FeedHistory(floor, consumerSetVersion, consumers.stream().map(mapper).toList());
+  }
+}

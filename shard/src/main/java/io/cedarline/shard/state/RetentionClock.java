@@ -1,0 +1,96 @@
+package io.cedarline.shard.state;
+
+import io.cedarline.common.codec.BinaryReader;
+import io.cedarline.common.codec.BinaryWriter;
+import io.cedarline.shard.mutation.IdempotencyKey;
+import io.cedarline.shard.store.StoredValue;
+import io.cedarline.shard.store.TableKey;
+import io.cedarline.storage.document.Table;
+import java.time.Duration;
+
+/**
+ * Decides, from logged values only, when outcomes and tombstones may be forgotten.
+ *
+ * <p>An outcome is forgotten when it is older than its retention by the shard's age, and its key's
+ * own time, if any, is below the key watermark. An unknown key dated below the watermark is
+ * refused. A dated key therefore never applies twice, whatever any clock does.
+ *
+ * @param ageMillis the sum of the monotonic time that leaders have logged; it ignores clock jumps
+ * @param firstWallMillis the wall clock at the first step, which caps each watermark's first value
+ * @param outcomeAgeFloor outcomes of client keys that were logged below this age are old enough
+ */
+public record RetentionClock(
+    long ageMillis,
+    long firstWallMillis,
+    long outcomeAgeFloor,
+    long clientKeyWatermark,
+    long generatedKeyWatermark) {
+
+  /** The most that one record adds to the age, so that a pause of the leader does not count. */
+  public static final Duration MAX_STEP = Duration.ofSeconds(10);
+
+  public static final Duration GENERATED_KEY_RETENTION = Duration.ofMinutes(10);
+  public static final Duration TOMBSTONE_RETENTION = Duration.ofHours(24);
+
+  static final RetentionClock INITIAL = new RetentionClock(0, 0, 0, 0, 0);
+
+  /** A watermark rises at most this much faster than the age, which bounds a clock jump's harm. */
+  private static final int MAX_WATERMARK_RATE = 2;
+
+  static RetentionClock read(BinaryReader input) {
+    return new RetentionClock(
+        input.readVarLong(),
+        input.readVarLong(),
+        input.readVarLong(),
+        input.readVarLong(),
+        input.readVarLong());
+  }
+
+  void write(BinaryWriter output) {
+    output.writeVarLong(ageMillis).writeVarLong(firstWallMillis).writeVarLong(outcomeAgeFloor);
+    output.writeVarLong(clientKeyWatermark).writeVarLong(generatedKeyWatermark);
+  }
+
+  RetentionClock advance(long elapsedMillis, long wallMillis, Duration clientRetention) {
+    long step = Math.clamp(elapsedMillis, 0, MAX_STEP.toMillis());
+    return new RetentionClock(
+        ageMillis + step,
+        firstWallMillis == 0 ? wallMillis : firstWallMillis,
+        Math.max(outcomeAgeFloor, computeAgeFloor(clientRetention)),
+        raiseWatermark(clientKeyWatermark, step, wallMillis, clientRetention),
+        raiseWatermark(generatedKeyWatermark, step, wallMillis, GENERATED_KEY_RETENTION));
+  }
+
+  /** The logged age lags by up to one step when a value is written, hence the margin. */
+  private long computeAgeFloor(Duration retention) {
+    return ageMillis - retention.toMillis() - MAX_STEP.toMillis();
+  }
+
+  private long raiseWatermark(long watermark, long step, long wallMillis, Duration retention) {
+    if (ageMillis < retention.toMillis()) {
+      return watermark;
+    }
+    long ceiling = watermark == 0 ? firstWallMillis : watermark + MAX_WATERMARK_RATE * step;
+    return Math.max(watermark, Math.min(ceiling, wallMillis - retention.toMillis()));
+  }
+
+  /** Returns whether an earlier outcome of {@code key} may have been forgotten. */
+  public boolean isBelowWatermark(IdempotencyKey key) {
+    long watermark = key.generated() ? generatedKeyWatermark : clientKeyWatermark;
+    return key.findIssueTime().orElse(Long.MAX_VALUE) < watermark;
+  }
+
+  /** Returns whether {@code value} counts as absent. Once true, this stays true. */
+  public boolean isForgotten(TableKey key, StoredValue value) {
+    return switch (value) {
+      case StoredValue.Live _ -> false;
+      case StoredValue.Tombstone tombstone ->
+          tombstone.ageMillis() < computeAgeFloor(TOMBSTONE_RETENTION);
+      case StoredValue.Outcome outcome when key.table() == Table.GENERATED_OUTCOMES ->
+          outcome.ageMillis() < computeAgeFloor(GENERATED_KEY_RETENTION)
+              && outcome.keyTimeMillis() < generatedKeyWatermark;
+      case StoredValue.Outcome outcome ->
+          outcome.ageMillis() < outcomeAgeFloor && outcome.keyTimeMillis() < clientKeyWatermark;
+    };
+  }
+}

@@ -1,0 +1,115 @@
+package io.cedarline.shard.state;
+
+import io.cedarline.common.codec.BinaryReader;
+import io.cedarline.common.codec.BinaryWriter;
+import io.cedarline.common.id.HashRange;
+import io.cedarline.common.id.ShardId;
+import io.cedarline.shard.consumer.FeedState;
+import io.cedarline.shard.log.HistoryReader.Bounds;
+import io.cedarline.shard.log.HistoryReader.Position;
+import io.cedarline.shard.log.ShardEntry;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The state of shard {@code shardId} after the entry at {@code appliedIndex}. */
+public record ShardState(
+    ShardId shardId,
+    long appliedIndex,
+    long nextSequence,
+    FeedHistory history,
+    Generations generations,
+    RetentionClock retention,
+    RepairRound repair,
+    List<CopyJob> copyJobs) {
+
+  public static ShardState createEmpty(ShardId shardId) {
+    return new ShardState(
+        shardId,
+        0,
+        0,
+        FeedHistory.EMPTY,
+        Generations.EMPTY,
+        RetentionClock.INITIAL,
+        RepairRound.NONE,
+        List.of());
+  }
+
+  static ShardState read(BinaryReader input, ShardId shardId, Generations generations) {
+    return new ShardState(
+        shardId,
+        input.readVarLong(),
+        input.readVarLong(),
+        FeedHistory.read(input),
+        generations,
+        RetentionClock.read(input),
+        RepairRound.read(input),
+        input.readList(CopyJob::read));
+  }
+
+  /** Writes all but the generations, which are large and rarely change. */
+  void write(BinaryWriter output) {
+    output.writeVarLong(appliedIndex).writeVarLong(nextSequence);
+    history.write(output);
+    retention.write(output);
+    repair.write(output);
+    output.writeList(copyJobs, CopyJob::write);
+  }
+
+  /** Returns the state after the entry at {@code index}; null stands for one of Raft's own. */
+  public ShardState apply(long index, @Nullable ShardEntry entry) {
+    StateTransition transition = new StateTransition(this);
+    if (entry != null) {
+      transition.apply(entry);
+    }
+    return transition.finish(index);
+  }
+
+  /** Returns this state as the descendant {@code child} inherits it. */
+  public ShardState narrowTo(ShardId child) {
+    HashRange range = child.range();
+    return new ShardState(
+        child,
+        appliedIndex,
+        nextSequence,
+        history.narrowTo(range),
+        generations,
+        retention,
+        range.start() == shardId.range().start() ? repair : repair.withoutCounts(),
+        copyJobs.stream().filter(job -> job.nextHash() < range.end()).toList());
+  }
+
+  /** Returns the share of this shard's range that lies below {@code nextHash}, from 0 to 1. */
+  public double measureProgress(long nextHash) {
+    HashRange range = shardId.range();
+    return Math.clamp((double) (nextHash - range.start()) / range.size(), 0, 1);
+  }
+
+  /** Returns the part of this shard from {@code nextHash} on, or null if none is left. */
+  public @Nullable ShardId findRemainder(long nextHash) {
+    HashRange range = shardId.range();
+    return nextHash >= range.end()
+        ? null
+        : new ShardId(
+            shardId.indexUuid(), new HashRange(Math.max(nextHash, range.start()), range.end()));
+  }
+
+  /** Returns whether there is a pending generation, and every document is known to fit it. */
+  public boolean isRolloverValidated() {
+    Generations.Pending pending = generations.pending();
+    return pending != null
+        && pending.failure() == null
+        && findRemainder(pending.nextHash()) == null;
+  }
+
+  public Bounds getBounds() {
+    return new Bounds(history.floor(), new Position(appliedIndex + 1, nextSequence));
+  }
+
+  public FeedState toFeedState() {
+    return new FeedState(
+        history.floor().sequence(),
+        nextSequence,
+        history.consumerSetVersion(),
+        history.consumers());
+  }
+}

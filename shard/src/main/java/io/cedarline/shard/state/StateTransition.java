@@ -1,0 +1,114 @@
+package io.cedarline.shard.state;
+
+import io.cedarline.common.codec.CorruptDataException;
+import io.cedarline.common.id.HashRange;
+import io.cedarline.shard.command.ShardCommand;
+import io.cedarline.shard.event.Origin;
+import io.cedarline.shard.log.HistoryReader.Position;
+import io.cedarline.shard.log.LogRecord;
+import io.cedarline.shard.log.ShardEntry;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Computes the state after one entry. An instance is used once, by one thread. */
+final class StateTransition {
+  private final ShardState previous;
+  private final HashRange range;
+  private final List<CopyJob> copyJobs;
+  private long nextSequence;
+  private FeedHistory history;
+  private Generations generations;
+  private RetentionClock retention;
+  private RepairRound repair;
+
+  StateTransition(ShardState previous) {
+    this.previous = previous;
+    range = previous.shardId().range();
+    copyJobs = new ArrayList<>(previous.copyJobs());
+    nextSequence = previous.nextSequence();
+    history = previous.history();
+    generations = previous.generations();
+    retention = previous.retention();
+    repair = previous.repair();
+  }
+
+  void apply(ShardEntry entry) {
+    if (entry.firstSequence() != nextSequence) {
+      throw new CorruptDataException(
+          "shard [%s] expected sequence number %d after log index %d, but the entry starts at %d"
+              .formatted(
+                  previous.shardId(),
+                  nextSequence,
+                  previous.appliedIndex(),
+                  entry.firstSequence()));
+    }
+    // Like a marker, a count belongs to the one descendant that holds the lowest hash.
+    boolean ownsCounts = entry.shard().range().start() == range.start();
+    for (LogRecord record : entry.records()) {
+      switch (record) {
+        case LogRecord.EventRecord _ -> nextSequence++;
+        case LogRecord.KeyOutcome _, LogRecord.CaptureSlice _ -> {}
+        case LogRecord.Command command -> applyCommand(command.command());
+        case LogRecord.Trim trim ->
+            history = history.trimTo(new Position(trim.index(), trim.sequence()));
+        case LogRecord.AdvanceTime time ->
+            retention =
+                retention.advance(
+                    time.elapsedMillis(),
+                    entry.timestampMillis(),
+                    generations.getSettings().getIdempotencyRetention());
+        case LogRecord.CopyProgress progress ->
+            copyJobs.replaceAll(job -> job.advance(progress.jobId(), progress.nextHash()));
+        case LogRecord.RolloverProgress progress ->
+            generations =
+                generations.advanceValidation(
+                    progress.generation(), progress.nextHash(), progress.failure());
+        case LogRecord.Restore _ -> repair = repair.addCounts(ownsCounts ? 1 : 0, 0);
+        case LogRecord.RepairProgress progress ->
+            repair =
+                repair
+                    .advance(progress.round(), progress.nextHash())
+                    .addCounts(0, ownsCounts ? progress.unresolvedCount() : 0);
+      }
+    }
+    copyJobs.removeIf(job -> job.nextHash() >= range.end() || !history.isOptedIn(job.origin()));
+  }
+
+  private void applyCommand(ShardCommand command) {
+    switch (command) {
+      case ShardCommand.UpdateDefinition update ->
+          generations = generations.update(update.definition());
+      case ShardCommand.SetConsumers set ->
+          history = history.setConsumers(set.version(), set.consumers(), range, nextSequence);
+      case ShardCommand.Acknowledge acknowledge ->
+          history =
+              history.acknowledge(
+                  acknowledge.consumerUuid(), acknowledge.positions().restrictTo(range));
+      case ShardCommand.Refresh _ -> {}
+      case ShardCommand.Split _ -> copyJobs.add(new CopyJob(nextSequence, Origin.RESHARD, 0));
+      case ShardCommand.BeginRollover begin -> generations = generations.begin(begin.definition());
+      case ShardCommand.FinishRollover finish -> {
+        if (generations.isPending(finish.generation())) {
+          generations = generations.finish();
+          copyJobs.add(new CopyJob(nextSequence, Origin.ROLLOVER, 0));
+        }
+      }
+      case ShardCommand.AbortRollover abort -> generations = generations.abort(abort.generation());
+      case ShardCommand.StartRepair start -> repair = repair.start(start.round());
+      case ShardCommand.RecordRebuild rebuild ->
+          repair = repair.recordRebuild(rebuild.replica().number());
+    }
+  }
+
+  ShardState finish(long index) {
+    return new ShardState(
+        previous.shardId(),
+        index,
+        nextSequence,
+        history,
+        generations,
+        retention,
+        repair,
+        List.copyOf(copyJobs));
+  }
+}

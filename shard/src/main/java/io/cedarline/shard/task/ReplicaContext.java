@@ -1,0 +1,55 @@
+package io.cedarline.shard.task;
+
+import io.cedarline.common.id.ShardId;
+import io.cedarline.common.runtime.NodeRuntime;
+import io.cedarline.replication.ReplicatedGroup;
+import io.cedarline.shard.ShardOptions;
+import io.cedarline.shard.state.ShardState;
+import io.cedarline.storage.document.DocumentStore;
+import java.util.function.Supplier;
+
+/**
+ * What the parts of one replica share.
+ *
+ * @param appliedState yields the latest applied state, on any thread; on the event loop, the store
+ *     is at exactly that state
+ */
+public record ReplicaContext(
+    NodeRuntime runtime,
+    ShardOptions options,
+    ReplicatedGroup group,
+    DocumentStore store,
+    Supplier<ShardState> appliedState) {
+
+  public ShardId getShardId() {
+    return group.getShardId();
+  }
+
+  public ShardState getState() {
+    return appliedState.get();
+  }
+
+  public long getNanoTime() {
+    return runtime.getClock().getNanoTime();
+  }
+
+  public long getEpochMillis() {
+    return runtime.getClock().getEpochMillis();
+  }
+
+  public TaskScope createScope() {
+    return new TaskScope(runtime, group);
+  }
+
+  /** Returns whether a voter has too little disk space for client writes. */
+  public boolean isDiskFull() {
+    return group.getLowestUsableDiskBytes() < options.minUsableDiskBytes();
+  }
+
+  /**
+   * Returns whether a voter has too little disk space for copies and rollover, which stop first.
+   */
+  public boolean isDiskLow() {
+    return group.getLowestUsableDiskBytes() / 2 < options.minUsableDiskBytes();
+  }
+}

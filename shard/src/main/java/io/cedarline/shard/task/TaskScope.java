@@ -1,0 +1,100 @@
+package io.cedarline.shard.task;
+
+import io.cedarline.common.codec.CorruptDataException;
+import io.cedarline.common.runtime.Futures;
+import io.cedarline.common.runtime.NodeRuntime;
+import io.cedarline.common.runtime.WorkerPool;
+import io.cedarline.replication.ReplicatedGroup;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The lifetime of a replica or of one term of its leadership. Once the scope is closed, its timers
+ * do not fire and its futures do not complete, so a chain of steps simply ends. Owned by the
+ * replica's event loop.
+ */
+public final class TaskScope {
+  private static final Logger LOG = LoggerFactory.getLogger(TaskScope.class);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+
+  private final NodeRuntime runtime;
+  private final ReplicatedGroup group;
+  private boolean closed;
+
+  public TaskScope(NodeRuntime runtime, ReplicatedGroup group) {
+    this.runtime = runtime;
+    this.group = group;
+  }
+
+  public void execute(Runnable task) {
+    group.getLoop().execute(guard(task));
+  }
+
+  public void schedule(Duration delay, Runnable task) {
+    group.getLoop().schedule(delay, guard(task));
+  }
+
+  /** Corrupt data stops this replica only; any other exception is a defect that stops the node. */
+  private Runnable guard(Runnable task) {
+    return () -> {
+      try {
+        if (!closed) {
+          task.run();
+        }
+      } catch (CorruptDataException e) {
+        group.reportCorruption(e);
+      }
+    };
+  }
+
+  public CompletableFuture<Void> sleep(Duration delay) {
+    CompletableFuture<Void> elapsed = new CompletableFuture<>();
+    schedule(delay, () -> elapsed.complete(null));
+    return elapsed;
+  }
+
+  /** Returns a future that completes like {@code source}, but on the event loop. */
+  public <T> CompletableFuture<T> resume(CompletableFuture<T> source) {
+    CompletableFuture<T> resumed = new CompletableFuture<>();
+    source.whenComplete((_, _) -> execute(() -> Futures.forward(source, resumed)));
+    return resumed;
+  }
+
+  /** Runs {@code work} on {@code pool}, and completes on the event loop. */
+  public <T> CompletableFuture<T> supplyAsync(WorkerPool pool, Supplier<T> work) {
+    return resume(CompletableFuture.supplyAsync(work, runtime.getExecutor(pool)));
+  }
+
+  /** Runs {@code job} step by step until the scope closes. A failed step is retried. */
+  public void start(Job job) {
+    execute(() -> runStep(job));
+  }
+
+  private void runStep(Job job) {
+    job.runStep()
+        .whenComplete(
+            (delay, failure) -> {
+              if (failure != null && Futures.unwrap(failure) instanceof CorruptDataException e) {
+                group.reportCorruption(e);
+              } else if (failure != null && !closed) {
+                LOG.info(
+                    "{} of shard [{}] will retry after: {}",
+                    job.getClass().getSimpleName(),
+                    group.getShardId(),
+                    Futures.unwrap(failure).toString());
+              }
+              schedule(failure == null ? delay : RETRY_DELAY, () -> runStep(job));
+            });
+  }
+
+  public boolean isClosed() {
+    return closed;
+  }
+
+  public void close() {
+    closed = true;
+  }
+}

@@ -1,0 +1,226 @@
+package io.cedarline.shard.view;
+
+import io.cedarline.common.codec.CorruptDataException;
+import io.cedarline.common.codec.Empty;
+import io.cedarline.common.index.IndexDefinition;
+import io.cedarline.common.runtime.WorkerPool;
+import io.cedarline.replication.LogUnavailableException;
+import io.cedarline.search.index.SearchIndexId;
+import io.cedarline.shard.task.ReplicaContext;
+import io.cedarline.storage.document.StoreSnapshot;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs one step of an {@link Indexer} at a time on the indexing pool, and reopens the index after a
+ * failure. The index is derived data, so a damaged one is rebuilt from the store. Owned by the
+ * replica's event loop, except that a running step owns {@code indexer}.
+ */
+final class IndexWorker {
+  private static final Logger LOG = LoggerFactory.getLogger(IndexWorker.class);
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+  private final ReplicaContext context;
+  private final IndexCatalog catalog;
+  private final IndexCatalog.Reservation reservation;
+  private final Runnable idleListener;
+  private @Nullable Indexer indexer;
+  private Indexer.@Nullable Progress progress;
+  private boolean busy = true;
+  private boolean paused;
+  private boolean needsRebuild;
+  private boolean closing;
+  private boolean commitsOnClose;
+
+  /** Calls {@code idleListener} on the event loop whenever the next step may start. */
+  IndexWorker(
+      ReplicaContext context, IndexCatalog catalog, SearchIndexId id, Runnable idleListener) {
+    this.context = context;
+    this.catalog = catalog;
+    this.idleListener = idleListener;
+    reservation = catalog.reserve(id);
+    reservation.granted().thenRun(() -> context.group().getLoop().execute(this::becomeIdle));
+  }
+
+  boolean isIdle() {
+    return !busy && !paused && !closing;
+  }
+
+  /** Returns the progress after the last step, or null while the index is not open. */
+  Indexer.@Nullable Progress getProgress() {
+    return progress;
+  }
+
+  /** Opens the index, or starts to build it under {@code definition} if there is no usable one. */
+  void open(IndexDefinition definition) {
+    if (!needsRebuild) {
+      runStep(this::resumeExisting, resumed -> needsRebuild = !resumed);
+      return;
+    }
+    StoreSnapshot snapshot = context.store().openSnapshot();
+    long logIndex = context.getState().appliedIndex();
+    runStep(() -> startBuild(definition, snapshot, logIndex), _ -> needsRebuild = false);
+  }
+
+  private boolean resumeExisting() {
+    indexer =
+        catalog
+            .openExisting(reservation.id())
+            .map(index -> Indexer.resume(context.group(), index))
+            .orElse(null);
+    if (indexer != null && indexer.getProgress().logIndex() + 1 < context.group().getFirstIndex()) {
+      closeIndexer();
+    }
+    return indexer != null;
+  }
+
+  private Indexer startBuild(IndexDefinition definition, StoreSnapshot snapshot, long logIndex) {
+    try {
+      indexer =
+          Indexer.startBuild(
+              context.group(),
+              catalog.createEmpty(reservation.id()),
+              definition,
+              snapshot,
+              logIndex);
+      return indexer;
+    } catch (RuntimeException e) {
+      snapshot.close();
+      throw e;
+    }
+  }
+
+  /**
+   * Runs {@code step} on the open index. The future completes on the loop, before the next step.
+   */
+  <T> CompletableFuture<T> compute(Function<Indexer, T> step) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    runStep(
+        () -> step.apply(Objects.requireNonNull(indexer)),
+        result::complete,
+        result::completeExceptionally);
+    return result;
+  }
+
+  CompletableFuture<Void> run(Consumer<Indexer> step) {
+    return compute(
+            openIndexer -> {
+              step.accept(openIndexer);
+              return Empty.INSTANCE;
+            })
+        .thenAccept(_ -> {});
+  }
+
+  private <T> void runStep(Supplier<T> step, Consumer<T> onSuccess) {
+    runStep(step, onSuccess, _ -> {});
+  }
+
+  private <T> void runStep(Supplier<T> step, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
+    busy = true;
+    context
+        .runtime()
+        .getExecutor(WorkerPool.INDEXING)
+        .execute(
+            () -> {
+              try {
+                T result = step.get();
+                Indexer.Progress newProgress = indexer == null ? null : indexer.getProgress();
+                runOnLoop(
+                    () -> {
+                      progress = newProgress;
+                      onSuccess.accept(result);
+                      becomeIdle();
+                    });
+              } catch (RuntimeException e) {
+                closeIndexer();
+                runOnLoop(
+                    () -> {
+                      onFailure.accept(e);
+                      handleFailure(e);
+                    });
+              }
+            });
+  }
+
+  private void runOnLoop(Runnable task) {
+    context.group().getLoop().execute(task);
+  }
+
+  private void handleFailure(RuntimeException failure) {
+    boolean wasBuilding = progress != null && !progress.built();
+    progress = null;
+    if (closing) {
+      becomeIdle();
+      return;
+    }
+    if (failure instanceof CorruptDataException && wasBuilding) {
+      context.group().reportCorruption(failure);
+    }
+    needsRebuild |= failure instanceof CorruptDataException;
+    if (failure instanceof LogUnavailableException) {
+      LOG.debug("search index [{}] lost access to its log", reservation.id(), failure);
+    } else {
+      LOG.warn(
+          "search index [{}] failed, and will be {}",
+          reservation.id(),
+          needsRebuild ? "rebuilt from the document store" : "reopened",
+          failure);
+    }
+    busy = false;
+    paused = true;
+    context.group().getLoop().schedule(RETRY_DELAY, this::endPause);
+  }
+
+  private void endPause() {
+    paused = false;
+    if (!closing) {
+      idleListener.run();
+    }
+  }
+
+  private void becomeIdle() {
+    busy = closing;
+    if (closing) {
+      boolean commits = commitsOnClose && progress != null && progress.built();
+      context.runtime().getExecutor(WorkerPool.INDEXING).execute(() -> finishClose(commits));
+    } else {
+      idleListener.run();
+    }
+  }
+
+  /** Closes the index after the running step. The future completes on any thread. */
+  CompletableFuture<Void> close(boolean commits) {
+    closing = true;
+    commitsOnClose = commits;
+    if (!busy) {
+      becomeIdle();
+    }
+    return reservation.released();
+  }
+
+  private void finishClose(boolean commits) {
+    try {
+      if (commits && indexer != null) {
+        indexer.commit();
+      }
+    } catch (RuntimeException e) {
+      LOG.warn("search index [{}] will replay from its previous commit", reservation.id(), e);
+    }
+    closeIndexer();
+    catalog.release(reservation);
+  }
+
+  private void closeIndexer() {
+    if (indexer != null) {
+      indexer.close();
+      indexer = null;
+    }
+  }
+}

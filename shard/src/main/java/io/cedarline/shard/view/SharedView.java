@@ -1,0 +1,107 @@
+package io.cedarline.shard.view;
+
+import io.cedarline.common.id.HashRange;
+import io.cedarline.common.id.ShardId;
+import io.cedarline.search.index.SearchReader;
+import io.cedarline.search.mapping.IndexSchema;
+import io.cedarline.shard.Document;
+import io.cedarline.shard.ShardView;
+import io.cedarline.shard.store.StoredValue;
+import io.cedarline.shard.store.TableKey;
+import io.cedarline.storage.document.StoreSnapshot;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** A reader and a store snapshot at one log index, freed with the last reference. Thread-safe. */
+final class SharedView {
+  private final ShardId shardId;
+  private final long logIndex;
+  private final IndexSchema schema;
+  private final SearchReader reader;
+  private final StoreSnapshot snapshot;
+  private final AtomicInteger referenceCount = new AtomicInteger();
+
+  private SharedView(
+      ShardId shardId,
+      long logIndex,
+      IndexSchema schema,
+      SearchReader reader,
+      StoreSnapshot snapshot) {
+    this.shardId = shardId;
+    this.logIndex = logIndex;
+    this.schema = schema;
+    this.reader = reader;
+    this.snapshot = snapshot;
+  }
+
+  /** Takes ownership of {@code reader} and {@code snapshot}, and returns the first reference. */
+  static Reference create(
+      ShardId shardId,
+      long logIndex,
+      IndexSchema schema,
+      SearchReader reader,
+      StoreSnapshot snapshot) {
+    return new SharedView(shardId, logIndex, schema, reader, snapshot)
+    .new Reference(shardId.range());
+  }
+
+  /** One holder's reference. */
+  final class Reference implements ShardView {
+    private final HashRange range;
+    private final AtomicBoolean closed = new AtomicBoolean();
+
+    private Reference(HashRange range) {
+      this.range = range;
+      referenceCount.incrementAndGet();
+    }
+
+    /** Returns another reference, which serves {@code servedRange}. This one must be open. */
+    Reference share(HashRange servedRange) {
+      return new Reference(servedRange);
+    }
+
+    StoreSnapshot getSnapshot() {
+      return snapshot;
+    }
+
+    @Override
+    public ShardId getShardId() {
+      return shardId;
+    }
+
+    @Override
+    public HashRange getRange() {
+      return range;
+    }
+
+    @Override
+    public long getLogIndex() {
+      return logIndex;
+    }
+
+    @Override
+    public IndexSchema getSchema() {
+      return schema;
+    }
+
+    @Override
+    public SearchReader getReader() {
+      return reader;
+    }
+
+    @Override
+    public Optional<Document> findDocument(String documentId) {
+      return StoredValue.findDocument(
+          snapshot, TableKey.ofDocument(shardId.indexUuid(), documentId));
+    }
+
+    @Override
+    public void close() {
+      if (closed.compareAndSet(false, true) && referenceCount.decrementAndGet() == 0) {
+        reader.release();
+        snapshot.close();
+      }
+    }
+  }
+}

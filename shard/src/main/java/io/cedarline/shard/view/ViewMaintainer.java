@@ -1,0 +1,281 @@
+package io.cedarline.shard.view;
+
+import io.cedarline.common.id.HashRange;
+import io.cedarline.common.index.IndexDefinition;
+import io.cedarline.common.runtime.Futures;
+import io.cedarline.search.index.SearchIndexId;
+import io.cedarline.shard.ShardUnavailableException;
+import io.cedarline.shard.task.ReplicaContext;
+import io.cedarline.storage.document.StoreSnapshot;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when one generation's search index is fed, refreshed and committed, and how long its view
+ * may be served. Owned by the replica's event loop.
+ */
+final class ViewMaintainer {
+  /** Below this backlog indexing waits for the next refresh, which skips replaced versions. */
+  private static final long INDEXING_BATCH_BYTES = 1 << 20;
+
+  /**
+   * An unchanged view is replaced after this time, because its snapshot pins other shards' data.
+   */
+  private static final Duration MAX_VIEW_AGE = Duration.ofSeconds(30);
+
+  private static final int MAX_WAITER_COUNT = 1_000;
+
+  /** Proof that the replica had applied everything that was committed before {@code nanoTime}. */
+  record Confirmation(long nanoTime, Duration maxStaleness) {
+    long getExpiryNanos() {
+      return nanoTime + maxStaleness.toNanos();
+    }
+  }
+
+  private record Waiter(long logIndex, CompletableFuture<Void> searchable) {}
+
+  private record Request(Consumer<Indexer> step, CompletableFuture<Void> done) {}
+
+  private final ReplicaContext context;
+  private final SearchIndexId id;
+  private final ViewRegistry registry;
+  private final IndexWorker worker;
+  private final List<Waiter> waiters = new ArrayList<>();
+  private final Queue<Request> requests = new ArrayDeque<>();
+  private IndexDefinition definition;
+  private @Nullable Confirmation confirmation;
+
+  /** The log index of the last entry that changed a document or the definition. */
+  private long lastChangeIndex;
+
+  /** The lease is not extended until the view covers this log index. */
+  private long requiredIndex;
+
+  /** The log index of this replica's own view, or -1 before the first. */
+  private long viewIndex = -1;
+
+  private long viewNanos;
+  private long commitNanos;
+  private long appliedByteCount;
+  private long indexedByteCount;
+  private boolean reopenRequested;
+
+  /** Whether the view, and the last commit, may still contain a sibling's documents. */
+  private boolean viewHoldsSibling;
+
+  private boolean commitHoldsSibling;
+  private boolean closed;
+
+  ViewMaintainer(
+      ReplicaContext context,
+      IndexDefinition definition,
+      IndexCatalog catalog,
+      ViewRegistry registry) {
+    this.context = context;
+    this.id = new SearchIndexId(context.getShardId(), definition.generation());
+    this.definition = definition;
+    this.registry = registry;
+    this.worker = new IndexWorker(context, catalog, id, this::startNextStep);
+    this.lastChangeIndex = context.getState().appliedIndex();
+    this.requiredIndex = lastChangeIndex;
+    this.commitNanos = context.getNanoTime();
+  }
+
+  SearchIndexId getId() {
+    return id;
+  }
+
+  void setDefinition(IndexDefinition newDefinition) {
+    if (!newDefinition.equals(definition)) {
+      definition = newDefinition;
+      lastChangeIndex = context.getState().appliedIndex();
+    }
+  }
+
+  /** Notes applied entries of {@code byteCount} bytes. */
+  void handleApplied(long byteCount, boolean changesDocuments, boolean requestsRefresh) {
+    appliedByteCount += byteCount;
+    if (changesDocuments) {
+      lastChangeIndex = context.getState().appliedIndex();
+    }
+    if (requestsRefresh) {
+      requiredIndex = lastChangeIndex;
+    }
+    startNextStep();
+  }
+
+  /** Extends the lease, or with {@code refreshes} first brings the view up to date. */
+  void confirm(Confirmation newConfirmation, boolean refreshes) {
+    if (confirmation == null || newConfirmation.nanoTime - confirmation.nanoTime > 0) {
+      confirmation = newConfirmation;
+    }
+    if (refreshes || waiters.size() > MAX_WAITER_COUNT) {
+      requiredIndex = lastChangeIndex;
+    }
+    boolean unchangedButOld =
+        viewIndex >= lastChangeIndex && context.getNanoTime() - viewNanos > MAX_VIEW_AGE.toNanos();
+    reopenRequested |= unchangedButOld || viewHoldsSibling;
+    if (viewIndex >= requiredIndex) {
+      registry.extendLease(id, confirmation.getExpiryNanos());
+    }
+    startNextStep();
+  }
+
+  /** Completes once the view covers every change that is applied now. */
+  CompletableFuture<Void> awaitView() {
+    if (viewIndex >= lastChangeIndex) {
+      return CompletableFuture.completedFuture(null);
+    }
+    Waiter waiter = new Waiter(lastChangeIndex, new CompletableFuture<>());
+    waiters.add(waiter);
+    return waiter.searchable;
+  }
+
+  /** Runs {@code step} between two others. Requires {@link #isBuilt}. */
+  CompletableFuture<Void> submit(Consumer<Indexer> step) {
+    Request request = new Request(step, new CompletableFuture<>());
+    requests.add(request);
+    startNextStep();
+    return request.done;
+  }
+
+  private void startNextStep() {
+    if (!worker.isIdle()) {
+      return;
+    }
+    Indexer.Progress progress = worker.getProgress();
+    long appliedIndex = context.getState().appliedIndex();
+    if (progress == null) {
+      worker.open(definition);
+    } else if (!progress.built()) {
+      // A rollover's build waits for disk space; the active generation is needed regardless.
+      if (!context.isDiskLow() || !context.getState().generations().isPending(id.generation())) {
+        worker.run(Indexer::continueBuild);
+      }
+    } else if (!requests.isEmpty()) {
+      Request request = requests.remove();
+      Futures.forward(worker.run(request.step), request.done);
+    } else if (progress.logIndex() > appliedIndex) {
+      // The index survived a crash that the store's last entries did not; the store catches up.
+      indexedByteCount = appliedByteCount;
+    } else if (isCommitDue(progress)) {
+      commit(appliedIndex);
+    } else if (confirmation != null && (viewIndex < requiredIndex || reopenRequested)) {
+      reopenView(confirmation, appliedIndex);
+    } else if (appliedByteCount - indexedByteCount >= INDEXING_BATCH_BYTES) {
+      long byteCount = appliedByteCount;
+      worker
+          .run(indexer -> indexer.catchUp(appliedIndex))
+          .thenRun(() -> indexedByteCount = byteCount);
+    }
+  }
+
+  private boolean isCommitDue(Indexer.Progress progress) {
+    long elapsedNanos = context.getNanoTime() - commitNanos;
+    return (commitHoldsSibling && !viewHoldsSibling)
+        || (elapsedNanos >= context.options().checkpointInterval().toNanos()
+            && context.getState().appliedIndex() > progress.committedLogIndex());
+  }
+
+  private void commit(long appliedIndex) {
+    long byteCount = appliedByteCount;
+    boolean holdsSibling = viewHoldsSibling;
+    worker
+        .run(
+            indexer -> {
+              indexer.catchUp(appliedIndex);
+              indexer.commit();
+            })
+        .thenRun(
+            () -> {
+              indexedByteCount = byteCount;
+              commitNanos = context.getNanoTime();
+              commitHoldsSibling = holdsSibling;
+            });
+  }
+
+  private void reopenView(Confirmation covered, long appliedIndex) {
+    reopenRequested = false;
+    long byteCount = appliedByteCount;
+    StoreSnapshot snapshot = context.store().openSnapshot();
+    worker
+        .compute(indexer -> indexer.openView(snapshot, appliedIndex))
+        .thenAccept(
+            view -> {
+              indexedByteCount = byteCount;
+              if (closed) {
+                view.close();
+              } else {
+                publish(view, covered);
+              }
+            });
+  }
+
+  private void publish(SharedView.Reference view, Confirmation covered) {
+    viewIndex = view.getLogIndex();
+    viewNanos = context.getNanoTime();
+    HashRange range = id.shardId().range();
+    boolean holdsSibling = view.getReader().holdsDocumentsOutside(range);
+    if (holdsSibling && !viewHoldsSibling) {
+      requests.add(new Request(Indexer::dropDeletedDocuments, new CompletableFuture<>()));
+    }
+    viewHoldsSibling = holdsSibling;
+    commitHoldsSibling |= holdsSibling;
+    Confirmation latest =
+        confirmation != null && viewIndex >= requiredIndex ? confirmation : covered;
+    registry.publish(id, view, latest.getExpiryNanos());
+    List<Waiter> satisfied = waiters.stream().filter(each -> each.logIndex <= viewIndex).toList();
+    waiters.removeIf(each -> each.logIndex <= viewIndex);
+    satisfied.forEach(waiter -> waiter.searchable.complete(null));
+  }
+
+  boolean isBuilt() {
+    Indexer.Progress progress = worker.getProgress();
+    return progress != null && progress.built();
+  }
+
+  boolean hasOwnView() {
+    return viewIndex >= 0;
+  }
+
+  boolean isCleanupPending() {
+    return !hasOwnView() || commitHoldsSibling;
+  }
+
+  /** Returns the share of the index that is built, from 0 to 1. */
+  double measureBuildProgress() {
+    Indexer.Progress progress = worker.getProgress();
+    if (progress == null) {
+      return 0;
+    }
+    return progress.built() ? 1 : context.getState().measureProgress(progress.nextBuildHash());
+  }
+
+  /** Returns the applied bytes that a serving index has yet to index. */
+  long getBacklogByteCount() {
+    return hasOwnView() && isBuilt() && registry.isServing(id)
+        ? appliedByteCount - indexedByteCount
+        : 0;
+  }
+
+  /** Returns the highest log index that this search index no longer needs after a crash. */
+  long getReleasedLogIndex() {
+    Indexer.Progress progress = worker.getProgress();
+    return progress == null ? 0 : progress.committedLogIndex();
+  }
+
+  /** Stops all work. With {@code commits}, a later open or a child needs only a short replay. */
+  CompletableFuture<Void> close(boolean commits, ShardUnavailableException cause) {
+    closed = true;
+    CompletableFuture<Void> released = worker.close(commits);
+    List.copyOf(waiters).forEach(waiter -> waiter.searchable.completeExceptionally(cause));
+    requests.forEach(request -> request.done.completeExceptionally(cause));
+    return released;
+  }
+}

@@ -1,0 +1,107 @@
+package io.cedarline.shard.view;
+
+import io.cedarline.common.id.HashRange;
+import io.cedarline.common.id.ShardId;
+import io.cedarline.common.runtime.Clock;
+import io.cedarline.search.index.SearchIndexId;
+import io.cedarline.shard.ShardView;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** The current view of each local search index, and until when it may be served. Thread-safe. */
+public final class ViewRegistry {
+  private record Lease(SharedView.Reference view, long expiryNanos) {}
+
+  private final Clock clock;
+
+  /** Guarded by {@code this}. */
+  private final NavigableMap<SearchIndexId, Lease> leases = new TreeMap<>();
+
+  public ViewRegistry(Clock clock) {
+    this.clock = clock;
+  }
+
+  /** See {@code LocalShards.acquireViews}. */
+  public synchronized List<ShardView> acquireViews(
+      UUID indexUuid, int generation, HashRange range) {
+    SearchIndexId first = new SearchIndexId(new ShardId(indexUuid, HashRange.ALL), 0);
+    List<SharedView.Reference> covering = new ArrayList<>();
+    long nextHash = range.start();
+    for (Map.Entry<SearchIndexId, Lease> entry : leases.tailMap(first, true).entrySet()) {
+      ShardId shardId = entry.getKey().shardId();
+      if (!shardId.indexUuid().equals(indexUuid) || nextHash >= range.end()) {
+        break;
+      }
+      if (entry.getKey().generation() == generation
+          && shardId.range().contains(nextHash)
+          && isCurrent(entry.getValue())) {
+        covering.add(entry.getValue().view);
+        nextHash = shardId.range().end();
+      }
+    }
+    return nextHash < range.end()
+        ? List.of()
+        : covering.stream().<ShardView>map(view -> view.share(view.getRange())).toList();
+  }
+
+  private boolean isCurrent(Lease lease) {
+    return lease.expiryNanos - clock.getNanoTime() > 0;
+  }
+
+  synchronized boolean isServing(SearchIndexId id) {
+    Lease lease = leases.get(id);
+    return lease != null && isCurrent(lease);
+  }
+
+  /** Returns the view of {@code id} however old it is, or null. The caller closes it. */
+  synchronized SharedView.@Nullable Reference acquireLatest(SearchIndexId id) {
+    Lease lease = leases.get(id);
+    return lease == null ? null : lease.view.share(lease.view.getRange());
+  }
+
+  /** Takes ownership of {@code view}, and releases the one that it replaces. */
+  void publish(SearchIndexId id, SharedView.Reference view, long expiryNanos) {
+    Lease replaced;
+    synchronized (this) {
+      replaced = leases.put(id, new Lease(view, expiryNanos));
+    }
+    release(replaced);
+  }
+
+  synchronized void extendLease(SearchIndexId id, long expiryNanos) {
+    leases.computeIfPresent(id, (_, lease) -> new Lease(lease.view, expiryNanos));
+  }
+
+  /** Lets the view of a shard that has split serve each child until that child has its own. */
+  synchronized void passToChildren(SearchIndexId id) {
+    Lease lease = leases.remove(id);
+    if (lease != null) {
+      for (ShardId child : id.shardId().getChildren()) {
+        Lease inherited = new Lease(lease.view.share(child.range()), lease.expiryNanos);
+        release(leases.put(new SearchIndexId(child, id.generation()), inherited));
+      }
+      release(lease);
+    }
+  }
+
+  /** Withdraws the views of {@code shardId} in every generation that {@code selector} accepts. */
+  public synchronized void remove(ShardId shardId, IntPredicate selector) {
+    for (SearchIndexId id : List.copyOf(leases.keySet())) {
+      if (id.shardId().equals(shardId) && selector.test(id.generation())) {
+        release(leases.remove(id));
+      }
+    }
+  }
+
+  private static void release(@Nullable Lease lease) {
+    if (lease != null) {
+      lease.view.close();
+    }
+  }
+}

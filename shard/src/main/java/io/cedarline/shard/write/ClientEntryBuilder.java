@@ -1,0 +1,238 @@
+package io.cedarline.shard.write;
+
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.index.IndexDefinition;
+import io.cedarline.shard.Document;
+import io.cedarline.shard.event.EventId;
+import io.cedarline.shard.event.EventType;
+import io.cedarline.shard.log.LogRecord;
+import io.cedarline.shard.log.LogRecord.DocumentEvent;
+import io.cedarline.shard.log.RequestKey;
+import io.cedarline.shard.log.ShardEntry;
+import io.cedarline.shard.mutation.ClientMutation;
+import io.cedarline.shard.mutation.IdempotencyKey;
+import io.cedarline.shard.mutation.Operation;
+import io.cedarline.shard.mutation.WriteOutcome;
+import io.cedarline.shard.state.ShardState;
+import io.cedarline.shard.store.StoredValue;
+import io.cedarline.shard.store.TableKey;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Evaluates client mutations into the records of one entry, under the rule "one key, one outcome".
+ * It changes nothing itself, so its result can be discarded.
+ */
+final class ClientEntryBuilder {
+  private static final ErrorType KEY_REUSED =
+      new ErrorType(422, "idempotency_key_reused_exception");
+  private static final ErrorType KEY_EXPIRED =
+      new ErrorType(422, "idempotency_key_expired_exception");
+
+  /** An entry takes no further document beyond these sizes, to keep each loop turn short. */
+  private static final int TARGET_BYTE_COUNT = 512 << 10;
+
+  private static final int TARGET_MUTATION_COUNT = 256;
+
+  /** All items with one id share an entry, so these limit them per request. */
+  private static final int MAX_BYTES_PER_DOCUMENT = 16 << 20;
+
+  private static final int MAX_MUTATIONS_PER_DOCUMENT = 10_000;
+
+  private static final int MAX_REASON_LENGTH = 2_000;
+
+  private record Answer(RequestKey request, WriteOutcome outcome) {}
+
+  private final LeaderLog log;
+  private final ShardState state;
+  private final long nowMillis;
+  private final DocumentValidator validator;
+  private final WriteOutcome.@Nullable Refused newFieldRefusal;
+  private final List<LogRecord> records = new ArrayList<>();
+  private long nextSequence;
+  private long byteCount;
+  private int mutationCount;
+
+  /** The latest value of the document whose mutations are being evaluated. */
+  private @Nullable StoredValue currentValue;
+
+  /**
+   * Answers a document that needs a new field with {@code newFieldRefusal}, unless that is null.
+   */
+  ClientEntryBuilder(
+      LeaderLog log, long nowMillis, WriteOutcome.@Nullable Refused newFieldRefusal) {
+    this.log = log;
+    this.state = log.getPendingState();
+    this.nowMillis = nowMillis;
+    this.validator = new DocumentValidator(state.generations().getEnforcedDefinitions());
+    this.newFieldRefusal = newFieldRefusal;
+    this.nextSequence = state.nextSequence();
+  }
+
+  boolean isFull() {
+    return byteCount >= TARGET_BYTE_COUNT || mutationCount >= TARGET_MUTATION_COUNT;
+  }
+
+  int getMutationCount() {
+    return mutationCount;
+  }
+
+  List<LogRecord> getRecords() {
+    return records;
+  }
+
+  /** Returns a definition that must be logged first; the records are then not valid. */
+  Optional<IndexDefinition> findExtendedDefinition() {
+    return validator.findExtendedDefinition();
+  }
+
+  /** Evaluates all {@code mutations} of one document, in order. Call it once per document. */
+  List<WriteOutcome> addDocument(TableKey documentKey, List<ClientMutation> mutations) {
+    currentValue = log.readValue(documentKey);
+    long byteLimit = byteCount + MAX_BYTES_PER_DOCUMENT;
+    Map<TableKey, Answer> answers = new HashMap<>();
+    List<WriteOutcome> outcomes = new ArrayList<>(mutations.size());
+    WriteOutcome.Refused refusal = null;
+    for (ClientMutation mutation : mutations) {
+      if (refusal == null
+          && (byteCount > byteLimit || outcomes.size() >= MAX_MUTATIONS_PER_DOCUMENT)) {
+        refusal = refuseExcessItems(mutation);
+      }
+      WriteOutcome outcome = refusal != null ? refusal : answer(documentKey, mutation, answers);
+      if (outcome.equals(newFieldRefusal)) {
+        // A retry would apply this item after the later ones, so those are refused too.
+        refusal = newFieldRefusal;
+      }
+      outcomes.add(outcome);
+    }
+    mutationCount += mutations.size();
+    return outcomes;
+  }
+
+  private static WriteOutcome.Refused refuseExcessItems(ClientMutation mutation) {
+    return new WriteOutcome.Refused(
+        ErrorType.CONTENT_TOO_LONG,
+        "[%s]: one request may write to one document at most %d times and %d bytes"
+            .formatted(mutation.documentId(), MAX_MUTATIONS_PER_DOCUMENT, MAX_BYTES_PER_DOCUMENT));
+  }
+
+  private WriteOutcome answer(
+      TableKey documentKey, ClientMutation mutation, Map<TableKey, Answer> answers) {
+    RequestKey request = new RequestKey(mutation.key(), mutation.fingerprint());
+    TableKey outcomeKey = documentKey.toOutcomeKey(mutation.key());
+    Answer known = answers.get(outcomeKey);
+    if (known == null && log.readValue(outcomeKey) instanceof StoredValue.Outcome stored) {
+      known = new Answer(new RequestKey(mutation.key(), stored.fingerprint()), stored.outcome());
+    }
+    if (known != null) {
+      return mutation.key().generated() || known.request.equals(request)
+          ? known.outcome
+          : new WriteOutcome.Failed(
+              KEY_REUSED,
+              "[%s]: idempotency key [%s] was already used for a different request"
+                  .formatted(mutation.documentId(), mutation.key().text()));
+    }
+    Optional<WriteOutcome> refusal = checkKeyTime(mutation.key());
+    if (refusal.isPresent()) {
+      return refusal.get();
+    }
+    WriteOutcome outcome = evaluate(mutation, request);
+    if (outcome instanceof WriteOutcome.Refused) {
+      return outcome;
+    }
+    if (!(outcome instanceof WriteOutcome.Saved)) {
+      records.add(new LogRecord.KeyOutcome(mutation.documentId(), request, outcome));
+    }
+    if (outcome instanceof WriteOutcome.Noop noop && noop.source() != null) {
+      byteCount += noop.source().length;
+    }
+    answers.put(outcomeKey, new Answer(request, outcome));
+    return outcome;
+  }
+
+  /** Refuses an unknown key that is so old that its outcome may have been forgotten. */
+  private Optional<WriteOutcome> checkKeyTime(IdempotencyKey key) {
+    boolean belowWatermark = state.retention().isBelowWatermark(key);
+    if (key.generated()) {
+      return belowWatermark
+          ? Optional.of(
+              new WriteOutcome.Refused(
+                  ErrorType.NO_QUORUM,
+                  "the coordinator's clock is too far behind that of shard [%s]"
+                      .formatted(state.shardId())))
+          : Optional.empty();
+    }
+    Duration retention = state.generations().getSettings().getIdempotencyRetention();
+    if (belowWatermark
+        || key.findIssueTime().orElse(nowMillis) < nowMillis - retention.toMillis()) {
+      return Optional.of(
+          new WriteOutcome.Refused(
+              KEY_EXPIRED,
+              "idempotency key [%s] is older than [index.idempotency.retention]"
+                  .formatted(key.text())));
+    }
+    return Optional.empty();
+  }
+
+  private WriteOutcome evaluate(ClientMutation mutation, RequestKey request) {
+    Document current = currentValue instanceof StoredValue.Live live ? live.document() : null;
+    OperationEvaluator.Effect effect;
+    try {
+      effect = OperationEvaluator.evaluate(mutation, current);
+      if (effect instanceof OperationEvaluator.Put put) {
+        if (newFieldRefusal == null) {
+          validator.validate(put.parsed());
+        } else if (!validator.fitsWithoutNewFields(put.parsed())) {
+          return newFieldRefusal;
+        }
+      }
+    } catch (CedarlineException e) {
+      String reason = e.getReason();
+      return new WriteOutcome.Failed(
+          e.getType(), reason.substring(0, Math.min(reason.length(), MAX_REASON_LENGTH)));
+    }
+    return switch (effect) {
+      case OperationEvaluator.Unchanged unchanged -> unchanged.outcome();
+      case OperationEvaluator.Put put ->
+          addEvent(mutation, request, put.type(), put.source(), current);
+      case OperationEvaluator.Remove _ ->
+          addEvent(mutation, request, EventType.DELETE, null, current);
+    };
+  }
+
+  private WriteOutcome addEvent(
+      ClientMutation mutation,
+      RequestKey request,
+      EventType type,
+      byte @Nullable [] after,
+      @Nullable Document current) {
+    long previousVersion =
+        switch (currentValue) {
+          case StoredValue.Live live -> live.document().version();
+          case StoredValue.Tombstone tombstone -> tombstone.version();
+          case null, default -> 0;
+        };
+    byte[] before = current == null ? null : current.source();
+    DocumentEvent event =
+        new DocumentEvent(
+            mutation.getOrigin(),
+            type,
+            mutation.documentId(),
+            previousVersion + 1,
+            request,
+            mutation.operation() instanceof Operation.Update update && update.returnsSource(),
+            after,
+            before);
+    records.add(event);
+    byteCount += (after == null ? 0L : after.length) + (before == null ? 0 : before.length);
+    long sequence = nextSequence++;
+    currentValue = ShardEntry.toStoredValue(event, sequence, state.retention().ageMillis());
+    return ShardEntry.toOutcome(event, new EventId(state.shardId(), sequence));
+  }
+}

@@ -1,0 +1,97 @@
+package io.cedarline.shard.write;
+
+import io.cedarline.common.id.ShardId;
+import io.cedarline.shard.mutation.ClientMutation;
+import io.cedarline.shard.mutation.WriteOutcome;
+import io.cedarline.shard.store.TableKey;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One coordinator request to a shard, grouped by document. A large request is logged in several
+ * entries, each of which holds whole documents. It is built on any thread, and then owned by the
+ * event loop.
+ */
+public final class ClientRequest {
+  private record DocumentItems(
+      TableKey key, List<Integer> itemIndexes, List<ClientMutation> mutations) {}
+
+  private final List<DocumentItems> documents;
+  private final WriteOutcome[] outcomes;
+  private final long byteCount;
+  private final CompletableFuture<List<WriteOutcome>> result = new CompletableFuture<>();
+  private int loggedDocumentCount;
+  private int evaluatedDocumentCount;
+  private WriteOutcome.@Nullable Refused newFieldRefusal;
+
+  public ClientRequest(ShardId shardId, List<ClientMutation> mutations) {
+    Map<TableKey, DocumentItems> byKey = new LinkedHashMap<>();
+    for (int i = 0; i < mutations.size(); i++) {
+      TableKey key = TableKey.ofDocument(shardId.indexUuid(), mutations.get(i).documentId());
+      if (!shardId.range().contains(key.key().hash())) {
+        throw new IllegalArgumentException("key " + key.key() + " is outside shard " + shardId);
+      }
+      DocumentItems items =
+          byKey.computeIfAbsent(
+              key, _ -> new DocumentItems(key, new ArrayList<>(1), new ArrayList<>(1)));
+      items.itemIndexes.add(i);
+      items.mutations.add(mutations.get(i));
+    }
+    documents = List.copyOf(byKey.values());
+    outcomes = new WriteOutcome[mutations.size()];
+    byteCount = mutations.stream().mapToLong(ClientMutation::estimateByteCount).sum();
+  }
+
+  public CompletableFuture<List<WriteOutcome>> getResult() {
+    return result;
+  }
+
+  long getByteCount() {
+    return byteCount;
+  }
+
+  /** Evaluates the next documents that are not logged yet, until an entry is full. */
+  ClientEntryBuilder evaluateNextEntry(LeaderLog log, long nowMillis) {
+    ClientEntryBuilder builder = new ClientEntryBuilder(log, nowMillis, newFieldRefusal);
+    evaluatedDocumentCount = loggedDocumentCount;
+    while (evaluatedDocumentCount < documents.size() && !builder.isFull()) {
+      DocumentItems items = documents.get(evaluatedDocumentCount++);
+      List<WriteOutcome> itemOutcomes = builder.addDocument(items.key, items.mutations);
+      for (int i = 0; i < itemOutcomes.size(); i++) {
+        outcomes[items.itemIndexes.get(i)] = itemOutcomes.get(i);
+      }
+    }
+    return builder;
+  }
+
+  /** Records that the last evaluated entry was appended, and answers once the final one applies. */
+  void markLogged(CompletableFuture<Long> applied) {
+    loggedDocumentCount = evaluatedDocumentCount;
+    if (isFullyLogged()) {
+      applied.whenComplete(
+          (_, failure) -> {
+            if (failure == null) {
+              result.complete(List.of(outcomes));
+            } else {
+              result.completeExceptionally(failure);
+            }
+          });
+    }
+  }
+
+  boolean isFullyLogged() {
+    return loggedDocumentCount == documents.size();
+  }
+
+  boolean isPartlyLogged() {
+    return loggedDocumentCount > 0;
+  }
+
+  void refuseNewFields(WriteOutcome.Refused refusal) {
+    newFieldRefusal = refusal;
+  }
+}

@@ -1,0 +1,123 @@
+package io.cedarline.shard.write;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.id.RangePositions;
+import io.cedarline.common.json.Json;
+import io.cedarline.replication.ReplicatedGroup;
+import io.cedarline.shard.command.ShardCommand;
+import io.cedarline.shard.event.Origin;
+import io.cedarline.shard.log.LogRecord;
+import io.cedarline.shard.log.ShardEntry;
+import io.cedarline.shard.state.ShardState;
+import java.util.List;
+
+/** Checks a {@link ShardCommand} against the pending state, and returns the records to log. */
+public final class CommandEvaluator {
+  private static final ErrorType BUSY = new ErrorType(409, "shard_busy_exception");
+
+  private CommandEvaluator() {}
+
+  /** Returns no records for a command that would change nothing, such as a repeated one. */
+  public static List<LogRecord> evaluate(
+      ShardCommand command, ShardState state, ReplicatedGroup group) {
+    LogRecord record = new LogRecord.Command(command);
+    List<LogRecord> records =
+        switch (command) {
+          case ShardCommand.Split _ -> {
+            prepareSplit(state, group);
+            ObjectNode details = createDetails("split", state);
+            details.putPOJO("children", state.shardId().getChildren());
+            yield List.of(createMarker(Origin.RESHARD, details), record);
+          }
+          case ShardCommand.FinishRollover finish -> {
+            requireValidated(finish.generation(), state);
+            ObjectNode details =
+                createDetails("rollover", state).put("generation", finish.generation());
+            yield List.of(createMarker(Origin.ROLLOVER, details), record);
+          }
+          case ShardCommand.RecordRebuild rebuild -> {
+            ObjectNode details =
+                createDetails("rebuild", state).put("node", rebuild.replica().node().name());
+            yield List.of(createMarker(Origin.REPAIR, details), record);
+          }
+          case ShardCommand.Acknowledge acknowledge -> {
+            checkAcknowledgement(acknowledge, state);
+            yield List.of(record);
+          }
+          case ShardCommand.BeginRollover _ -> {
+            requireDefinition(state);
+            yield List.of(record);
+          }
+          default -> List.of(record);
+        };
+    boolean actsOnReplicas =
+        command instanceof ShardCommand.Split || command instanceof ShardCommand.Refresh;
+    return actsOnReplicas || changesState(record, state) ? records : List.of();
+  }
+
+  private static boolean changesState(LogRecord record, ShardState state) {
+    ShardEntry entry = new ShardEntry(state.shardId(), state.nextSequence(), 0, 0, List.of(record));
+    return !state.apply(state.appliedIndex(), entry).equals(state);
+  }
+
+  private static void requireDefinition(ShardState state) {
+    if (state.generations().active() == null) {
+      throw createBusy(state, "it has no index definition yet");
+    }
+  }
+
+  private static void prepareSplit(ShardState state, ReplicatedGroup group) {
+    requireDefinition(state);
+    if (state.generations().pending() != null) {
+      throw createBusy(state, "a rollover is in progress");
+    }
+    if (group.isMembershipChangePending()) {
+      throw createBusy(state, "a membership change is in progress");
+    }
+    group.blockMembershipChanges();
+  }
+
+  private static void requireValidated(int generation, ShardState state) {
+    boolean refused =
+        state.generations().isPending(generation)
+            ? !state.isRolloverValidated()
+            : generation > state.generations().highestGeneration();
+    if (refused) {
+      throw createBusy(state, "generation " + generation + " is not ready");
+    }
+  }
+
+  private static void checkAcknowledgement(ShardCommand.Acknowledge command, ShardState state) {
+    if (state.toFeedState().findConsumer(command.consumerUuid()).isEmpty()) {
+      throw new CedarlineException(
+          ErrorType.RESOURCE_NOT_FOUND,
+          "shard [%s] has no consumer [%s]".formatted(state.shardId(), command.consumerUuid()));
+    }
+    for (RangePositions.Entry entry :
+        command.positions().restrictTo(state.shardId().range()).entries()) {
+      if (entry.position() > state.nextSequence()) {
+        throw new CedarlineException(
+            ErrorType.ILLEGAL_ARGUMENT,
+            "the cursor is at sequence number %d, but the log of shard [%s] ends at %d"
+                .formatted(entry.position(), state.shardId(), state.nextSequence()));
+      }
+    }
+  }
+
+  private static ObjectNode createDetails(String operation, ShardState state) {
+    return Json.MAPPER
+        .createObjectNode()
+        .put("operation", operation)
+        .put("shard", state.shardId().toString());
+  }
+
+  private static LogRecord createMarker(Origin origin, ObjectNode details) {
+    return new LogRecord.Marker(origin, Json.toBytes(details));
+  }
+
+  private static CedarlineException createBusy(ShardState state, String cause) {
+    return new CedarlineException(BUSY, "shard [" + state.shardId() + "] is busy: " + cause);
+  }
+}

@@ -1,0 +1,60 @@
+package io.cedarline.shard.write;
+
+import io.cedarline.common.index.IndexDefinition;
+import io.cedarline.common.index.IndexSettings;
+import io.cedarline.search.mapping.IndexSchema;
+import io.cedarline.shard.Document;
+import io.cedarline.shard.log.LogRecord;
+import io.cedarline.shard.log.LogRecord.DocumentEvent;
+import io.cedarline.shard.mutation.HousekeepingMutation;
+import io.cedarline.shard.store.StoredValue;
+import io.cedarline.shard.store.TableKey;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+
+/** Evaluates housekeeping against the latest documents, so a client write that came first wins. */
+public final class HousekeepingEvaluator {
+  private HousekeepingEvaluator() {}
+
+  /** Returns the events of {@code mutations}, which name distinct documents. */
+  public static List<LogRecord> evaluate(
+      LeaderLog log, List<? extends HousekeepingMutation> mutations, long nowMillis) {
+    UUID indexUuid = log.getPendingState().shardId().indexUuid();
+    IndexDefinition definition = log.getPendingState().generations().active();
+    List<LogRecord> records = new ArrayList<>();
+    for (HousekeepingMutation mutation : mutations) {
+      TableKey key = TableKey.ofDocument(indexUuid, mutation.documentId());
+      if (!(log.readValue(key) instanceof StoredValue.Live(Document document))) {
+        continue;
+      }
+      switch (mutation) {
+        case HousekeepingMutation.Expire _ -> {
+          if (definition != null && isExpired(IndexSchema.of(definition), document, nowMillis)) {
+            records.add(
+                DocumentEvent.ofDelete(
+                    mutation.getOrigin(),
+                    mutation.documentId(),
+                    document.version() + 1,
+                    document.source()));
+          }
+        }
+        case HousekeepingMutation.ReshardCopy _, HousekeepingMutation.RolloverCopy _ ->
+            records.add(
+                DocumentEvent.ofCopy(mutation.getOrigin(), mutation.documentId(), document));
+      }
+    }
+    return records;
+  }
+
+  private static boolean isExpired(IndexSchema schema, Document document, long nowMillis) {
+    IndexSettings settings = schema.getSettings();
+    Optional<String> field = settings.getExpiryField();
+    return field.isPresent()
+        && schema
+                .readDate(field.get(), DocumentSources.parse(document.source()))
+                .orElse(Long.MAX_VALUE)
+            <= nowMillis - settings.getExpiryAfter().toMillis();
+  }
+}

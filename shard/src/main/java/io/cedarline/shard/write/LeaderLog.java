@@ -1,0 +1,140 @@
+package io.cedarline.shard.write;
+
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.id.ShardId;
+import io.cedarline.shard.log.LogRecord;
+import io.cedarline.shard.log.ShardEntry;
+import io.cedarline.shard.state.ShardState;
+import io.cedarline.shard.store.StoreChange;
+import io.cedarline.shard.store.StoredValue;
+import io.cedarline.shard.store.TableKey;
+import io.cedarline.shard.task.ReplicaContext;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Appends one term's entries, and shows the shard as it will be once they are all applied. */
+public final class LeaderLog {
+  private record PendingEntry(
+      long index, int byteCount, List<StoreChange> changes, CompletableFuture<Long> applied) {}
+
+  private record PendingValue(long index, @Nullable StoredValue value) {}
+
+  private final ReplicaContext context;
+  private final long term;
+  private final Deque<PendingEntry> pendingEntries = new ArrayDeque<>();
+  private final Map<TableKey, PendingValue> pendingValues = new HashMap<>();
+  private ShardState pendingState;
+  private long pendingByteCount;
+  private boolean splitProposed;
+  private boolean stopped;
+  private Consumer<TableKey> changeObserver = _ -> {};
+
+  public LeaderLog(ReplicaContext context, long term) {
+    this.context = context;
+    this.term = term;
+    this.pendingState = context.getState();
+  }
+
+  public ShardState getPendingState() {
+    return pendingState;
+  }
+
+  long getPendingByteCount() {
+    return pendingByteCount;
+  }
+
+  /** Returns the latest value of {@code key}, or null if it has none or its retention has ended. */
+  @Nullable StoredValue readValue(TableKey key) {
+    PendingValue pending = pendingValues.get(key);
+    StoredValue value = pending != null ? pending.value : key.readValue(context.store());
+    return value == null || pendingState.retention().isForgotten(key, value) ? null : value;
+  }
+
+  /** Passes the key of every later change to {@code observer}, in place of the previous one. */
+  public void observeChanges(Consumer<TableKey> observer) {
+    changeObserver = observer;
+  }
+
+  /** Returns false after the term, during a leadership transfer, and after a split entry. */
+  public boolean canAppend() {
+    return !stopped && !splitProposed && context.group().canPropose();
+  }
+
+  /**
+   * Appends {@code records} as one entry, unless there are none. They must have been evaluated in
+   * this turn of the event loop. The future yields the last index when all entries so far are
+   * applied, which also covers every pending value that the evaluation read.
+   */
+  public CompletableFuture<Long> append(List<? extends LogRecord> records) {
+    if (!canAppend()) {
+      throw new IllegalStateException("shard [" + context.getShardId() + "] cannot append now");
+    }
+    if (!records.isEmpty()) {
+      appendEntry(List.copyOf(records));
+    }
+    return pendingEntries.isEmpty()
+        ? CompletableFuture.completedFuture(context.getState().appliedIndex())
+        : pendingEntries.getLast().applied;
+  }
+
+  private void appendEntry(List<LogRecord> records) {
+    ShardId shardId = context.getShardId();
+    ShardEntry entry =
+        new ShardEntry(
+            shardId,
+            pendingState.nextSequence(),
+            context.getEpochMillis(),
+            pendingState.retention().ageMillis(),
+            records);
+    // Folding first keeps an entry that no replica could apply out of the log.
+    pendingState = pendingState.apply(pendingState.appliedIndex(), entry);
+    byte[] payload = ShardEntry.CODEC.encode(entry);
+    long index = context.group().propose(payload);
+    List<StoreChange> changes = entry.getChanges(shardId.range());
+    for (StoreChange change : changes) {
+      pendingValues.put(change.key(), new PendingValue(index, change.value()));
+      changeObserver.accept(change.key());
+    }
+    pendingEntries.add(new PendingEntry(index, payload.length, changes, new CompletableFuture<>()));
+    pendingByteCount += payload.length;
+    splitProposed = records.contains(LogRecord.createSplit());
+  }
+
+  /** Releases the entries up to {@code index}, whose changes the store now holds. */
+  public void handleApplied(long index, long entryTerm) {
+    if (entryTerm != term) {
+      throw new IllegalStateException(
+          "the leader of term " + term + " applied an entry of term " + entryTerm);
+    }
+    while (!pendingEntries.isEmpty() && pendingEntries.getFirst().index <= index) {
+      PendingEntry entry = pendingEntries.removeFirst();
+      pendingByteCount -= entry.byteCount;
+      for (StoreChange change : entry.changes) {
+        pendingValues.computeIfPresent(
+            change.key(), (_, pending) -> pending.index == entry.index ? null : pending);
+      }
+      entry.applied.complete(entry.index);
+    }
+  }
+
+  /** Ends the term. Pending entries may still commit under the next leader. */
+  public void stop() {
+    stopped = true;
+    while (!pendingEntries.isEmpty()) {
+      pendingEntries.removeFirst().applied.completeExceptionally(createOutcomeUnknown());
+    }
+  }
+
+  CedarlineException createOutcomeUnknown() {
+    return new CedarlineException(
+        ErrorType.OUTCOME_UNKNOWN,
+        "the leader of shard [" + context.getShardId() + "] changed before the write committed");
+  }
+}

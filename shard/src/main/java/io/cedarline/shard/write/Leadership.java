@@ -1,0 +1,27 @@
+package io.cedarline.shard.write;
+
+import io.cedarline.shard.MappingRegistry;
+import io.cedarline.shard.task.ReplicaContext;
+import io.cedarline.shard.task.TaskScope;
+import java.util.function.BooleanSupplier;
+
+/** One term of a replica's leadership. */
+public record Leadership(ReplicaContext context, TaskScope scope, LeaderLog log, WriteQueue queue) {
+  public static Leadership start(
+      ReplicaContext context,
+      long term,
+      MappingRegistry mappingRegistry,
+      BooleanSupplier indexingLags) {
+    TaskScope scope = context.createScope();
+    LeaderLog log = new LeaderLog(context, term);
+    return new Leadership(
+        context, scope, log, new WriteQueue(context, scope, log, mappingRegistry, indexingLags));
+  }
+
+  /** Ends the term. Requests that appended nothing fail with {@code cause}. */
+  public void stop(RuntimeException cause) {
+    scope.close();
+    log.stop();
+    queue.stop(cause);
+  }
+}

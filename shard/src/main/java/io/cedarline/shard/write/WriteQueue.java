@@ -1,0 +1,213 @@
+package io.cedarline.shard.write;
+
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.index.IndexDefinition;
+import io.cedarline.common.runtime.Futures;
+import io.cedarline.shard.MappingRegistry;
+import io.cedarline.shard.command.ShardCommand;
+import io.cedarline.shard.log.LogRecord;
+import io.cedarline.shard.mutation.WriteOutcome;
+import io.cedarline.shard.task.ReplicaContext;
+import io.cedarline.shard.task.TaskScope;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/**
+ * Admits work for a leader, and evaluates it as fast as replication and indexing keep up.
+ * Evaluation and append are one step, so nothing is evaluated against a state that is no longer the
+ * latest.
+ */
+public final class WriteQueue {
+  private static final long MAX_QUEUED_BYTES = 32 << 20;
+  private static final Duration MAX_QUEUE_DELAY = Duration.ofSeconds(3);
+  private static final long MAX_PENDING_BYTES = 4 << 20;
+  private static final Duration BACKPRESSURE_DELAY = Duration.ofMillis(2);
+
+  /** Other tasks of the event loop, such as heartbeats, run after this many records. */
+  private static final int RECORDS_PER_TURN = 128;
+
+  private sealed interface Item {
+    long admittedNanos();
+  }
+
+  private record ClientItem(ClientRequest request, long admittedNanos) implements Item {}
+
+  private record BackgroundItem(
+      Supplier<List<LogRecord>> evaluator, CompletableFuture<Long> applied, long admittedNanos)
+      implements Item {}
+
+  private final ReplicaContext context;
+  private final TaskScope scope;
+  private final LeaderLog log;
+  private final MappingRegistry mappingRegistry;
+  private final BooleanSupplier indexingLags;
+  private final Deque<Item> items = new ArrayDeque<>();
+
+  /** Requests that wait for new dynamic fields. They do not delay the others. */
+  private final List<ClientItem> awaitingFields = new ArrayList<>();
+
+  private long queuedByteCount;
+  private boolean drainScheduled;
+
+  public WriteQueue(
+      ReplicaContext context,
+      TaskScope scope,
+      LeaderLog log,
+      MappingRegistry mappingRegistry,
+      BooleanSupplier indexingLags) {
+    this.context = context;
+    this.scope = scope;
+    this.log = log;
+    this.mappingRegistry = mappingRegistry;
+    this.indexingLags = indexingLags;
+  }
+
+  /** Queues {@code request}, or throws a 429 if the backlog is too large or too old. */
+  public void submit(ClientRequest request) {
+    long now = context.getNanoTime();
+    boolean tooLarge =
+        queuedByteCount > 0 && queuedByteCount + request.getByteCount() > MAX_QUEUED_BYTES;
+    boolean tooOld =
+        !items.isEmpty() && now - items.getFirst().admittedNanos() > MAX_QUEUE_DELAY.toNanos();
+    if (tooLarge || tooOld) {
+      throw new CedarlineException(
+          ErrorType.REJECTED,
+          "the write queue of shard [%s] is full: %d requests of %d bytes wait"
+              .formatted(context.getShardId(), items.size(), queuedByteCount));
+    }
+    queuedByteCount += request.getByteCount();
+    items.add(new ClientItem(request, now));
+    scheduleDrain();
+  }
+
+  /**
+   * Queues one small step of a background job behind the waiting client requests. {@code evaluator}
+   * runs in the evaluation step; the future yields their log index once its records are applied.
+   */
+  public CompletableFuture<Long> submitBackground(Supplier<List<LogRecord>> evaluator) {
+    CompletableFuture<Long> applied = new CompletableFuture<>();
+    items.add(new BackgroundItem(evaluator, applied, context.getNanoTime()));
+    scheduleDrain();
+    return applied;
+  }
+
+  private void scheduleDrain() {
+    if (!drainScheduled) {
+      drainScheduled = true;
+      scope.execute(this::drain);
+    }
+  }
+
+  private void drain() {
+    int recordCount = 0;
+    while (!items.isEmpty()) {
+      if (!log.canAppend()
+          || log.getPendingByteCount() > MAX_PENDING_BYTES
+          || indexingLags.getAsBoolean()) {
+        scope.schedule(BACKPRESSURE_DELAY, this::drain);
+        return;
+      }
+      if (recordCount >= RECORDS_PER_TURN) {
+        scope.execute(this::drain);
+        return;
+      }
+      recordCount +=
+          switch (items.getFirst()) {
+            case ClientItem item -> appendClientEntry(item);
+            case BackgroundItem item -> appendBackgroundEntry(item);
+          };
+    }
+    drainScheduled = false;
+  }
+
+  private int appendBackgroundEntry(BackgroundItem item) {
+    items.removeFirst();
+    List<LogRecord> records = item.evaluator.get();
+    Futures.forward(log.append(records), item.applied);
+    return records.size();
+  }
+
+  private int appendClientEntry(ClientItem item) {
+    ClientRequest request = item.request;
+    ClientEntryBuilder builder = request.evaluateNextEntry(log, context.getEpochMillis());
+    Optional<IndexDefinition> extended = builder.findExtendedDefinition();
+    if (extended.isPresent()) {
+      items.removeFirst();
+      awaitFields(item, extended.get());
+    } else {
+      request.markLogged(log.append(builder.getRecords()));
+      if (request.isFullyLogged()) {
+        items.removeFirst();
+        queuedByteCount -= request.getByteCount();
+      }
+    }
+    return builder.getMutationCount();
+  }
+
+  private void awaitFields(ClientItem item, IndexDefinition extended) {
+    awaitingFields.add(item);
+    if (awaitingFields.size() > 1) {
+      return;
+    }
+    extendDefinition(extended)
+        .whenComplete(
+            (_, failure) -> {
+              for (ClientItem waiting : awaitingFields) {
+                if (failure != null) {
+                  waiting.request.refuseNewFields(
+                      new WriteOutcome.Refused(
+                          ErrorType.NO_QUORUM,
+                          "failed to add the document's new fields to the mappings: "
+                              + Futures.unwrap(failure).getMessage()));
+                }
+                items.add(new ClientItem(waiting.request, context.getNanoTime()));
+              }
+              awaitingFields.clear();
+              scheduleDrain();
+            });
+  }
+
+  /**
+   * Proposes {@code extended} to the metadata group, and logs whichever definition is then current,
+   * so that all shards agree on each field's type. The caller evaluates again afterwards.
+   */
+  public CompletableFuture<Long> extendDefinition(IndexDefinition extended) {
+    return scope
+        .resume(mappingRegistry.compareAndSet(extended))
+        .thenCompose(
+            current -> {
+              if (current.version() < extended.version()) {
+                throw new IllegalStateException(
+                    "the metadata holds version %d of the index, expected at least %d"
+                        .formatted(current.version(), extended.version()));
+              }
+              ShardCommand update = new ShardCommand.UpdateDefinition(current);
+              return scope.resume(
+                  submitBackground(
+                      () ->
+                          CommandEvaluator.evaluate(
+                              update, log.getPendingState(), context.group())));
+            });
+  }
+
+  /** Fails the waiting requests, with {@code cause} if none of their items was appended. */
+  public void stop(RuntimeException cause) {
+    items.addAll(awaitingFields);
+    awaitingFields.clear();
+    while (!items.isEmpty()) {
+      if (items.removeFirst() instanceof ClientItem(ClientRequest request, _)) {
+        request
+            .getResult()
+            .completeExceptionally(request.isPartlyLogged() ? log.createOutcomeUnknown() : cause);
+      }
+    }
+  }
+}
