@@ -15,5 +15,12 @@
       <groupId>io.cedarline</groupId>
       <artifactId>cedarline-shard</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.cedarline</groupId>
+      <artifactId>cedarline-common</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

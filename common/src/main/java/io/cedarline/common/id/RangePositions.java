@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.LongBinaryOperator;
 
 /**
  * Maps hash ranges to feed positions. A position is the next sequence number to deliver for the
@@ -100,6 +101,16 @@ public record RangePositions(List<Entry> entries) {
 
   /** Returns the union of both maps, with the higher position wherever both have one. */
   public RangePositions mergeByMaximum(RangePositions other) {
+    return merge(other, Math::max);
+  }
+
+  /** Returns the union of both maps, with this map's position wherever both have one. */
+  public RangePositions fillGaps(RangePositions defaults) {
+    return merge(defaults, (own, fallback) -> own >= 0 ? own : fallback);
+  }
+
+  /** {@code selector} receives -1 for a map that has a gap. */
+  private RangePositions merge(RangePositions other, LongBinaryOperator selector) {
     List<Entry> all = new ArrayList<>(entries);
     all.addAll(other.entries);
     List<Long> bounds =
@@ -116,7 +127,8 @@ public record RangePositions(List<Entry> entries) {
     for (int i = 0; i + 1 < bounds.size(); i++) {
       long start = bounds.get(i);
       long position =
-          Math.max(findPosition(start).orElse(-1), other.findPosition(start).orElse(-1));
+          selector.applyAsLong(
+              findPosition(start).orElse(-1), other.findPosition(start).orElse(-1));
       if (position >= 0) {
         merged.add(new Entry(new HashRange(start, bounds.get(i + 1)), position));
       }

@@ -27,6 +27,11 @@ public record ConsumerPosition(
     return new ConsumerPosition(registration, startSequence, positions);
   }
 
+  /** Returns whether acknowledging {@code positions} would change nothing. */
+  public boolean hasAcknowledged(RangePositions positions) {
+    return acknowledged.mergeByMaximum(positions).equals(acknowledged);
+  }
+
   /** Returns the lowest sequence number that this consumer still needs. */
   public long getLowestAcknowledged() {
     return acknowledged.findMinimum().orElseThrow();

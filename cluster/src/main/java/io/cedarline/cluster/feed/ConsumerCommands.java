@@ -1,0 +1,77 @@
+package io.cedarline.cluster.feed;
+
+import io.cedarline.cluster.metadata.MetadataClient;
+import io.cedarline.cluster.metadata.MetadataCommand;
+import io.cedarline.cluster.state.ClusterState;
+import io.cedarline.cluster.state.IndexMetadata;
+import io.cedarline.cluster.state.IndexNames;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.feed.ConsumerConfig;
+import io.cedarline.feed.FeedErrors;
+import java.util.UUID;
+
+/** The metadata commands that change consumers. */
+public final class ConsumerCommands {
+  private static final int MAX_CONSUMER_COUNT = 128;
+
+  private ConsumerCommands() {}
+
+  /** Adds a consumer. Repeating an identical request changes nothing, so clients can retry. */
+  public record CreateConsumer(ConsumerSpec spec, UUID uuid, UUID cursorKey)
+      implements MetadataCommand {
+    @Override
+    public ClusterState apply(ClusterState state, long epochMillis) {
+      IndexMetadata index = IndexNames.resolveSingle(state, spec.index());
+      ConsumerConfig existing = state.consumers().get(spec.name());
+      if (existing != null) {
+        ConsumerConfig requested = spec.toConfig(index, existing.uuid(), existing.cursorKey());
+        if (!requested.equals(existing.withPaused(false))) {
+          throw new CedarlineException(
+              FeedErrors.CONSUMER_EXISTS,
+              "consumer [" + spec.name() + "] already exists with a different configuration");
+        }
+        return state;
+      }
+      if (state.consumers().size() >= MAX_CONSUMER_COUNT) {
+        throw new CedarlineException(
+            ErrorType.ILLEGAL_ARGUMENT,
+            "cannot create consumer [%s]: the limit is %d consumers"
+                .formatted(spec.name(), MAX_CONSUMER_COUNT));
+      }
+      return state.toBuilder().putConsumer(spec.toConfig(index, uuid, cursorKey)).build();
+    }
+  }
+
+  /** Removes a consumer, which releases the history that it holds. */
+  public record DeleteConsumer(String name) implements MetadataCommand {
+    @Override
+    public ClusterState apply(ClusterState state, long epochMillis) {
+      return state.toBuilder().removeConsumer(getConsumer(state, name).name()).build();
+    }
+  }
+
+  /** Pauses or resumes delivery. */
+  public record SetConsumerPaused(String name, boolean paused) implements MetadataCommand {
+    @Override
+    public ClusterState apply(ClusterState state, long epochMillis) {
+      return state.toBuilder().putConsumer(getConsumer(state, name).withPaused(paused)).build();
+    }
+  }
+
+  static void registerAll(MetadataClient metadata) {
+    metadata.registerCommand(CreateConsumer.class);
+    metadata.registerCommand(DeleteConsumer.class);
+    metadata.registerCommand(SetConsumerPaused.class);
+  }
+
+  /** Returns the consumer called {@code name}, or throws a 404. */
+  static ConsumerConfig getConsumer(ClusterState state, String name) {
+    ConsumerConfig consumer = state.consumers().get(name);
+    if (consumer == null) {
+      throw new CedarlineException(
+          FeedErrors.CONSUMER_NOT_FOUND, "no such consumer [" + name + "]");
+    }
+    return consumer;
+  }
+}

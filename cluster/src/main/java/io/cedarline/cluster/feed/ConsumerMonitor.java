@@ -1,0 +1,110 @@
+package io.cedarline.cluster.feed;
+
+import io.cedarline.cluster.feed.ConsumerStatus.State;
+import io.cedarline.cluster.routing.ShardResult;
+import io.cedarline.cluster.routing.ShardRouter;
+import io.cedarline.cluster.routing.ShardRpc;
+import io.cedarline.common.codec.Codec;
+import io.cedarline.common.id.HashRange;
+import io.cedarline.common.id.ShardId;
+import io.cedarline.common.runtime.Clock;
+import io.cedarline.common.runtime.Futures;
+import io.cedarline.common.transport.Lane;
+import io.cedarline.feed.ConsumerConfig;
+import io.cedarline.feed.FeedErrors;
+import io.cedarline.feed.ShardLag;
+import io.cedarline.feed.push.DeliveryProgress;
+import io.cedarline.feed.push.FeedPublisher;
+import io.cedarline.shard.ShardReplica;
+import io.cedarline.shard.consumer.ConsumerPosition;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Collects a consumer's status from the shard leaders. Thread-safe. */
+final class ConsumerMonitor {
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+  /** One shard's part of a status. {@code lag} is null if it is unknown. */
+  record ShardReport(State state, @Nullable ShardLag lag, @Nullable String error) {
+    ShardReport combine(ShardReport other) {
+      ShardReport worse = other.state.compareTo(state) > 0 ? other : this;
+      ShardLag total = lag == null || other.lag == null ? null : lag.combine(other.lag);
+      return new ShardReport(worse.state, total, worse.error);
+    }
+  }
+
+  private static final ShardRpc<ConsumerConfig, ShardReport> REPORT =
+      new ShardRpc<>(
+          "feed.status",
+          Lane.FEED,
+          new Codec<>(ConsumerConfig::write, ConsumerConfig::read),
+          Codec.ofJson(ShardReport.class));
+
+  private final ShardRouter router;
+  private final FeedPublisher publisher;
+  private final Clock clock;
+
+  ConsumerMonitor(ShardRouter router, FeedPublisher publisher, Clock clock) {
+    this.router = router;
+    this.publisher = publisher;
+    this.clock = clock;
+    router.register(REPORT, this::reportShard);
+  }
+
+  CompletableFuture<ConsumerStatus> getStatus(ConsumerConfig consumer) {
+    return Futures.collectAll(
+            router.getShards(consumer.indexUuid(), HashRange.ALL).stream()
+                .map(shard -> requestReports(consumer, shard))
+                .toList())
+        .thenApply(
+            reports -> {
+              ShardReport total =
+                  reports.stream()
+                      .flatMap(List::stream)
+                      .reduce(
+                          new ShardReport(State.RUNNING, ShardLag.NONE, null),
+                          ShardReport::combine);
+              State state = consumer.paused() ? State.PAUSED : total.state();
+              return new ConsumerStatus(consumer, state, total.lag(), total.error());
+            });
+  }
+
+  private CompletableFuture<List<ShardReport>> requestReports(
+      ConsumerConfig consumer, ShardId shard) {
+    return router
+        .callLeaders(shard.indexUuid(), shard.range(), REPORT, _ -> consumer, TIMEOUT)
+        .thenApply(results -> results.stream().map(ShardResult::value).toList())
+        .exceptionally(
+            failure ->
+                List.of(
+                    new ShardReport(State.RETRYING, null, FeedErrors.describeFailure(failure))));
+  }
+
+  private CompletableFuture<ShardReport> reportShard(
+      ShardReplica replica, ConsumerConfig consumer) {
+    // A deposed leader would understate the lag, and may see a sink that is ahead of its log.
+    return replica
+        .awaitCommittedState()
+        .thenCompose(_ -> publisher.getProgress(consumer.uuid(), replica.getShardId()))
+        .thenCompose(progress -> measureLag(replica, consumer, progress));
+  }
+
+  private CompletableFuture<ShardReport> measureLag(
+      ShardReplica replica, ConsumerConfig consumer, DeliveryProgress progress) {
+    ConsumerPosition logged = replica.getFeedState().findConsumer(consumer.uuid()).orElse(null);
+    if (logged == null) {
+      return CompletableFuture.completedFuture(new ShardReport(State.CREATING, null, null));
+    }
+    return ShardLag.measure(replica, consumer, logged, progress.delivered(), clock.getEpochMillis())
+        .thenApply(lag -> new ShardReport(toState(progress), lag, progress.error()));
+  }
+
+  private static State toState(DeliveryProgress progress) {
+    if (progress.stopped()) {
+      return State.FAILED;
+    }
+    return progress.error() == null ? State.RUNNING : State.RETRYING;
+  }
+}

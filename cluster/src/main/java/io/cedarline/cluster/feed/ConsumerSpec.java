@@ -1,0 +1,36 @@
+package io.cedarline.cluster.feed;
+
+import io.cedarline.cluster.state.IndexMetadata;
+import io.cedarline.feed.ConsumerConfig;
+import io.cedarline.feed.SinkConfig;
+import io.cedarline.shard.consumer.ConsumerRegistration;
+import io.cedarline.shard.event.Origin;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A validated request for a consumer.
+ *
+ * @param index the name of an index, or of an alias of one index
+ * @param sink null for a pull consumer
+ */
+public record ConsumerSpec(
+    String name,
+    String index,
+    List<Origin> origins,
+    boolean startsAtEarliest,
+    boolean includeBefore,
+    @Nullable SinkConfig sink) {
+
+  ConsumerConfig toConfig(IndexMetadata target, UUID uuid, UUID cursorKey) {
+    return new ConsumerConfig(
+        new ConsumerRegistration(uuid, name, origins, startsAtEarliest),
+        target.uuid(),
+        target.name(),
+        includeBefore,
+        sink,
+        false,
+        cursorKey);
+  }
+}

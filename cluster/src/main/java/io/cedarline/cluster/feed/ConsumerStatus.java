@@ -1,0 +1,27 @@
+package io.cedarline.cluster.feed;
+
+import io.cedarline.feed.ConsumerConfig;
+import io.cedarline.feed.ShardLag;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A consumer's state over all shards.
+ *
+ * @param lag null unless every shard has reported, because a partial sum would understate it
+ * @param lastError the current obstacle on one of the shards that determine {@code state}
+ */
+public record ConsumerStatus(
+    ConsumerConfig config, State state, @Nullable ShardLag lag, @Nullable String lastError) {
+
+  /** In rising order of precedence: a consumer has the highest state of any of its shards. */
+  public enum State {
+    RUNNING,
+    /** The sink failed, or a shard has no leader. Delivery continues by itself. */
+    RETRYING,
+    /** A shard has not logged the consumer yet. */
+    CREATING,
+    /** The sink's cursor lies outside a shard's retained log. */
+    FAILED,
+    PAUSED
+  }
+}

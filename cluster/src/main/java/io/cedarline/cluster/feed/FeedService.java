@@ -1,0 +1,158 @@
+package io.cedarline.cluster.feed;
+
+import io.cedarline.cluster.feed.ConsumerCommands.CreateConsumer;
+import io.cedarline.cluster.feed.ConsumerCommands.DeleteConsumer;
+import io.cedarline.cluster.feed.ConsumerCommands.SetConsumerPaused;
+import io.cedarline.cluster.metadata.MetadataClient;
+import io.cedarline.cluster.routing.ShardRouter;
+import io.cedarline.cluster.state.ClusterState;
+import io.cedarline.cluster.state.IndexMetadata;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.id.HashRange;
+import io.cedarline.common.id.RangePositions;
+import io.cedarline.common.id.ShardId;
+import io.cedarline.common.runtime.EventLoop;
+import io.cedarline.common.runtime.Futures;
+import io.cedarline.common.runtime.NodeRuntime;
+import io.cedarline.common.runtime.WorkerPool;
+import io.cedarline.feed.ConsumerConfig;
+import io.cedarline.feed.FeedErrors;
+import io.cedarline.feed.SinkClient;
+import io.cedarline.feed.pull.CommitWaiters;
+import io.cedarline.feed.pull.FeedCursor;
+import io.cedarline.feed.pull.PullCoordinator;
+import io.cedarline.feed.pull.PullRequest;
+import io.cedarline.feed.pull.PullResult;
+import io.cedarline.feed.pull.RangeReader;
+import io.cedarline.feed.push.FeedPublisher;
+import io.cedarline.shard.LocalShards;
+import io.cedarline.shard.command.ShardCommand;
+import io.cedarline.shard.consumer.ConsumerRegistration;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+
+/** The feed API of a node, which also runs its publishers. Thread-safe; no method blocks. */
+public final class FeedService {
+  private final NodeRuntime runtime;
+  private final MetadataClient metadata;
+  private final ShardRouter router;
+  private final PullCoordinator pullCoordinator;
+  private final ConsumerMonitor monitor;
+
+  /** Registers commands, handlers and listeners, so it must be created before the node starts. */
+  public FeedService(
+      NodeRuntime runtime,
+      MetadataClient metadata,
+      ShardRouter router,
+      LocalShards localShards,
+      SinkClient sinkClient) {
+    this.runtime = runtime;
+    this.metadata = metadata;
+    this.router = router;
+    EventLoop loop = runtime.createEventLoop("feed");
+    FeedPublisher publisher = new FeedPublisher(runtime, loop, sinkClient);
+    CommitWaiters waiters = new CommitWaiters(loop);
+    RangeReader reader = new RangeReader(waiters, runtime.getExecutor(WorkerPool.READ));
+    pullCoordinator = new PullCoordinator(loop, new RoutedReadClient(router, reader));
+    monitor = new ConsumerMonitor(router, publisher, runtime.getClock());
+    localShards.addListener(publisher);
+    localShards.addListener(waiters);
+    ConsumerCommands.registerAll(metadata);
+    metadata.addListener(state -> publisher.setConsumers(state.consumers().values()));
+  }
+
+  /**
+   * Completes once every shard has logged the consumer, so that it receives every later write. If
+   * this node fails first, the shard leaders finish by themselves from the cluster state.
+   */
+  public CompletableFuture<Void> createConsumer(ConsumerSpec spec, Duration timeout) {
+    return metadata
+        .submit(new CreateConsumer(spec, createUuid(), createUuid()), timeout)
+        .thenCompose(state -> logConsumerSet(state, spec.name(), timeout));
+  }
+
+  /** Each half has its own generator, so that the UUID is as unpredictable as their seeds. */
+  private UUID createUuid() {
+    return new UUID(runtime.createRandom().nextLong(), runtime.createRandom().nextLong());
+  }
+
+  private CompletableFuture<Void> logConsumerSet(
+      ClusterState state, String name, Duration timeout) {
+    ConsumerConfig consumer = ConsumerCommands.getConsumer(state, name);
+    IndexMetadata index = state.findIndex(consumer.indexUuid()).orElseThrow();
+    List<ConsumerRegistration> registrations =
+        state.getConsumers(index.uuid()).stream().map(ConsumerConfig::registration).toList();
+    ShardCommand command = new ShardCommand.SetConsumers(index.consumerSetVersion(), registrations);
+    return router
+        .executeCommand(index.uuid(), HashRange.ALL, command, timeout)
+        .exceptionally(
+            failure -> {
+              throw new CedarlineException(
+                  ErrorType.OUTCOME_UNKNOWN,
+                  ("consumer [%s] is not yet logged by every shard, and may miss writes until it"
+                          + " is; repeat the request to wait for that: %s")
+                      .formatted(name, FeedErrors.describeFailure(failure)));
+            });
+  }
+
+  /** Deletes a consumer. Each shard releases its history as soon as it has a leader. */
+  public CompletableFuture<Void> deleteConsumer(String name, Duration timeout) {
+    return metadata.submit(new DeleteConsumer(name), timeout).thenAccept(_ -> {});
+  }
+
+  public CompletableFuture<Void> setPaused(String name, boolean paused, Duration timeout) {
+    return metadata.submit(new SetConsumerPaused(name, paused), timeout).thenAccept(_ -> {});
+  }
+
+  public CompletableFuture<ConsumerStatus> getStatus(String name) {
+    return resolveConsumer(name).thenCompose(monitor::getStatus);
+  }
+
+  /** Returns the status of every consumer, ordered by name. */
+  public CompletableFuture<List<ConsumerStatus>> getAllStatuses() {
+    return Futures.collectAll(
+        metadata.getState().consumers().values().stream().map(monitor::getStatus).toList());
+  }
+
+  public CompletableFuture<PullResult> readEvents(String name, PullRequest request) {
+    return resolveConsumer(name)
+        .thenCompose(consumer -> pullCoordinator.readEvents(consumer, request));
+  }
+
+  /** Completes once every shard has logged its part of {@code cursor}, or a later position. */
+  public CompletableFuture<Void> commitCursor(String name, String cursor, Duration timeout) {
+    return resolveConsumer(name)
+        .thenCompose(
+            consumer -> {
+              if (consumer.sink() != null) {
+                throw new CedarlineException(
+                    ErrorType.ILLEGAL_ARGUMENT,
+                    "consumer [" + name + "] has a sink, whose cursor alone releases history");
+              }
+              return acknowledgePositions(
+                  consumer, FeedCursor.decode(cursor, consumer).positions(), timeout);
+            });
+  }
+
+  private CompletableFuture<Void> acknowledgePositions(
+      ConsumerConfig consumer, RangePositions positions, Duration timeout) {
+    List<CompletableFuture<Void>> acknowledgements = new ArrayList<>();
+    for (ShardId shard : router.getShards(consumer.indexUuid(), HashRange.ALL)) {
+      RangePositions part = positions.restrictTo(shard.range());
+      if (!part.entries().isEmpty()) {
+        ShardCommand command = new ShardCommand.Acknowledge(consumer.uuid(), part);
+        acknowledgements.add(
+            router.executeCommand(shard.indexUuid(), shard.range(), command, timeout));
+      }
+    }
+    return Futures.collectAll(acknowledgements).thenAccept(_ -> {});
+  }
+
+  private CompletableFuture<ConsumerConfig> resolveConsumer(String name) {
+    return metadata.resolve(state -> ConsumerCommands.getConsumer(state, name));
+  }
+}

@@ -1,0 +1,84 @@
+package io.cedarline.feed;
+
+import io.cedarline.shard.ShardReplica;
+import io.cedarline.shard.event.Event;
+import io.cedarline.shard.event.EventPage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/**
+ * Reads, filters and renders one run of a shard's history, for push and pull delivery alike. Its
+ * stages run one after another, so one thread at a time owns the state.
+ */
+public final class EventScan {
+  /** Ends a scan through filtered records, so that the cursor advances in bounded steps. */
+  private static final int MAX_PAGE_COUNT = 8;
+
+  private static final int MAX_PAGE_EVENT_COUNT = 1 << 16;
+  private static final int MIN_PAGE_BYTES = 128 << 10;
+
+  /** Every matching event below {@code nextSequence}, in order. */
+  public record Result(List<FeedEvent> events, long nextSequence) {}
+
+  private final ShardReplica replica;
+  private final EventFilter filter;
+  private final int maxEventCount;
+  private final int maxByteCount;
+  private final Executor executor;
+  private int pageCount;
+
+  /** The scan may exceed {@code maxByteCount} by one event. It renders on {@code executor}. */
+  public EventScan(
+      ShardReplica replica,
+      EventFilter filter,
+      int maxEventCount,
+      int maxByteCount,
+      Executor executor) {
+    this.replica = replica;
+    this.filter = filter;
+    this.maxEventCount = maxEventCount;
+    this.maxByteCount = maxByteCount;
+    this.executor = executor;
+  }
+
+  /** Runs the scan, once. It fails as {@link ShardReplica#readEvents} does. */
+  public CompletableFuture<Result> start() {
+    return readPage(filter.getFirstSequence());
+  }
+
+  private CompletableFuture<Result> readPage(long fromSequence) {
+    // A further page is read only if a whole page was filtered out, so each covers four times more.
+    long sequenceCount = (long) maxEventCount << (2 * pageCount);
+    pageCount++;
+    return replica
+        .readEvents(
+            fromSequence,
+            (int) Math.min(sequenceCount, MAX_PAGE_EVENT_COUNT),
+            Math.max(maxByteCount, MIN_PAGE_BYTES))
+        .thenComposeAsync(this::consumePage, executor);
+  }
+
+  private CompletableFuture<Result> consumePage(EventPage page) {
+    List<FeedEvent> events = new ArrayList<>();
+    long byteCount = 0;
+    for (Event event : page.events()) {
+      if (!filter.matches(event)) {
+        continue;
+      }
+      if (events.size() >= maxEventCount || byteCount >= maxByteCount) {
+        return CompletableFuture.completedFuture(new Result(events, event.id().sequence()));
+      }
+      events.add(FeedEvent.render(event, filter.consumer()));
+      byteCount += events.getLast().json().length;
+    }
+    boolean done =
+        !events.isEmpty()
+            || pageCount == MAX_PAGE_COUNT
+            || page.nextSequence() >= replica.getFeedState().nextSequence();
+    return done
+        ? CompletableFuture.completedFuture(new Result(events, page.nextSequence()))
+        : readPage(page.nextSequence());
+  }
+}

@@ -1,0 +1,86 @@
+package io.cedarline.feed.pull;
+
+import io.cedarline.common.codec.BinaryReader;
+import io.cedarline.common.codec.BinaryWriter;
+import io.cedarline.common.codec.CorruptDataException;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.id.HashRange;
+import io.cedarline.common.id.RangePositions;
+import io.cedarline.common.sink.FeedId;
+import io.cedarline.feed.ConsumerConfig;
+import io.cedarline.feed.FeedErrors;
+import java.security.MessageDigest;
+import java.util.Arrays;
+import java.util.Base64;
+import org.apache.commons.codec.digest.HmacAlgorithms;
+import org.apache.commons.codec.digest.HmacUtils;
+
+/**
+ * A pull client's position. Its text form is signed, so that a commit can release only history that
+ * a read has returned. It is unpadded URL-safe Base64 of:
+ *
+ * <pre>
+ * version (1 byte), index UUID, consumer UUID, scope, positions,
+ * the first 16 bytes of the HMAC-SHA256 of all that, keyed by the consumer's cursor key
+ * </pre>
+ *
+ * @param scope the hashes that the client reads: all, or one slice
+ * @param positions within {@code scope}; a gap, left by a shard that has not answered yet, stands
+ *     for the committed position
+ */
+public record FeedCursor(HashRange scope, RangePositions positions) {
+  private static final int FORMAT_VERSION = 1;
+  private static final int SIGNATURE_BYTES = 16;
+  private static final int MAX_TEXT_LENGTH = 1 << 20;
+
+  public String encode(ConsumerConfig consumer) {
+    BinaryWriter output = new BinaryWriter().writeByte(FORMAT_VERSION);
+    consumer.toFeedId().write(output);
+    scope.write(output);
+    positions.write(output);
+    output.writeRawBytes(computeSignature(consumer, output.toByteArray()), 0, SIGNATURE_BYTES);
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(output.toByteArray());
+  }
+
+  /** Decodes a cursor that was issued for {@code consumer}, or throws a 400 that says why not. */
+  public static FeedCursor decode(String text, ConsumerConfig consumer) {
+    if (text.length() > MAX_TEXT_LENGTH) {
+      throw createError("it exceeds " + MAX_TEXT_LENGTH + " characters");
+    }
+    try {
+      byte[] bytes = Base64.getUrlDecoder().decode(text);
+      byte[] content = Arrays.copyOf(bytes, Math.max(0, bytes.length - SIGNATURE_BYTES));
+      BinaryReader input = new BinaryReader(content);
+      input.expectVersion("the cursor", FORMAT_VERSION);
+      if (!FeedId.read(input).equals(consumer.toFeedId())) {
+        throw createError(
+            "it belongs to another consumer, or to an earlier one named [" + consumer.name() + "]");
+      }
+      byte[] signature = Arrays.copyOfRange(bytes, content.length, bytes.length);
+      if (!MessageDigest.isEqual(signature, computeSignature(consumer, content))) {
+        throw createError("it was truncated or modified");
+      }
+      return new FeedCursor(HashRange.read(input), RangePositions.read(input));
+    } catch (IllegalArgumentException | CorruptDataException e) {
+      throw createError("it is malformed: " + e.getMessage());
+    }
+  }
+
+  private static byte[] computeSignature(ConsumerConfig consumer, byte[] content) {
+    byte[] key = new BinaryWriter().writeUuid(consumer.cursorKey()).toByteArray();
+    byte[] digest = new HmacUtils(HmacAlgorithms.HMAC_SHA_256, key).hmac(content);
+    return Arrays.copyOf(digest, SIGNATURE_BYTES);
+  }
+
+  /** Returns the part of this cursor for {@code slice}, which must lie within its scope. */
+  public FeedCursor restrictTo(HashRange slice) {
+    if (!scope.contains(slice)) {
+      throw createError("it covers range [%s], but [slice] is range [%s]".formatted(scope, slice));
+    }
+    return new FeedCursor(slice, positions.restrictTo(slice));
+  }
+
+  private static CedarlineException createError(String detail) {
+    return new CedarlineException(FeedErrors.INVALID_CURSOR, "invalid [cursor]: " + detail);
+  }
+}

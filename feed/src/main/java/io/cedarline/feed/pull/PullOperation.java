@@ -1,0 +1,233 @@
+package io.cedarline.feed.pull;
+
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.id.HashRange;
+import io.cedarline.common.id.ShardId;
+import io.cedarline.common.runtime.EventLoop;
+import io.cedarline.common.runtime.Futures;
+import io.cedarline.feed.ConsumerConfig;
+import io.cedarline.feed.FeedErrors;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One read, on its coordinator. The feed loop owns the state.
+ *
+ * <p>It works in rounds. A round divides what is left of the response among the ranges that may
+ * have events, and merges their pages once all have answered, so the result does not depend on
+ * their order of arrival. If nothing was found, every range is long-polled. Each range has at most
+ * one request or unmerged page at a time.
+ */
+final class PullOperation {
+  /** How long a round waits for the other shards after the first has answered. */
+  private static final Duration STRAGGLER_TIMEOUT = Duration.ofSeconds(1);
+
+  /** The same, if all of those have already failed an earlier read. */
+  private static final Duration KNOWN_STRAGGLER_TIMEOUT = Duration.ofMillis(25);
+
+  /** Ends a read that is still skipping filtered records, if its own wait is shorter. */
+  private static final Duration SCAN_TIMEOUT = Duration.ofSeconds(5);
+
+  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+
+  private final ConsumerConfig consumer;
+  private final HashRange scope;
+  private final Duration maxWait;
+  private final EventLoop loop;
+  private final RangeReadClient client;
+  private final UnresponsiveRanges unresponsive;
+  private final PageMerger merger;
+  private final CompletableFuture<PullResult> result = new CompletableFuture<>();
+
+  /** The ranges that the current round waits for. */
+  private final Set<HashRange> awaited = new TreeSet<>();
+
+  private final List<RangePage> unmergedPages = new ArrayList<>();
+
+  /** Ranges that had nothing more, and have no request in flight. */
+  private final Set<HashRange> caughtUp = new TreeSet<>();
+
+  private final Set<HashRange> unavailable = new TreeSet<>();
+  private EventLoop.@Nullable Timer stragglerTimer;
+  private int shardCount;
+  private boolean onlyKnownStragglersLeft;
+  private boolean waitExpired;
+  private boolean scanExpired;
+
+  PullOperation(
+      ConsumerConfig consumer,
+      FeedCursor cursor,
+      PullRequest request,
+      EventLoop loop,
+      RangeReadClient client,
+      UnresponsiveRanges unresponsive) {
+    this.consumer = consumer;
+    this.loop = loop;
+    this.client = client;
+    this.unresponsive = unresponsive;
+    scope = cursor.scope();
+    maxWait = request.maxWait();
+    merger = new PageMerger(cursor.positions(), request.maxEventCount());
+  }
+
+  CompletableFuture<PullResult> start() {
+    scheduleUntilDone(SCAN_TIMEOUT, () -> scanExpired = true);
+    waitExpired = maxWait.isZero();
+    if (!waitExpired) {
+      scheduleUntilDone(maxWait, this::handleWaitExpiry);
+    }
+    List<HashRange> ranges =
+        client.getShards(consumer.indexUuid(), scope).stream()
+            .map(shard -> shard.range().intersect(scope).orElseThrow())
+            .toList();
+    if (ranges.isEmpty()) {
+      String reason = "no such index [" + consumer.indexName() + "]";
+      result.completeExceptionally(new CedarlineException(ErrorType.INDEX_NOT_FOUND, reason));
+    }
+    shardCount = ranges.size();
+    startRound(ranges);
+    return result;
+  }
+
+  private void scheduleUntilDone(Duration delay, Runnable task) {
+    EventLoop.Timer timer = loop.schedule(delay, task);
+    result.whenComplete((_, _) -> timer.cancel());
+  }
+
+  private void handleWaitExpiry() {
+    waitExpired = true;
+    if (awaited.isEmpty()) {
+      endRound();
+    }
+  }
+
+  private void startRound(Collection<HashRange> ranges) {
+    awaited.addAll(ranges);
+    ranges.forEach(range -> sendRead(range, ranges.size(), false));
+  }
+
+  private void sendRead(HashRange range, int rangeCount, boolean longPoll) {
+    RangeRead read =
+        new RangeRead(
+            consumer,
+            range,
+            merger.getPositions().restrictTo(range),
+            Math.ceilDiv(merger.getRemainingEventCount(), rangeCount),
+            Math.ceilDiv(merger.getRemainingBytes(), rangeCount),
+            longPoll);
+    client
+        .readRange(read)
+        .whenComplete(
+            (pages, failure) ->
+                loop.execute(
+                    () -> {
+                      if (failure == null) {
+                        handlePages(range, pages);
+                      } else {
+                        handleFailure(range, Futures.unwrap(failure));
+                      }
+                    }));
+  }
+
+  private void handlePages(HashRange range, List<RangePage> pages) {
+    unresponsive.remove(toShardId(range));
+    unavailable.remove(range);
+    unmergedPages.addAll(pages);
+    handleAnswer(range);
+  }
+
+  private void handleFailure(HashRange range, Throwable failure) {
+    if (failure instanceof CedarlineException error && isCursorError(error)) {
+      result.completeExceptionally(error);
+      return;
+    }
+    markUnavailable(range);
+    loop.schedule(
+        RETRY_DELAY,
+        () -> {
+          if (!result.isDone()) {
+            sendRead(range, shardCount, false);
+          }
+        });
+    handleAnswer(range);
+  }
+
+  private static boolean isCursorError(CedarlineException error) {
+    return error.getType().equals(FeedErrors.INVALID_CURSOR)
+        || error.getType().equals(FeedErrors.HISTORY_TRIMMED);
+  }
+
+  private void markUnavailable(HashRange range) {
+    unavailable.add(range);
+    unresponsive.add(toShardId(range));
+  }
+
+  private ShardId toShardId(HashRange range) {
+    return new ShardId(consumer.indexUuid(), range);
+  }
+
+  private void handleAnswer(HashRange range) {
+    awaited.remove(range);
+    if (awaited.isEmpty()) {
+      endRound();
+    } else if (!onlyKnownStragglersLeft) {
+      onlyKnownStragglersLeft =
+          awaited.stream().map(this::toShardId).allMatch(unresponsive::contains);
+      if (onlyKnownStragglersLeft) {
+        setStragglerTimer(KNOWN_STRAGGLER_TIMEOUT);
+      } else if (stragglerTimer == null) {
+        setStragglerTimer(STRAGGLER_TIMEOUT);
+      }
+    }
+  }
+
+  private void setStragglerTimer(Duration delay) {
+    cancelStragglerTimer();
+    stragglerTimer =
+        loop.schedule(
+            delay,
+            () -> {
+              awaited.forEach(this::markUnavailable);
+              awaited.clear();
+              endRound();
+            });
+  }
+
+  private void cancelStragglerTimer() {
+    if (stragglerTimer != null) {
+      stragglerTimer.cancel();
+      stragglerTimer = null;
+    }
+  }
+
+  private void endRound() {
+    cancelStragglerTimer();
+    onlyKnownStragglersLeft = false;
+    if (result.isDone()) {
+      return;
+    }
+    merger.addPages(unmergedPages);
+    Set<HashRange> backlogged = new TreeSet<>();
+    unmergedPages.forEach(page -> (page.hasMore() ? backlogged : caughtUp).add(page.range()));
+    unmergedPages.clear();
+
+    boolean mayReturn = waitExpired || !merger.getEvents().isEmpty();
+    if (merger.isFull() || (mayReturn && (backlogged.isEmpty() || scanExpired))) {
+      String cursor = new FeedCursor(scope, merger.getPositions()).encode(consumer);
+      result.complete(new PullResult(merger.getEvents(), cursor, List.copyOf(unavailable)));
+      return;
+    }
+    startRound(backlogged);
+    if (!mayReturn) {
+      caughtUp.forEach(range -> sendRead(range, shardCount, true));
+      caughtUp.clear();
+    }
+  }
+}

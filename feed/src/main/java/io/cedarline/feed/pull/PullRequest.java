@@ -1,0 +1,15 @@
+package io.cedarline.feed.pull;
+
+import io.cedarline.common.id.HashRange;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A client's read.
+ *
+ * @param cursor null to start at the committed position
+ * @param slice null for the scope of the cursor, or for all hashes without one
+ * @param maxWait how long to wait if there is no event
+ */
+public record PullRequest(
+    @Nullable String cursor, @Nullable HashRange slice, int maxEventCount, Duration maxWait) {}

@@ -1,0 +1,103 @@
+package io.cedarline.feed.pull;
+
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.id.HashRange;
+import io.cedarline.common.id.RangePositions;
+import io.cedarline.common.runtime.Futures;
+import io.cedarline.feed.ConsumerConfig;
+import io.cedarline.feed.EventFilter;
+import io.cedarline.feed.EventScan;
+import io.cedarline.feed.FeedErrors;
+import io.cedarline.shard.ShardReplica;
+import io.cedarline.shard.consumer.ConsumerPosition;
+import io.cedarline.shard.consumer.FeedState;
+import io.cedarline.shard.event.HistoryTrimmedException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** Serves a {@link RangeRead} from a local replica. Thread-safe. */
+public final class RangeReader {
+  private final CommitWaiters waiters;
+  private final Executor renderer;
+
+  public RangeReader(CommitWaiters waiters, Executor renderer) {
+    this.waiters = waiters;
+    this.renderer = renderer;
+  }
+
+  public CompletableFuture<RangePage> readRange(ShardReplica replica, RangeRead read) {
+    HashRange range = read.range().intersect(replica.getShardId().range()).orElseThrow();
+    return resolveStart(replica, read.consumer(), range, read.positions().restrictTo(range))
+        .thenCompose(
+            start -> {
+              EventFilter filter = new EventFilter(read.consumer(), start);
+              return read.longPoll()
+                  ? waiters
+                      .awaitRecord(replica, filter.getFirstSequence(), RangeRead.POLL_DURATION)
+                      .thenCompose(_ -> scanRange(replica, read, range, filter))
+                  : scanRange(replica, read, range, filter);
+            });
+  }
+
+  /**
+   * Committed events are the same on every replica, so a plausible cursor needs no quorum. The
+   * committed position and the verdict "beyond the log" do, because this replica may be deposed.
+   */
+  private static CompletableFuture<RangePositions> resolveStart(
+      ShardReplica replica, ConsumerConfig consumer, HashRange range, RangePositions positions) {
+    if (positions.covers(range) && isWithinLog(positions, replica.getFeedState())) {
+      return CompletableFuture.completedFuture(positions);
+    }
+    return replica
+        .awaitCommittedState()
+        .thenApply(
+            _ -> {
+              FeedState state = replica.getFeedState();
+              if (!isWithinLog(positions, state)) {
+                throw new CedarlineException(
+                    FeedErrors.INVALID_CURSOR,
+                    "invalid [cursor]: it is beyond the end of shard [%s] at sequence number %d"
+                        .formatted(replica.getShardId(), state.nextSequence()));
+              }
+              ConsumerPosition logged =
+                  state
+                      .findConsumer(consumer.uuid())
+                      .orElseThrow(() -> createNotReadyError(replica, consumer));
+              return positions.fillGaps(logged.acknowledged().restrictTo(range));
+            });
+  }
+
+  private static boolean isWithinLog(RangePositions positions, FeedState state) {
+    return positions.entries().stream().allMatch(each -> each.position() <= state.nextSequence());
+  }
+
+  private static CedarlineException createNotReadyError(
+      ShardReplica replica, ConsumerConfig consumer) {
+    return new CedarlineException(
+        FeedErrors.CONSUMER_NOT_READY,
+        "shard [%s] has not logged consumer [%s]".formatted(replica.getShardId(), consumer.name()));
+  }
+
+  private CompletableFuture<RangePage> scanRange(
+      ShardReplica replica, RangeRead read, HashRange range, EventFilter filter) {
+    long endSequence = replica.getFeedState().nextSequence();
+    return new EventScan(replica, filter, read.maxEventCount(), read.maxByteCount(), renderer)
+        .start()
+        .thenApply(
+            scan ->
+                new RangePage(
+                    range,
+                    filter.positions(),
+                    scan.events(),
+                    scan.nextSequence(),
+                    scan.nextSequence() < endSequence))
+        .exceptionallyCompose(failure -> CompletableFuture.failedFuture(translateFailure(failure)));
+  }
+
+  private static Throwable translateFailure(Throwable failure) {
+    return Futures.unwrap(failure) instanceof HistoryTrimmedException trimmed
+        ? new CedarlineException(
+            FeedErrors.HISTORY_TRIMMED, String.valueOf(trimmed.getMessage()), trimmed)
+        : failure;
+  }
+}

@@ -1,0 +1,114 @@
+package io.cedarline.feed.push;
+
+import io.cedarline.common.id.RangePositions;
+import io.cedarline.common.runtime.EventLoop;
+import io.cedarline.common.sink.SinkBatch;
+import io.cedarline.common.sink.SinkProtocol;
+import io.cedarline.feed.ConsumerConfig;
+import io.cedarline.feed.EventFilter;
+import io.cedarline.feed.EventScan;
+import io.cedarline.feed.FeedErrors;
+import io.cedarline.feed.FeedEvent;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/**
+ * Fills one append request. Shards are read one after another, so that the request exceeds its byte
+ * budget by at most one event however many shards there are. The feed loop owns the state.
+ */
+final class BatchCollector {
+  static final int REQUEST_BYTE_BUDGET = 2 << 20;
+
+  private static final int MIN_BATCH_BYTES = 256 << 10;
+  private static final int MAX_BATCH_EVENT_COUNT = 8192;
+
+  /** A batch and the delivery that its result belongs to. */
+  record Item(ShardDelivery delivery, SinkBatch batch) {}
+
+  private final ConsumerConfig consumer;
+  private final EventLoop loop;
+  private final Executor renderer;
+  private final Queue<Item> candidates;
+  private final Consumer<BatchCollector> onComplete;
+  private final List<Item> items = new ArrayList<>();
+  private int remainingBytes = REQUEST_BYTE_BUDGET;
+  private boolean backlogged;
+
+  /** {@code candidates} hold empty batches, in the order in which they get the budget. */
+  BatchCollector(
+      ConsumerConfig consumer,
+      EventLoop loop,
+      Executor renderer,
+      List<Item> candidates,
+      Consumer<BatchCollector> onComplete) {
+    this.consumer = consumer;
+    this.loop = loop;
+    this.renderer = renderer;
+    this.candidates = new ArrayDeque<>(candidates);
+    this.onComplete = onComplete;
+  }
+
+  /** Returns the batches in the order in which they were filled. */
+  List<Item> getItems() {
+    return items;
+  }
+
+  List<Item> getItemsInRangeOrder() {
+    return items.stream().sorted(Comparator.comparing(item -> item.batch().range())).toList();
+  }
+
+  /** Returns whether events that were already committed at the start did not fit. */
+  boolean isBacklogged() {
+    return backlogged || !candidates.isEmpty();
+  }
+
+  void collectBatches() {
+    while (!candidates.isEmpty()
+        && remainingBytes > 0
+        && items.size() < SinkProtocol.MAX_BATCH_COUNT) {
+      int share = Math.max(remainingBytes / candidates.size(), MIN_BATCH_BYTES);
+      Item candidate = candidates.remove();
+      if (candidate.delivery().isConfirmed()) {
+        fillBatch(candidate, Math.min(share, remainingBytes));
+        return;
+      }
+      items.add(candidate);
+    }
+    onComplete.accept(this);
+  }
+
+  private void fillBatch(Item candidate, int maxByteCount) {
+    ShardDelivery delivery = candidate.delivery();
+    SinkBatch empty = candidate.batch();
+    long endSequence = delivery.getReplica().getFeedState().nextSequence();
+    EventFilter filter = new EventFilter(consumer, RangePositions.of(empty.range(), empty.from()));
+    new EventScan(delivery.getReplica(), filter, MAX_BATCH_EVENT_COUNT, maxByteCount, renderer)
+        .start()
+        .whenComplete(
+            (scan, failure) ->
+                loop.execute(
+                    () -> {
+                      if (failure == null) {
+                        addBatch(candidate, scan);
+                        backlogged |= scan.nextSequence() < endSequence;
+                      } else {
+                        delivery.suspend(FeedErrors.describeFailure(failure));
+                      }
+                      collectBatches();
+                    }));
+  }
+
+  private void addBatch(Item candidate, EventScan.Result scan) {
+    SinkBatch empty = candidate.batch();
+    List<byte[]> events = scan.events().stream().map(FeedEvent::json).toList();
+    remainingBytes -= events.stream().mapToInt(event -> event.length).sum();
+    SinkBatch batch =
+        new SinkBatch(empty.range(), empty.start(), empty.from(), scan.nextSequence(), events);
+    items.add(new Item(candidate.delivery(), batch));
+  }
+}

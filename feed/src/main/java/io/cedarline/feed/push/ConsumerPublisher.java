@@ -1,0 +1,196 @@
+package io.cedarline.feed.push;
+
+import io.cedarline.common.id.ShardId;
+import io.cedarline.common.runtime.EventLoop;
+import io.cedarline.common.runtime.NodeRuntime;
+import io.cedarline.common.runtime.WorkerPool;
+import io.cedarline.common.sink.AppendRequest;
+import io.cedarline.common.sink.BatchResult;
+import io.cedarline.feed.ConsumerConfig;
+import io.cedarline.feed.FeedErrors;
+import io.cedarline.feed.SinkClient;
+import io.cedarline.feed.SinkConfig;
+import io.cedarline.feed.push.BatchCollector.Item;
+import io.cedarline.shard.ShardReplica;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Delivers the shards that this node leads to one consumer's sink, with one request in flight. The
+ * feed loop owns the state.
+ */
+final class ConsumerPublisher {
+  private static final Logger logger = LoggerFactory.getLogger(ConsumerPublisher.class);
+
+  /** Under steady load, this batches events rather than paying a request and an fsync for each. */
+  private static final Duration MIN_REQUEST_INTERVAL = Duration.ofMillis(10);
+
+  private static final Duration MIN_BACKOFF = Duration.ofMillis(50);
+  private static final Duration MAX_BACKOFF = Duration.ofSeconds(2);
+
+  private final NodeRuntime runtime;
+  private final EventLoop loop;
+  private final Executor renderer;
+  private final SinkClient sinkClient;
+  private final SinkConfig sink;
+  private final NavigableMap<ShardId, ShardDelivery> deliveries = new TreeMap<>();
+  private ConsumerConfig consumer;
+
+  /** True from the start of a request until the delay after it has passed. */
+  private boolean busy;
+
+  private long requestStartNanos;
+  private Duration backoff = MIN_BACKOFF;
+  private @Nullable String sinkError;
+
+  /** The next request starts after this shard, so that a backlog starves no shard. */
+  private @Nullable ShardId lastServedShard;
+
+  ConsumerPublisher(
+      ConsumerConfig consumer, NodeRuntime runtime, EventLoop loop, SinkClient sinkClient) {
+    this.consumer = consumer;
+    this.runtime = runtime;
+    this.loop = loop;
+    this.sinkClient = sinkClient;
+    renderer = runtime.getExecutor(WorkerPool.READ);
+    sink = Objects.requireNonNull(consumer.sink());
+  }
+
+  void setConfig(ConsumerConfig newConfig) {
+    consumer = newConfig;
+  }
+
+  /** Forgets what was known about the replica's range, and starts afresh if the replica leads. */
+  void updateRole(ShardReplica replica) {
+    ShardId shardId = replica.getShardId();
+    deliveries.values().removeIf(delivery -> delivery.getReplica().equals(replica));
+    if (replica.isLeader() && shardId.indexUuid().equals(consumer.indexUuid())) {
+      deliveries.keySet().removeIf(shardId::overlaps);
+      deliveries.put(shardId, new ShardDelivery(replica, consumer.uuid()));
+    }
+  }
+
+  /** Stops for good. A request in flight ends without effect on this node. */
+  void close() {
+    deliveries.clear();
+    consumer = consumer.withPaused(true);
+  }
+
+  DeliveryProgress getProgress(ShardId shardId) {
+    ShardDelivery delivery = deliveries.get(shardId);
+    DeliveryProgress progress =
+        delivery == null ? DeliveryProgress.UNKNOWN : delivery.getProgress();
+    return progress.error() == null
+        ? new DeliveryProgress(progress.delivered(), sinkError, false)
+        : progress;
+  }
+
+  void tick() {
+    deliveries.values().forEach(delivery -> delivery.tick(loop));
+    publishIfIdle();
+  }
+
+  void publishIfIdle() {
+    if (busy || consumer.paused()) {
+      return;
+    }
+    List<Item> candidates = findCandidates();
+    if (!candidates.isEmpty()) {
+      busy = true;
+      requestStartNanos = runtime.getClock().getNanoTime();
+      new BatchCollector(consumer, loop, renderer, candidates, this::sendRequest).collectBatches();
+    }
+  }
+
+  private List<Item> findCandidates() {
+    List<Item> candidates = new ArrayList<>();
+    int servedCount = 0;
+    for (ShardDelivery delivery : deliveries.values()) {
+      delivery.prepareBatch().ifPresent(batch -> candidates.add(new Item(delivery, batch)));
+      if (lastServedShard != null
+          && delivery.getReplica().getShardId().compareTo(lastServedShard) <= 0) {
+        servedCount = candidates.size();
+      }
+    }
+    Collections.rotate(candidates, -servedCount);
+    return candidates;
+  }
+
+  private void sendRequest(BatchCollector collector) {
+    if (collector.getItems().isEmpty() || consumer.paused()) {
+      resumeAfter(Duration.ZERO);
+      return;
+    }
+    lastServedShard = collector.getItems().getLast().delivery().getReplica().getShardId();
+    List<Item> items = collector.getItemsInRangeOrder();
+    AppendRequest request =
+        new AppendRequest(consumer.toFeedId(), items.stream().map(Item::batch).toList());
+    List<ShardDelivery> senders = items.stream().map(Item::delivery).toList();
+    boolean backlogged = collector.isBacklogged();
+    // The client encodes on the calling thread, which must not be the loop that consumers share.
+    CompletableFuture.completedFuture(request)
+        .thenComposeAsync(each -> sinkClient.append(sink, each), renderer)
+        .whenComplete(
+            (results, failure) ->
+                loop.execute(
+                    () -> {
+                      if (failure == null) {
+                        handleResults(senders, results, backlogged);
+                      } else {
+                        handleFailure(senders, failure);
+                      }
+                    }));
+  }
+
+  private void handleResults(
+      List<ShardDelivery> senders, List<BatchResult> results, boolean backlogged) {
+    boolean carriedEvents = senders.stream().anyMatch(ShardDelivery::isConfirmed);
+    for (int i = 0; i < senders.size(); i++) {
+      senders.get(i).handleResult(results.get(i));
+    }
+    // A sink that answers queries but refuses events, as on a full disk, has not recovered.
+    if (carriedEvents || findCandidates().isEmpty()) {
+      if (sinkError != null) {
+        logger.info("the sink of consumer [{}] has recovered", consumer.name());
+      }
+      sinkError = null;
+      backoff = MIN_BACKOFF;
+    }
+    long elapsedNanos = runtime.getClock().getNanoTime() - requestStartNanos;
+    resumeAfter(backlogged ? Duration.ZERO : MIN_REQUEST_INTERVAL.minusNanos(elapsedNanos));
+  }
+
+  private void handleFailure(List<ShardDelivery> senders, Throwable failure) {
+    senders.forEach(ShardDelivery::handleUnknownOutcome);
+    String description = FeedErrors.describeFailure(failure);
+    if (sinkError == null) {
+      logger.warn("the sink of consumer [{}] failed: {}", consumer.name(), description);
+    }
+    sinkError = description;
+    resumeAfter(backoff);
+    backoff = Collections.min(List.of(backoff.multipliedBy(2), MAX_BACKOFF));
+  }
+
+  private void resumeAfter(Duration delay) {
+    Runnable resumption =
+        () -> {
+          busy = false;
+          publishIfIdle();
+        };
+    if (delay.isPositive()) {
+      loop.schedule(delay, resumption);
+    } else {
+      loop.execute(resumption);
+    }
+  }
+}

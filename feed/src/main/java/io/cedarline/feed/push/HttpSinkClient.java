@@ -1,0 +1,112 @@
+package io.cedarline.feed.push;
+
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.json.Json;
+import io.cedarline.common.runtime.Futures;
+import io.cedarline.common.sink.AppendRequest;
+import io.cedarline.common.sink.AppendRequestJson;
+import io.cedarline.common.sink.AppendResponseJson;
+import io.cedarline.common.sink.BatchResult;
+import io.cedarline.feed.SinkClient;
+import io.cedarline.feed.SinkConfig;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+
+/** Speaks the append protocol over HTTP. It follows no redirects. Thread-safe. */
+public final class HttpSinkClient implements SinkClient, AutoCloseable {
+  private static final ErrorType SINK_FAILED = new ErrorType(502, "sink_exception");
+  private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
+  private static final int MAX_RESPONSE_BYTES = 1 << 20;
+  private static final int MAX_REASON_LENGTH = 300;
+
+  private final Duration timeout;
+  private final HttpClient client =
+      HttpClient.newBuilder()
+          .version(HttpClient.Version.HTTP_1_1)
+          .followRedirects(HttpClient.Redirect.NEVER)
+          .connectTimeout(CONNECT_TIMEOUT)
+          .build();
+
+  public HttpSinkClient() {
+    this(DEFAULT_TIMEOUT);
+  }
+
+  /** {@code timeout} covers a whole exchange, including the response body. */
+  public HttpSinkClient(Duration timeout) {
+    this.timeout = timeout;
+  }
+
+  @Override
+  public CompletableFuture<List<BatchResult>> append(SinkConfig sink, AppendRequest request) {
+    HttpRequest httpRequest =
+        HttpRequest.newBuilder(sink.toAppendUri())
+            .header("Content-Type", "application/json")
+            .POST(BodyPublishers.ofByteArray(AppendRequestJson.encode(request)))
+            .build();
+    CompletableFuture<HttpResponse<byte[]>> exchange =
+        client.sendAsync(
+            httpRequest, BodyHandlers.limiting(BodyHandlers.ofByteArray(), MAX_RESPONSE_BYTES));
+    return exchange
+        .copy()
+        .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS)
+        .handle(
+            (response, failure) -> {
+              if (failure == null) {
+                return parseResponse(sink, request, response);
+              }
+              exchange.cancel(true);
+              Throwable cause = Futures.unwrap(failure);
+              throw createError(
+                  sink,
+                  cause instanceof TimeoutException
+                      ? "no response within " + timeout.toMillis() + " ms"
+                      : cause.toString());
+            });
+  }
+
+  private static List<BatchResult> parseResponse(
+      SinkConfig sink, AppendRequest request, HttpResponse<byte[]> response) {
+    if (response.statusCode() != 200) {
+      throw createError(sink, "status " + response.statusCode() + findReason(response.body()));
+    }
+    try {
+      return AppendResponseJson.parse(response.body(), request);
+    } catch (CedarlineException e) {
+      throw createError(sink, e.getReason());
+    }
+  }
+
+  /** Only the protocol's error field is reported, never another service's page. */
+  private static String findReason(byte[] body) {
+    try {
+      String reason = Json.MAPPER.readTree(body).path("error").path("reason").asText();
+      return reason.isEmpty() ? "" : ": " + reason;
+    } catch (IOException | NumberFormatException _) {
+      return "";
+    }
+  }
+
+  private static CedarlineException createError(SinkConfig sink, String detail) {
+    String excerpt = detail.substring(0, Math.min(detail.length(), MAX_REASON_LENGTH));
+    return new CedarlineException(
+        SINK_FAILED,
+        "append to [%s] failed: %s"
+            .formatted(sink.toAppendUri(), excerpt.replaceAll("\\p{Cc}", " ")));
+  }
+
+  @Override
+  public void close() {
+    client.shutdownNow();
+  }
+}

@@ -1,0 +1,78 @@
+package io.cedarline.feed.pull;
+
+import static io.cedarline.feed.TestConsumers.createConsumer;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.id.HashRange;
+import io.cedarline.common.id.RangePositions;
+import io.cedarline.feed.ConsumerConfig;
+import io.cedarline.feed.FeedErrors;
+import java.util.Base64;
+import java.util.List;
+import java.util.UUID;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class FeedCursorTest {
+  private static final List<HashRange> QUARTERS = HashRange.ALL.divide(4);
+  private static final ConsumerConfig CONSUMER =
+      createConsumer(new UUID(1, 1), new UUID(2, 2), false);
+  private static final FeedCursor CURSOR =
+      new FeedCursor(
+          HashRange.ALL,
+          RangePositions.of(QUARTERS.get(0), 5)
+              .mergeByMaximum(RangePositions.of(QUARTERS.get(2), 1L << 40)));
+  private static final String TEXT = CURSOR.encode(CONSUMER);
+
+  private static void assertRefused(String text) {
+    assertThatExceptionOfType(CedarlineException.class)
+        .isThrownBy(() -> FeedCursor.decode(text, CONSUMER))
+        .extracting(CedarlineException::getType)
+        .isEqualTo(FeedErrors.INVALID_CURSOR);
+  }
+
+  @Test
+  void roundTripsWithGaps() {
+    assertThat(FeedCursor.decode(TEXT, CONSUMER)).isEqualTo(CURSOR);
+  }
+
+  @Test
+  void refusesEveryTruncationAndEveryFlippedBit() {
+    for (int length = 0; length < TEXT.length(); length++) {
+      assertRefused(TEXT.substring(0, length));
+    }
+    byte[] bytes = Base64.getUrlDecoder().decode(TEXT);
+    for (int bit = 0; bit < bytes.length * 8; bit++) {
+      byte[] modified = bytes.clone();
+      modified[bit / 8] ^= (byte) (1 << (bit % 8));
+      assertRefused(Base64.getUrlEncoder().encodeToString(modified));
+    }
+  }
+
+  @Test
+  void refusesAnotherConsumersCursorAndOneSignedWithAnotherKey() {
+    String foreign = CURSOR.encode(createConsumer(new UUID(9, 9), CONSUMER.cursorKey(), false));
+    assertThatThrownBy(() -> FeedCursor.decode(foreign, CONSUMER))
+        .hasMessageContaining("another consumer");
+    assertRefused(CURSOR.encode(createConsumer(CONSUMER.uuid(), new UUID(9, 9), false)));
+  }
+
+  @Property(seed = "1")
+  void refusesArbitraryInput(@ForAll String text, @ForAll byte[] bytes) {
+    assertRefused(text);
+    String encoded = Base64.getUrlEncoder().withoutPadding().encodeToString(bytes);
+    assertRefused(encoded);
+    assertRefused(TEXT.substring(0, 44) + encoded);
+  }
+
+  @Test
+  void narrowsToASliceButNeverWidens() {
+    FeedCursor slice = CURSOR.restrictTo(QUARTERS.get(0));
+    assertThat(slice.positions()).isEqualTo(RangePositions.of(QUARTERS.get(0), 5));
+    assertThatThrownBy(() -> slice.restrictTo(QUARTERS.get(1))).hasMessageContaining("[slice]");
+  }
+}

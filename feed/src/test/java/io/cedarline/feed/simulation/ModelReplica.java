@@ -1,0 +1,148 @@
+package io.cedarline.feed.simulation;
+
+import io.cedarline.common.id.ShardId;
+import io.cedarline.common.runtime.WorkerPool;
+import io.cedarline.common.simulation.SimulatedRuntime;
+import io.cedarline.replication.NotLeaderException;
+import io.cedarline.shard.Document;
+import io.cedarline.shard.ShardListener;
+import io.cedarline.shard.ShardReplica;
+import io.cedarline.shard.ShardStatus;
+import io.cedarline.shard.command.ShardCommand;
+import io.cedarline.shard.consumer.FeedState;
+import io.cedarline.shard.event.Event;
+import io.cedarline.shard.event.EventPage;
+import io.cedarline.shard.event.HistoryTrimmedException;
+import io.cedarline.shard.mutation.ClientMutation;
+import io.cedarline.shard.mutation.WriteOutcome;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One term of a shard's leadership. Once deposed, it keeps its old state and believes that it leads
+ * until it is told otherwise.
+ */
+final class ModelReplica implements ShardReplica {
+  final ModelShard shard;
+  final ModelCluster.Node node;
+  private final SimulatedRuntime runtime;
+  private FeedState state;
+  private boolean deposed;
+  private boolean believesItLeads = true;
+
+  ModelReplica(ModelShard shard, ModelCluster.Node node) {
+    this.shard = shard;
+    this.node = node;
+    runtime = node.runtime();
+    state = shard.getFeedState();
+    notifyRoleChange();
+  }
+
+  void applyCommittedEntries() {
+    state = shard.getFeedState();
+    for (ShardListener listener : node.getListeners()) {
+      listener.onApply(this);
+    }
+  }
+
+  void depose() {
+    deposed = true;
+  }
+
+  void stepDown() {
+    believesItLeads = false;
+    notifyRoleChange();
+  }
+
+  private void notifyRoleChange() {
+    node.getListeners().forEach(listener -> listener.onRoleChange(this));
+  }
+
+  @Override
+  public ShardId getShardId() {
+    return shard.id;
+  }
+
+  @Override
+  public boolean isLeader() {
+    return believesItLeads;
+  }
+
+  @Override
+  public FeedState getFeedState() {
+    return state;
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitCommittedState() {
+    return CompletableFuture.runAsync(this::requireQuorum, runtime.getExecutor(WorkerPool.LOG));
+  }
+
+  @Override
+  public CompletableFuture<Void> execute(ShardCommand command) {
+    return awaitCommittedState()
+        .thenRun(
+            () -> {
+              shard.acknowledge((ShardCommand.Acknowledge) command);
+              applyCommittedEntries();
+            });
+  }
+
+  private void requireQuorum() {
+    if (deposed) {
+      throw new NotLeaderException(shard.id, null);
+    }
+  }
+
+  @Override
+  public CompletableFuture<EventPage> readEvents(long from, int maxEventCount, int maxByteCount) {
+    return CompletableFuture.supplyAsync(
+        () -> readPage(from, maxEventCount, maxByteCount), runtime.getExecutor(WorkerPool.READ));
+  }
+
+  private EventPage readPage(long from, int maxEventCount, int maxByteCount) {
+    if (from < state.floorSequence()) {
+      throw new HistoryTrimmedException(shard.id, from, state.floorSequence());
+    }
+    List<Event> events = new ArrayList<>();
+    long end = Math.min(from + maxEventCount, state.nextSequence());
+    long sequence = from;
+    for (long byteCount = 0; sequence < end && byteCount < maxByteCount; sequence++) {
+      Event event = shard.history.get((int) sequence);
+      byteCount += event.after().length;
+      if (shard.id.range().contains(event.hash())) {
+        events.add(event);
+      }
+    }
+    return new EventPage(events, sequence);
+  }
+
+  @Override
+  public CompletableFuture<Long> measureRetainedBytes(long from) {
+    List<Event> retained = shard.history.subList((int) from, (int) state.nextSequence());
+    return CompletableFuture.completedFuture(
+        retained.stream().mapToLong(event -> event.after().length).sum());
+  }
+
+  @Override
+  public CompletableFuture<List<WriteOutcome>> write(List<ClientMutation> mutations) {
+    throw new AssertionError("the feed must not write");
+  }
+
+  @Override
+  public CompletableFuture<List<Optional<Document>>> getDocuments(List<String> documentIds) {
+    throw new AssertionError("the feed must read only the log");
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitSearchable(boolean immediate) {
+    throw new AssertionError("the feed must not depend on search");
+  }
+
+  @Override
+  public ShardStatus getStatus() {
+    throw new AssertionError("the feed must use only the feed state");
+  }
+}

@@ -1,0 +1,73 @@
+package io.cedarline.feed.simulation;
+
+import io.cedarline.common.id.RangePositions;
+import io.cedarline.common.id.ShardId;
+import io.cedarline.shard.command.ShardCommand;
+import io.cedarline.shard.consumer.ConsumerPosition;
+import io.cedarline.shard.consumer.ConsumerRegistration;
+import io.cedarline.shard.consumer.FeedState;
+import io.cedarline.shard.event.Event;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+
+/** The committed state of one shard. It trims as early as its consumers allow. */
+final class ModelShard {
+  final ShardId id;
+
+  /** Indexed by sequence number, with the records inherited from ancestors. */
+  final List<Event> history = new ArrayList<>();
+
+  private final Map<UUID, ConsumerPosition> consumers = new TreeMap<>();
+  private long floorSequence;
+  int acknowledgementCount;
+
+  ModelShard(ShardId id) {
+    this.id = id;
+  }
+
+  FeedState getFeedState() {
+    return new FeedState(floorSequence, history.size(), 1, List.copyOf(consumers.values()));
+  }
+
+  void addConsumer(ConsumerRegistration registration) {
+    long start = registration.startsAtEarliest() ? floorSequence : history.size();
+    consumers.put(
+        registration.uuid(),
+        new ConsumerPosition(registration, start, RangePositions.of(id.range(), start)));
+  }
+
+  void acknowledge(ShardCommand.Acknowledge command) {
+    RangePositions positions = command.positions().restrictTo(id.range());
+    if (positions.entries().stream().anyMatch(entry -> entry.position() > history.size())) {
+      throw new AssertionError(positions + " is beyond the log of " + id);
+    }
+    acknowledgementCount++;
+    ConsumerPosition old = consumers.get(command.consumerUuid());
+    consumers.put(
+        command.consumerUuid(),
+        replacePositions(old, old.acknowledged().mergeByMaximum(positions)));
+    floorSequence =
+        consumers.values().stream()
+            .mapToLong(ConsumerPosition::getLowestAcknowledged)
+            .min()
+            .orElseThrow();
+  }
+
+  ModelShard createChild(ShardId childId) {
+    ModelShard child = new ModelShard(childId);
+    child.history.addAll(history);
+    child.floorSequence = floorSequence;
+    consumers.forEach(
+        (uuid, old) ->
+            child.consumers.put(
+                uuid, replacePositions(old, old.acknowledged().restrictTo(childId.range()))));
+    return child;
+  }
+
+  private static ConsumerPosition replacePositions(ConsumerPosition old, RangePositions positions) {
+    return new ConsumerPosition(old.registration(), old.startSequence(), positions);
+  }
+}

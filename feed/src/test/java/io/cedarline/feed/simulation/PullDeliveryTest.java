@@ -1,0 +1,159 @@
+package io.cedarline.feed.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cedarline.common.id.HashRange;
+import io.cedarline.common.id.RangePositions;
+import io.cedarline.common.id.ShardId;
+import io.cedarline.feed.ConsumerConfig;
+import io.cedarline.feed.pull.FeedCursor;
+import io.cedarline.feed.pull.PullResult;
+import io.cedarline.shard.event.Origin;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Scripted pull reads, in virtual time. */
+class PullDeliveryTest {
+  private final ModelCluster cluster = new ModelCluster(1, 4);
+  private final ConsumerConfig consumer = cluster.addConsumer("audit", false, Origin.CLIENT);
+  private final ModelPullClient client = new ModelPullClient(cluster, consumer, null);
+
+  private Duration measureVirtualTime(Runnable action) {
+    long start = cluster.scheduler.getNanoTime();
+    action.run();
+    return Duration.ofNanos(cluster.scheduler.getNanoTime() - start);
+  }
+
+  @Test
+  void readFromOneCursorIsRepeatableAcrossLeaderChanges() {
+    cluster.commitWrites(300);
+    client.readPage(7);
+    PullResult first = cluster.scheduler.awaitResult(client.requestPage(101, Duration.ZERO));
+    cluster.getShards().forEach(shard -> cluster.moveLeader(shard, 1, Duration.ZERO));
+    cluster.scheduler.runFor(Duration.ofSeconds(1));
+    assertThat(client.readPage(101)).usingRecursiveComparison().isEqualTo(first);
+  }
+
+  @Test
+  void oneHotShardFillsAPage() {
+    for (int i = 0; i < 150; i++) {
+      cluster.commitEvent("hot", Origin.CLIENT, 0);
+    }
+    assertThat(client.readPage(100).events()).hasSize(100);
+    assertThat(client.readPage(100).events()).hasSize(50);
+  }
+
+  @Test
+  void singleEventPagesReturnTheOldestEventOfAnyShard() {
+    for (int i = 0; i < 20; i++) {
+      cluster.commitWrites(1);
+      cluster.scheduler.runFor(Duration.ofMillis(5));
+    }
+    client.readToEnd(1);
+    assertThat(client.events.stream().map(e -> e.get("timestamp").asLong())).hasSize(20).isSorted();
+  }
+
+  @Test
+  void readWithoutWaitFindsAnEventBehindManyFilteredRecords() {
+    for (int i = 0; i < 100_000; i++) {
+      cluster.commitEvent("hot", Origin.ROLLOVER, 0);
+    }
+    cluster.commitEvent("hot", Origin.CLIENT, 0);
+    assertThat(client.readPage(1).events()).hasSize(1);
+  }
+
+  @Test
+  void responseSizeIsBounded() {
+    for (int i = 0; i < 20; i++) {
+      cluster.commitEvent("L" + i, Origin.CLIENT, 1_100_000);
+    }
+    assertThat(client.readPage(1000).events()).hasSize(4);
+    client.readToEnd(1000);
+    cluster.assertFeedIsExact(consumer, client.events);
+  }
+
+  @Test
+  void longPollReturnsWithTheFirstMatchingEventOrAtItsTimeout() {
+    CompletableFuture<PullResult> poll = client.requestPage(10, Duration.ofMinutes(1));
+    cluster.scheduler.runFor(Duration.ofMillis(2300));
+    cluster.commitEvent("L1", Origin.EXPIRY, 0);
+    cluster.scheduler.runFor(Duration.ofMillis(2300));
+    assertThat(poll).isNotDone();
+    cluster.commitWrites(1);
+    cluster.scheduler.runFor(Duration.ofMillis(50));
+    assertThat(client.storePage(poll.getNow(null)).events()).hasSize(1);
+
+    CompletableFuture<PullResult> idle = client.requestPage(10, Duration.ofMillis(2500));
+    assertThat(measureVirtualTime(() -> cluster.scheduler.awaitResult(idle)))
+        .isBetween(Duration.ofMillis(2500), Duration.ofMillis(2550));
+    assertThat(idle.join().cursor()).isEqualTo(client.cursor);
+  }
+
+  @Test
+  void unreachableShardDelaysOnlyItsOwnRange() {
+    ShardId unreachable = cluster.getShards().getFirst();
+    client.unreachableShards.add(unreachable);
+    cluster.commitWrites(200);
+    assertThat(client.readPage(10).unavailableRanges()).containsExactly(unreachable.range());
+    assertThat(measureVirtualTime(() -> client.readToEnd(50))).isLessThan(Duration.ofMillis(500));
+    assertThat(client.events).hasSize(200 - cluster.leaders.get(unreachable).shard.history.size());
+    client.commitCursor();
+    client.unreachableShards.clear();
+    client.readToEnd(50);
+    cluster.assertFeedIsExact(consumer, client.events);
+  }
+
+  @Test
+  void cursorFromBeforeTwoSplitsContinuesInOrder() {
+    cluster.commitWrites(200);
+    client.readPage(77);
+    client.commitCursor();
+    for (int round = 0; round < 2; round++) {
+      cluster.getShards().forEach(shard -> cluster.splitShard(shard, 1, Duration.ZERO));
+      cluster.commitWrites(200);
+    }
+    cluster.scheduler.runFor(Duration.ofSeconds(1));
+    client.readToEnd(13);
+    cluster.assertFeedIsExact(consumer, client.events);
+  }
+
+  @Test
+  void readWithoutACursorStartsAtTheCommitOfEachSlice() {
+    cluster.commitWrites(200);
+    ModelPullClient slice = new ModelPullClient(cluster, consumer, HashRange.ALL.divide(3).get(1));
+    slice.readPage(30);
+    slice.commitCursor();
+    client.events.addAll(slice.events);
+    client.readToEnd(9);
+    cluster.assertFeedIsExact(consumer, client.events);
+  }
+
+  @Test
+  void cursorBelowRetainedHistoryFails() {
+    cluster.commitWrites(200);
+    String oldCursor = client.readPage(5).cursor();
+    client.readToEnd(100);
+    client.commitCursor();
+    client.cursor = oldCursor;
+    assertThatThrownBy(() -> client.readPage(5)).hasMessageContaining("retains events from");
+  }
+
+  @Test
+  void cursorBeyondTheLogFails() {
+    client.cursor =
+        new FeedCursor(HashRange.ALL, RangePositions.of(HashRange.ALL, 1)).encode(consumer);
+    assertThatThrownBy(() -> client.readPage(5)).hasMessageContaining("beyond the end of shard");
+  }
+
+  @Test
+  void readsBeyondTheLimitAreRejectedUntilOthersEnd() {
+    for (int i = 0; i < 256; i++) {
+      client.requestPage(1, Duration.ofSeconds(2));
+    }
+    assertThatThrownBy(() -> client.readPage(1)).hasMessageContaining("reads are in progress");
+    cluster.scheduler.runFor(Duration.ofSeconds(3));
+    assertThat(client.readPage(1).events()).isEmpty();
+  }
+}

@@ -1,0 +1,237 @@
+package io.cedarline.feed.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cedarline.common.id.HashRange;
+import io.cedarline.common.id.RangePositions;
+import io.cedarline.common.id.ShardId;
+import io.cedarline.common.sink.AppendRequest;
+import io.cedarline.common.sink.AppendRequestJson;
+import io.cedarline.feed.ConsumerConfig;
+import io.cedarline.feed.ShardLag;
+import io.cedarline.feed.push.DeliveryProgress;
+import io.cedarline.shard.event.Origin;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Scripted failures of push delivery, in virtual time. */
+class PushDeliveryTest {
+  private static final Duration SHORT_DELAY = Duration.ofMillis(200);
+  private static final Duration LONG_DELAY = Duration.ofSeconds(10);
+
+  private final ModelCluster cluster = new ModelCluster(1, 4);
+  private final ConsumerConfig pricing = cluster.addConsumer("pricing", true, Origin.CLIENT);
+  private final SimulatedSink.Topic topic = cluster.sink.getTopic("pricing");
+  private final ShardId firstShard = cluster.getShards().getFirst();
+
+  private void commitAndRun(int writeCount, Duration duration) {
+    cluster.commitWrites(writeCount);
+    cluster.scheduler.runFor(duration);
+  }
+
+  private void moveAllLeaders(int nodeIndex, Duration stepDownDelay) {
+    cluster.getShards().forEach(shard -> cluster.moveLeader(shard, nodeIndex, stepDownDelay));
+  }
+
+  private void splitAllShards(int nodeIndex, Duration stepDownDelay) {
+    cluster.getShards().forEach(shard -> cluster.splitShard(shard, nodeIndex, stepDownDelay));
+  }
+
+  @Test
+  void commitWakesThePublisherWhichSendsOneRequestForAllShardsAndThenIdles() {
+    cluster.scheduler.runFor(Duration.ofMillis(1100));
+    int requestCount = topic.getRequests().size();
+    commitAndRun(50, SHORT_DELAY);
+    assertThat(topic.getEventCount()).isEqualTo(50);
+    assertThat(topic.getRequests().getLast().batches()).hasSize(4);
+    cluster.assertDeliveredExactly(pricing);
+    assertThat(topic.getRequests()).hasSize(requestCount + 1);
+  }
+
+  @Test
+  void steadyLoadIsBatchedAndAcknowledgedOncePerSecond() {
+    for (int i = 0; i < 3000; i++) {
+      commitAndRun(1, Duration.ofMillis(1));
+    }
+    cluster.assertDeliveredExactly(pricing);
+    assertThat(topic.getRequests()).hasSizeLessThan(320);
+    assertThat(cluster.leaders.get(firstShard).shard.acknowledgementCount).isBetween(3, 4);
+  }
+
+  @Test
+  void housekeepingMovesTheCursorWithoutEvents() {
+    List<Origin> origins = List.of(Origin.REPAIR, Origin.RESHARD, Origin.ROLLOVER, Origin.EXPIRY);
+    for (int i = 0; i < 20_000; i++) {
+      cluster.commitEvent("L" + i, origins.get(i % origins.size()), 0);
+    }
+    cluster.assertDeliveredExactly(pricing);
+    assertThat(topic.getEvents()).isEmpty();
+  }
+
+  @Test
+  void delayedRequestsFromBeforeASplitAreRefused() {
+    commitAndRun(50, SHORT_DELAY);
+    topic.setRequestDelay(LONG_DELAY);
+    commitAndRun(50, SHORT_DELAY);
+    topic.setRequestDelay(Duration.ZERO);
+    splitAllShards(1, Duration.ZERO);
+    commitAndRun(50, SHORT_DELAY);
+    assertThat(topic.getEventCount()).isEqualTo(150);
+    cluster.assertDeliveredExactly(pricing);
+  }
+
+  @Test
+  void frozenPublisherIsFencedWhenItResumesAfterAFailover() {
+    commitAndRun(50, SHORT_DELAY);
+    cluster.getRuntime(0).pause();
+    cluster.commitWrites(50);
+    moveAllLeaders(1, LONG_DELAY);
+    commitAndRun(50, SHORT_DELAY);
+    int requestCount = topic.getRequests().size();
+    cluster.getRuntime(0).resume();
+    cluster.assertDeliveredExactly(pricing);
+    assertThat(topic.getRequests().get(requestCount).batches().getFirst().events()).isNotEmpty();
+  }
+
+  @Test
+  void acknowledgementNeverOutrunsTheSink() {
+    commitAndRun(50, LONG_DELAY);
+    long floor = cluster.leaders.get(firstShard).getFeedState().floorSequence();
+    topic.setReachable(false);
+    commitAndRun(50, LONG_DELAY);
+    moveAllLeaders(2, Duration.ZERO);
+    commitAndRun(50, LONG_DELAY);
+    assertThat(cluster.leaders.get(firstShard).getFeedState().floorSequence()).isEqualTo(floor);
+    topic.setReachable(true);
+    cluster.assertDeliveredExactly(pricing);
+  }
+
+  @Test
+  void transientSinkErrorsDoNotReorderAHotDocument() {
+    topic.setFaultRate(0.25);
+    for (int i = 0; i < 2000; i++) {
+      cluster.commitEvent("hot", Origin.CLIENT, 0);
+      cluster.scheduler.runFor(Duration.ofMillis(20));
+    }
+    topic.setFaultRate(0);
+    cluster.assertDeliveredExactly(pricing);
+  }
+
+  @Test
+  void consumerThatWasAbsentDuringTwoSplitsReceivesEverythingInOrder() {
+    commitAndRun(100, SHORT_DELAY);
+    topic.setReachable(false);
+    for (int nodeIndex = 1; nodeIndex <= 2; nodeIndex++) {
+      commitAndRun(100, LONG_DELAY);
+      splitAllShards(nodeIndex, Duration.ZERO);
+    }
+    commitAndRun(100, LONG_DELAY);
+    topic.setReachable(true);
+    cluster.assertDeliveredExactly(pricing);
+  }
+
+  @Test
+  void unreachableSinkGetsOnlySpacedQueriesAndDelaysNoOtherConsumer() {
+    cluster.addConsumer("audit", true, Origin.CLIENT);
+    topic.setReachable(false);
+    commitAndRun(50, SHORT_DELAY);
+    assertThat(cluster.sink.getTopic("audit").getEventCount()).isEqualTo(50);
+    cluster.scheduler.runFor(Duration.ofMinutes(1));
+    assertThat(topic.getRequests())
+        .hasSizeBetween(10, 30)
+        .flatExtracting(AppendRequest::batches)
+        .allMatch(batch -> batch.events().isEmpty());
+    assertThat(cluster.getProgress(pricing, firstShard).error()).contains("timeout");
+    topic.setReachable(true);
+    cluster.assertDeliveredExactly(pricing);
+    assertThat(cluster.getProgress(pricing, firstShard).error()).isNull();
+  }
+
+  @Test
+  void requestExceedsItsBudgetByAtMostOneEventAndShardsTakeTurns() {
+    cluster.updateConsumer(pricing.withPaused(true));
+    for (int i = 0; i < 30; i++) {
+      cluster.commitEvent("L" + i, Origin.CLIENT, 1_100_000);
+    }
+    cluster.updateConsumer(pricing);
+    cluster.assertDeliveredExactly(pricing);
+    assertThat(topic.getRequests())
+        .allMatch(request -> AppendRequestJson.encode(request).length < 2_300_000);
+    List<HashRange> firstServedRanges =
+        topic.getRequests().stream()
+            .flatMap(request -> request.batches().stream())
+            .filter(batch -> !batch.events().isEmpty())
+            .limit(4)
+            .map(batch -> batch.range())
+            .toList();
+    assertThat(firstServedRanges).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void pausedAndDeletedConsumersReceiveNothing() {
+    cluster.updateConsumer(pricing.withPaused(true));
+    commitAndRun(50, LONG_DELAY);
+    assertThat(topic.getEvents()).isEmpty();
+    cluster.updateConsumer(pricing);
+    cluster.assertDeliveredExactly(pricing);
+    cluster.removeConsumer(pricing);
+    commitAndRun(50, LONG_DELAY);
+    assertThat(topic.getEventCount()).isEqualTo(50);
+  }
+
+  @Test
+  void sinkRestoredBelowRetainedHistoryStopsWithAnError() {
+    commitAndRun(200, LONG_DELAY);
+    topic.restore(pricing.toFeedId(), RangePositions.of(HashRange.ALL, 1));
+    commitAndRun(200, LONG_DELAY);
+    assertThat(topic.getEvents()).isEmpty();
+    DeliveryProgress progress = cluster.getProgress(pricing, firstShard);
+    assertThat(progress.stopped()).isTrue();
+    assertThat(progress.error()).contains("sequence number 1,", "retains events only from");
+  }
+
+  @Test
+  void emptiedSinkIsRefilledWhileTheHistoryIsRetained() {
+    cluster.addConsumer("holder", false, Origin.CLIENT);
+    commitAndRun(200, LONG_DELAY);
+    topic.restore(pricing.toFeedId(), RangePositions.EMPTY);
+    cluster.commitWrites(50);
+    cluster.assertDeliveredExactly(pricing);
+  }
+
+  @Test
+  void sinkBeyondTheLogStaysStoppedWhenTheLogReachesItAndOtherShardsContinue() {
+    topic.restore(pricing.toFeedId(), RangePositions.of(firstShard.range(), 5));
+    cluster.scheduler.runFor(LONG_DELAY);
+    commitAndRun(200, LONG_DELAY);
+    assertThat(cluster.getProgress(pricing, firstShard).error()).contains("beyond the end");
+    ModelReplica leader = cluster.leaders.get(firstShard);
+    assertThat(leader.getFeedState().floorSequence()).isZero();
+    assertThat(topic.getEventCount()).isEqualTo(200 - leader.shard.history.size());
+    topic.restore(pricing.toFeedId(), RangePositions.EMPTY);
+    cluster.scheduler.runFor(LONG_DELAY);
+    assertThat(topic.getEventCount()).isEqualTo(leader.shard.history.size());
+  }
+
+  @Test
+  void lagCountsOnlyTheConsumersUndeliveredEvents() {
+    ModelCluster single = new ModelCluster(1, 1);
+    ConsumerConfig consumer = single.addConsumer("pull", false, Origin.CLIENT);
+    single.commitWrites(3);
+    single.scheduler.runFor(Duration.ofSeconds(1));
+    single.commitEvent("L1", Origin.EXPIRY, 0);
+    single.commitWrites(4);
+    single.scheduler.runFor(Duration.ofSeconds(2));
+    ModelReplica leader = single.leaders.firstEntry().getValue();
+    ShardLag lag =
+        single.scheduler.awaitResult(
+            ShardLag.measure(
+                leader,
+                consumer,
+                leader.getFeedState().consumers().getFirst(),
+                RangePositions.of(HashRange.ALL, 3),
+                single.getRuntime(0).getClock().getEpochMillis()));
+    assertThat(lag).isEqualTo(new ShardLag(4, 2000, leader.measureRetainedBytes(0).join()));
+  }
+}

@@ -1,0 +1,137 @@
+package io.cedarline.feed.simulation;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.id.RangePositions;
+import io.cedarline.common.json.Json;
+import io.cedarline.common.simulation.SimulatedRuntime;
+import io.cedarline.common.simulation.SimulatedScheduler;
+import io.cedarline.common.sink.AppendRequest;
+import io.cedarline.common.sink.AppendRequestJson;
+import io.cedarline.common.sink.AppendResponseJson;
+import io.cedarline.common.sink.BatchResult;
+import io.cedarline.common.sink.FeedId;
+import io.cedarline.common.sink.SinkBatch;
+import io.cedarline.common.sink.SinkCursor;
+import io.cedarline.feed.SinkClient;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+
+/**
+ * A queue in virtual time, with the production cursor rule and wire format. The simulation's thread
+ * owns the state.
+ */
+public final class SimulatedSink {
+  private static final Duration CLIENT_TIMEOUT = Duration.ofSeconds(1);
+
+  /** One topic, and the faults of the requests that go to it. */
+  public static final class Topic {
+    private final List<JsonNode> events = new ArrayList<>();
+    private final Map<FeedId, RangePositions> cursors = new HashMap<>();
+    private final List<AppendRequest> requests = new ArrayList<>();
+    private boolean reachable = true;
+    private double faultRate;
+    private Duration requestDelay = Duration.ofMillis(1);
+
+    public List<JsonNode> getEvents() {
+      return List.copyOf(events);
+    }
+
+    public int getEventCount() {
+      return events.size();
+    }
+
+    /** Returns every request that was sent, including lost ones. */
+    public List<AppendRequest> getRequests() {
+      return List.copyOf(requests);
+    }
+
+    public void setReachable(boolean newReachable) {
+      reachable = newReachable;
+    }
+
+    /** Sets the probability of each of: a lost request, a lost response, and a late duplicate. */
+    public void setFaultRate(double newFaultRate) {
+      faultRate = newFaultRate;
+    }
+
+    /** Sets how long the requests that are sent from now on take to arrive. */
+    public void setRequestDelay(Duration newRequestDelay) {
+      requestDelay = newRequestDelay;
+    }
+
+    /** Replaces the content with no events and {@code cursor}, as a restore from backup does. */
+    public void restore(FeedId feed, RangePositions cursor) {
+      events.clear();
+      cursors.put(feed, cursor);
+    }
+
+    private byte[] append(byte[] body) {
+      AppendRequest request = AppendRequestJson.parse(body);
+      List<BatchResult> results = new ArrayList<>();
+      for (SinkBatch batch : request.batches()) {
+        RangePositions stored = cursors.getOrDefault(request.feed(), RangePositions.EMPTY);
+        BatchResult result = SinkCursor.compare(stored, batch);
+        if (result.accepted()) {
+          cursors.put(request.feed(), stored.mergeByMaximum(result.cursor()));
+          batch.events().forEach(e -> events.add(Json.parseObject(e, ErrorType.PARSING, "event")));
+        }
+        results.add(result);
+      }
+      return AppendResponseJson.encode(results);
+    }
+  }
+
+  private final SimulatedScheduler scheduler;
+  private final RandomGenerator random;
+  private final Map<String, Topic> topics = new HashMap<>();
+
+  public SimulatedSink(SimulatedScheduler scheduler) {
+    this.scheduler = scheduler;
+    random = scheduler.createRandom();
+  }
+
+  public Topic getTopic(String name) {
+    return topics.computeIfAbsent(name, _ -> new Topic());
+  }
+
+  /** Returns the client of one process. Its requests still arrive after it has crashed. */
+  public SinkClient createClient(SimulatedRuntime runtime) {
+    return (sink, request) -> sendRequest(runtime, getTopic(sink.topic()), request);
+  }
+
+  private CompletableFuture<List<BatchResult>> sendRequest(
+      SimulatedRuntime runtime, Topic topic, AppendRequest request) {
+    topic.requests.add(request);
+    byte[] body = AppendRequestJson.encode(request);
+    CompletableFuture<List<BatchResult>> future = new CompletableFuture<>();
+    scheduler.schedule(
+        CLIENT_TIMEOUT,
+        () -> runtime.runTask(() -> future.completeExceptionally(new IOException("timeout"))));
+    if (!topic.reachable || drawFault(topic)) {
+      return future;
+    }
+    scheduler.schedule(
+        topic.requestDelay,
+        () -> {
+          byte[] response = topic.append(body);
+          if (!drawFault(topic)) {
+            runtime.runTask(() -> future.complete(AppendResponseJson.parse(response, request)));
+          }
+        });
+    if (drawFault(topic)) {
+      scheduler.schedule(Duration.ofMillis(random.nextInt(4000)), () -> topic.append(body));
+    }
+    return future;
+  }
+
+  private boolean drawFault(Topic topic) {
+    return random.nextDouble() < topic.faultRate;
+  }
+}

@@ -1,0 +1,115 @@
+package io.cedarline.server.feed;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cedarline.cluster.feed.ConsumerSpec;
+import io.cedarline.common.id.HashRange;
+import io.cedarline.common.sink.SinkProtocol;
+import io.cedarline.feed.SinkConfig;
+import io.cedarline.feed.pull.PullRequest;
+import io.cedarline.search.parse.JsonOptions;
+import io.cedarline.shard.event.Origin;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+
+/** Parses the bodies of feed requests. An unknown key or invalid value raises a 400. */
+final class FeedRequestParser {
+  private static final int DEFAULT_MAX_EVENTS = 1000;
+  private static final int MAX_SLICE_COUNT = 1024;
+
+  private enum Start {
+    NOW,
+    EARLIEST
+  }
+
+  private enum SinkType {
+    QUEUE
+  }
+
+  private FeedRequestParser() {}
+
+  static ConsumerSpec parseConsumer(String name, JsonNode body) {
+    SinkProtocol.validateName("consumer", name);
+    JsonOptions options = new JsonOptions("consumer", body);
+    ConsumerSpec spec =
+        new ConsumerSpec(
+            name,
+            options.requireString("index"),
+            parseOrigins(options),
+            options.getEnum("start", Start.NOW) == Start.EARLIEST,
+            options.getBoolean("include_before", false),
+            options.find("sink", FeedRequestParser::parseSink));
+    options.rejectUnreadKeys();
+    return spec;
+  }
+
+  private static List<Origin> parseOrigins(JsonOptions options) {
+    if (options.find("origins") == null) {
+      return List.of(Origin.CLIENT);
+    }
+    List<Origin> origins = options.getList("origins", node -> parseOrigin(options, node));
+    if (origins.isEmpty()) {
+      throw options.createError("[origins] must not be empty");
+    }
+    return origins;
+  }
+
+  private static Origin parseOrigin(JsonOptions options, JsonNode node) {
+    for (Origin origin : Origin.values()) {
+      if (origin.getApiName().equals(node.textValue())) {
+        return origin;
+      }
+    }
+    List<String> names = Arrays.stream(Origin.values()).map(Origin::getApiName).toList();
+    throw options.createInvalidValueError("origins", "among " + names, node);
+  }
+
+  private static SinkConfig parseSink(JsonNode node) {
+    JsonOptions options = new JsonOptions("sink", node);
+    if (options.findEnum("type", SinkType.class) == null) {
+      throw options.createError("requires [type]");
+    }
+    SinkConfig sink =
+        SinkConfig.parse(options.requireString("url"), options.requireString("topic"));
+    options.rejectUnreadKeys();
+    return sink;
+  }
+
+  static PullRequest parseRead(JsonNode body) {
+    JsonOptions options = new JsonOptions("_read", body);
+    PullRequest request =
+        new PullRequest(
+            options.findString("cursor"),
+            options.find("slice", FeedRequestParser::parseSlice),
+            options.getInt("max_events", DEFAULT_MAX_EVENTS, 1),
+            Objects.requireNonNullElse(
+                options.findString("wait", SinkProtocol::parseWait), Duration.ZERO));
+    options.rejectUnreadKeys();
+    return request;
+  }
+
+  /** Slices divide the hash space rather than the shards, so a split does not change them. */
+  private static HashRange parseSlice(JsonNode node) {
+    JsonOptions options = new JsonOptions("slice", node);
+    options.require("id");
+    options.require("max");
+    int id = options.getInt("id", 0, 0);
+    int max = options.getInt("max", 1, 1);
+    options.rejectUnreadKeys();
+    if (max > MAX_SLICE_COUNT) {
+      throw options.createInvalidValueError("max", "at most " + MAX_SLICE_COUNT, max);
+    }
+    if (id >= max) {
+      throw options.createInvalidValueError("id", "less than [max], which is " + max, id);
+    }
+    return HashRange.ALL.divide(max).get(id);
+  }
+
+  static String parseCommit(JsonNode body) {
+    JsonOptions options = new JsonOptions("_commit", body);
+    String cursor = options.requireString("cursor");
+    options.rejectUnreadKeys();
+    return cursor;
+  }
+}

@@ -1,0 +1,60 @@
+package io.cedarline.server.feed;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.cluster.feed.ConsumerStatus;
+import io.cedarline.common.json.Json;
+import io.cedarline.common.json.RawJsonWriter;
+import io.cedarline.feed.ConsumerConfig;
+import io.cedarline.feed.ShardLag;
+import io.cedarline.feed.SinkConfig;
+import io.cedarline.feed.pull.PullResult;
+import java.util.List;
+import java.util.Locale;
+
+/** Renders the bodies of feed responses. */
+final class FeedResponses {
+  private FeedResponses() {}
+
+  static ObjectNode renderStatus(ConsumerStatus status) {
+    ConsumerConfig config = status.config();
+    ObjectNode body = Json.MAPPER.createObjectNode();
+    body.put("name", config.name()).put("uuid", config.uuid().toString());
+    body.put("index", config.indexName());
+    ArrayNode origins = body.putArray("origins");
+    config.registration().origins().forEach(origin -> origins.add(origin.getApiName()));
+    body.put("start", config.registration().startsAtEarliest() ? "earliest" : "now");
+    body.put("include_before", config.includeBefore());
+    SinkConfig sink = config.sink();
+    if (sink != null) {
+      body.putObject("sink").put("type", "queue").put("url", sink.url()).put("topic", sink.topic());
+    }
+    body.put("state", status.state().name().toLowerCase(Locale.ROOT));
+    ShardLag lag = status.lag();
+    if (lag == null) {
+      body.putNull("lag_events").putNull("lag_millis").putNull("retained_bytes");
+    } else {
+      body.put("lag_events", lag.eventCount()).put("lag_millis", lag.millis());
+      body.put("retained_bytes", lag.retainedBytes());
+    }
+    return body.put("last_error", status.lastError());
+  }
+
+  static ObjectNode renderStatuses(List<ConsumerStatus> statuses) {
+    ObjectNode body = Json.MAPPER.createObjectNode();
+    body.putArray("consumers").addAll(statuses.stream().map(FeedResponses::renderStatus).toList());
+    return body;
+  }
+
+  static byte[] renderPage(PullResult result) {
+    int capacity = RawJsonWriter.measureArray(result.events()) + result.cursor().length() + 64;
+    RawJsonWriter output = new RawJsonWriter(capacity);
+    output.writeSyntax("{\"events\":").writeArray(result.events());
+    output.writeSyntax(",\"cursor\":").writeString(result.cursor());
+    if (!result.unavailableRanges().isEmpty()) {
+      output.writeSyntax(",\"unavailable_ranges\":");
+      output.writeValue(Json.toBytes(result.unavailableRanges()));
+    }
+    return output.writeSyntax("}").toByteArray();
+  }
+}

@@ -1,0 +1,95 @@
+package io.cedarline.server.feed;
+
+import static io.cedarline.http.Method.DELETE;
+import static io.cedarline.http.Method.GET;
+import static io.cedarline.http.Method.POST;
+import static io.cedarline.http.Method.PUT;
+
+import io.cedarline.cluster.feed.ConsumerSpec;
+import io.cedarline.cluster.feed.FeedService;
+import io.cedarline.http.Method;
+import io.cedarline.http.RestRequest;
+import io.cedarline.http.RestResponse;
+import io.cedarline.http.Route;
+import io.cedarline.http.Router;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/** Serves consumer administration, pull reads and commits. Thread-safe. */
+public final class FeedRoutes {
+  private static final String CONSUMER_PATH = "/_feed/{consumer}";
+  private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
+
+  private final FeedService feed;
+
+  public FeedRoutes(FeedService feed) {
+    this.feed = feed;
+  }
+
+  public void register(Router router) {
+    router.add(Route.of(GET).at("/_feed").handledBy(this::listConsumers));
+    router.add(Route.of(GET).at(CONSUMER_PATH).handledBy(this::getConsumer));
+    router.add(Route.of(POST).at(CONSUMER_PATH + "/_read").withBody().handledBy(this::readEvents));
+    router.add(declareUpdate(PUT, "").withBody().handledBy(this::createConsumer));
+    router.add(declareUpdate(DELETE, "").handledBy(this::deleteConsumer));
+    router.add(declareUpdate(POST, "/_pause").handledBy(request -> setPaused(request, true)));
+    router.add(declareUpdate(POST, "/_resume").handledBy(request -> setPaused(request, false)));
+    router.add(declareUpdate(POST, "/_commit").withBody().handledBy(this::commitCursor));
+  }
+
+  private static Route.Builder declareUpdate(Method method, String pathSuffix) {
+    return Route.of(method).at(CONSUMER_PATH + pathSuffix).withParameters("timeout");
+  }
+
+  private CompletableFuture<RestResponse> listConsumers(RestRequest request) {
+    return feed.getAllStatuses()
+        .thenApplyAsync(
+            statuses -> RestResponse.ofJson(200, FeedResponses.renderStatuses(statuses)),
+            request.getExecutor());
+  }
+
+  private CompletableFuture<RestResponse> getConsumer(RestRequest request) {
+    return feed.getStatus(getName(request))
+        .thenApplyAsync(
+            status -> RestResponse.ofJson(200, FeedResponses.renderStatus(status)),
+            request.getExecutor());
+  }
+
+  private CompletableFuture<RestResponse> readEvents(RestRequest request) {
+    return feed.readEvents(getName(request), FeedRequestParser.parseRead(request.parseJsonBody()))
+        .thenApplyAsync(
+            result -> RestResponse.ofJsonBytes(200, FeedResponses.renderPage(result)),
+            request.getExecutor());
+  }
+
+  private CompletableFuture<RestResponse> createConsumer(RestRequest request) {
+    ConsumerSpec spec = FeedRequestParser.parseConsumer(getName(request), request.parseJsonBody());
+    return renderAcknowledgement(feed.createConsumer(spec, getTimeout(request)));
+  }
+
+  private CompletableFuture<RestResponse> deleteConsumer(RestRequest request) {
+    return renderAcknowledgement(feed.deleteConsumer(getName(request), getTimeout(request)));
+  }
+
+  private CompletableFuture<RestResponse> setPaused(RestRequest request, boolean paused) {
+    return renderAcknowledgement(feed.setPaused(getName(request), paused, getTimeout(request)));
+  }
+
+  private CompletableFuture<RestResponse> commitCursor(RestRequest request) {
+    String cursor = FeedRequestParser.parseCommit(request.parseJsonBody());
+    return renderAcknowledgement(feed.commitCursor(getName(request), cursor, getTimeout(request)));
+  }
+
+  private static CompletableFuture<RestResponse> renderAcknowledgement(
+      CompletableFuture<Void> completion) {
+    return completion.thenApply(_ -> RestResponse.ofAcknowledged());
+  }
+
+  private static String getName(RestRequest request) {
+    return request.getPathParameter("consumer");
+  }
+
+  private static Duration getTimeout(RestRequest request) {
+    return request.getParameters().getDuration("timeout", DEFAULT_TIMEOUT);
+  }
+}

@@ -1,0 +1,2 @@
+/** The {@code /_feed} endpoints. */
+package io.cedarline.server.feed;
