@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 class RaftSimulationTest {
   @Test
   void invariantsHoldUnderRandomFaults() {
-    SeedRange.fromProperty("1..5000").runAll(seed -> new RaftSimulation(seed).run());
+    SeedRange.fromProperty("1..10000").runAll(seed -> new RaftSimulation(seed).run());
   }
 
   @Test

@@ -113,6 +113,11 @@ public final class SimulatedRuntime implements NodeRuntime {
       task.run();
     } catch (RuntimeException failure) {
       reportFatalError("a task failed", failure);
+    } catch (Error error) {
+      // A simulated disk ends the process in the middle of a task by crashing it and throwing.
+      if (!crashed) {
+        throw error;
+      }
     }
   }
 

@@ -29,6 +29,7 @@ public final class SimulatedDisk implements Disk {
   private long operationCount;
   private long readByteCount;
   private long crashOperationNumber = NEVER;
+  private Runnable crashListener;
   private boolean nextForceFails;
   private int processNumber;
 
@@ -54,7 +55,13 @@ public final class SimulatedDisk implements Disk {
    * Lets {@code count} more modifying operations succeed. All later ones throw {@link
    * SimulatedCrashError}, until {@link #killProcess} or {@link #losePower}.
    */
-  public synchronized void crashAfterOperations(long count) {
+  public void crashAfterOperations(long count) {
+    crashAfterOperations(count, () -> {});
+  }
+
+  /** As {@link #crashAfterOperations(long)}, and runs {@code listener} before each throw. */
+  public synchronized void crashAfterOperations(long count, Runnable listener) {
+    crashListener = listener;
     crashOperationNumber = operationCount + count;
   }
 
@@ -120,6 +127,7 @@ public final class SimulatedDisk implements Disk {
 
   private void beginOperation() {
     if (operationCount >= crashOperationNumber) {
+      crashListener.run();
       throw new SimulatedCrashError();
     }
     operationCount++;
