@@ -272,6 +272,10 @@
             <goals>
               <goal>test-jar</goal>
             </goals>
+            <configuration>
+              <!-- With -Dmaven.test.skip, dependent modules still need the (empty) artifact. -->
+              <skip>false</skip>
+            </configuration>
           </execution>
         </executions>
       </plugin>

@@ -10,10 +10,27 @@
   </parent>
   <artifactId>cedarline-acceptance</artifactId>
 
+  <properties>
+    <!-- Each fork runs one cluster at a time. There is one fork for every six cores. -->
+    <acceptance.forkCount>0.17C</acceptance.forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.cedarline</groupId>
       <artifactId>cedarline-cli</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>com.tngtech.archunit</groupId>
+      <artifactId>archunit</artifactId>
+      <version>1.5.1</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.opensearch.client</groupId>
+      <artifactId>opensearch-java</artifactId>
+      <version>3.11.1</version>
       <scope>test</scope>
     </dependency>
   </dependencies>
@@ -22,6 +39,9 @@
     <plugins>
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
+        <configuration>
+          <forkCount>${acceptance.forkCount}</forkCount>
+        </configuration>
         <executions>
           <execution>
             <goals>

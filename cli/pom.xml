@@ -35,6 +35,7 @@
   </dependencies>
 
   <build>
+    <finalName>cedarline-cli</finalName>
     <plugins>
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>

@@ -4,11 +4,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.runtime.TimeValues;
+import io.cedarline.common.text.ByteSizes;
 import java.time.Duration;
-import java.util.Locale;
 import java.util.function.BiFunction;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /**
  * One index setting.
@@ -17,7 +15,6 @@ import java.util.regex.Pattern;
  */
 record Setting<T>(
     String key, String defaultText, Mutability mutability, BiFunction<String, String, T> parser) {
-  private static final Pattern BYTE_SIZE = Pattern.compile("(\\d{1,18})\\s*(b|kb|mb|gb|tb)");
 
   /** When a setting may change. */
   enum Mutability {
@@ -70,15 +67,7 @@ record Setting<T>(
   }
 
   static long parseByteSize(String key, String text) {
-    Matcher matcher = BYTE_SIZE.matcher(text.equals("0") ? "0b" : text.toLowerCase(Locale.ROOT));
-    if (matcher.matches()) {
-      int shift = 10 * "bkmgt".indexOf(matcher.group(2).charAt(0));
-      long count = Long.parseLong(matcher.group(1));
-      if (count <= Long.MAX_VALUE >> (shift + 1)) {
-        return count << shift;
-      }
-    }
-    throw createError(key, text, "a whole number and a unit (b, kb, mb, gb or tb)");
+    return ByteSizes.parse(text).orElseThrow(() -> createError(key, text, ByteSizes.FORMAT));
   }
 
   private static CedarlineException createError(String key, String text, String expected) {

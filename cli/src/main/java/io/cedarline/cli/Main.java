@@ -1,0 +1,69 @@
+package io.cedarline.cli;
+
+import io.cedarline.cli.cluster.ClusterCommand;
+import io.cedarline.cli.cluster.StatusCommand;
+import io.cedarline.cli.node.NodeCommand;
+import io.cedarline.cli.node.QueueCommand;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.server.monitoring.BuildInfo;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
+import java.util.Objects;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/** The entry point of every Cedarline process. */
+@Command(
+    name = "cedarline",
+    description = "A sharded, replicated search index with an exactly-once change feed.",
+    mixinStandardHelpOptions = true,
+    scope = ScopeType.INHERIT,
+    showDefaultValues = true,
+    sortOptions = false,
+    usageHelpWidth = 100,
+    versionProvider = Main.VersionProvider.class,
+    subcommands = {
+      ClusterCommand.class,
+      NodeCommand.class,
+      QueueCommand.class,
+      StatusCommand.class,
+    })
+public final class Main {
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    System.exit(createCommandLine().execute(arguments));
+  }
+
+  public static CommandLine createCommandLine() {
+    return new CommandLine(new Main())
+        .setExpandAtFiles(false)
+        .setExecutionExceptionHandler((failure, command, _) -> reportFailure(failure, command));
+  }
+
+  private static int reportFailure(Exception failure, CommandLine command) {
+    String prefix = command.getCommandSpec().qualifiedName() + ": ";
+    Exception cause =
+        failure instanceof UncheckedIOException wrapper
+            ? Objects.requireNonNull(wrapper.getCause())
+            : failure;
+    switch (cause) {
+      // Its message is only the path; the class names the problem.
+      case FileSystemException _ -> command.getErr().println(prefix + cause);
+      case IOException _, IllegalArgumentException _, CedarlineException _ ->
+          command.getErr().println(prefix + cause.getMessage());
+      default -> failure.printStackTrace(command.getErr());
+    }
+    command.getErr().flush();
+    return CommandLine.ExitCode.SOFTWARE;
+  }
+
+  static final class VersionProvider implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {"Cedarline " + BuildInfo.load().version()};
+    }
+  }
+}

@@ -1,0 +1,30 @@
+package io.cedarline.cli.cluster;
+
+import io.cedarline.cli.launcher.ResourcePlan;
+import io.cedarline.cli.support.ByteSizeConverter;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that size a local cluster, as a picocli mixin. */
+public final class ResourceOptions {
+  @Option(
+      names = "--memory",
+      paramLabel = "SIZE",
+      converter = ByteSizeConverter.class,
+      description = "Memory for all processes together, such as 8gb. Default: half the machine's.")
+  private @Nullable Long memoryBytes;
+
+  @Option(
+      names = "--cores",
+      paramLabel = "N",
+      description = "Cores that all nodes together size their thread pools for. Default: all.")
+  private @Nullable Integer coreCount;
+
+  public ResourcePlan createPlan(int nodeCount) {
+    return ResourcePlan.divide(
+        nodeCount,
+        Objects.requireNonNullElse(memoryBytes, ResourcePlan.computeDefaultBytes(nodeCount)),
+        Objects.requireNonNullElse(coreCount, Runtime.getRuntime().availableProcessors()));
+  }
+}

@@ -1,0 +1,71 @@
+package io.cedarline.cli.cluster;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cedarline.cli.support.ApiClient;
+import io.cedarline.cli.support.ConnectionOptions;
+import io.cedarline.common.text.TextTable;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code cedarline status}. */
+@Command(
+    name = "status",
+    description = "Shows health, nodes, indices and feed consumers. Exits with 1 if health is red.")
+public final class StatusCommand implements Callable<Integer> {
+  @Spec private CommandSpec command;
+  @Mixin private ConnectionOptions connection;
+
+  @Option(names = "--shards", description = "Also lists every replica.")
+  private boolean listsShards;
+
+  @Override
+  public Integer call() throws IOException {
+    ApiClient client = connection.createClient();
+    PrintWriter output = command.commandLine().getOut();
+    JsonNode health = client.get("/_cluster/health").requireSuccess();
+    String status = health.path("status").asText();
+    output.printf(
+        "Cluster %s is %s. Replicas: %s active, %s initializing, %s unassigned.%n",
+        health.path("cluster_name").asText(),
+        status,
+        health.path("active_shards"),
+        health.path("initializing_shards"),
+        health.path("unassigned_shards"));
+    health.path("problems").forEach(problem -> output.println("  " + problem.asText()));
+
+    printTable(
+        readTable(client, "nodes"), "name http_address state cluster_manager shards leaders");
+    printTable(readTable(client, "indices"), "index health pri rep docs.count");
+    if (listsShards) {
+      printTable(readTable(client, "shards"), "index shard range prirep state docs node");
+    }
+    printTable(
+        client.get("/_feed").requireSuccess().path("consumers"),
+        "name index state lag_events lag_millis retained_bytes last_error");
+    return status.equals("red") ? 1 : 0;
+  }
+
+  private static JsonNode readTable(ApiClient client, String name) throws IOException {
+    return client.get("/_cat/" + name + "?format=json").requireSuccess();
+  }
+
+  private void printTable(JsonNode rows, String columnNames) {
+    if (rows.isEmpty()) {
+      return;
+    }
+    List<String> columns = List.of(columnNames.split(" "));
+    List<List<String>> lines = new ArrayList<>(List.of(columns));
+    for (JsonNode row : rows) {
+      lines.add(columns.stream().map(column -> row.path(column).asText("-")).toList());
+    }
+    command.commandLine().getOut().printf("%n%s", TextTable.format(lines));
+  }
+}

@@ -1,0 +1,108 @@
+package io.cedarline.cli.launcher;
+
+import java.io.File;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The layout of a local cluster. With N nodes and base port P, node i serves HTTP on P+i, the queue
+ * on P+N, and node i listens for other nodes on P+N+1+i.
+ *
+ * @param runtimeDirectory holds the restart markers; null selects the nodes' default
+ * @param extraJvmOptions come last, and so override the others
+ */
+public record ClusterSpec(
+    int nodeCount,
+    Path directory,
+    int basePort,
+    ResourcePlan resources,
+    @Nullable Path runtimeDirectory,
+    List<String> extraJvmOptions) {
+  public static final int MAX_NODE_COUNT = 48;
+
+  static final String HOST = "127.0.0.1";
+
+  private static final int MAX_SEED_COUNT = 5;
+
+  public ClusterSpec {
+    if (nodeCount < 1 || nodeCount > MAX_NODE_COUNT) {
+      throw new IllegalArgumentException(
+          "the number of nodes is " + nodeCount + ", not from 1 to " + MAX_NODE_COUNT);
+    }
+    int maxBasePort = 65_536 - countPorts(nodeCount);
+    if (basePort < 1 || basePort > maxBasePort) {
+      throw new IllegalArgumentException(
+          "the base port is " + basePort + ", not from 1 to " + maxBasePort);
+    }
+    directory = directory.toAbsolutePath().normalize();
+  }
+
+  /** Returns how many consecutive ports a cluster uses. */
+  public static int countPorts(int nodeCount) {
+    return 2 * nodeCount + 1;
+  }
+
+  static String getNodeName(int index) {
+    return "n" + index;
+  }
+
+  private int getTransportPort(int index) {
+    return basePort + nodeCount + 1 + index;
+  }
+
+  ManagedProcess createNode(int index) {
+    String seeds =
+        IntStream.range(0, Math.min(nodeCount, MAX_SEED_COUNT))
+            .mapToObj(seed -> getNodeName(seed) + "=" + HOST + ":" + getTransportPort(seed))
+            .collect(Collectors.joining(","));
+    List<String> arguments = new ArrayList<>(List.of("node", "start"));
+    arguments.addAll(List.of("--name", getNodeName(index)));
+    arguments.addAll(List.of("--transport-port", Integer.toString(getTransportPort(index))));
+    arguments.addAll(List.of("--seeds", seeds));
+    arguments.addAll(List.of("--native-memory", (resources.nativeBytes() >> 20) + "mb"));
+    if (runtimeDirectory != null) {
+      arguments.addAll(
+          List.of("--runtime-directory", runtimeDirectory.toAbsolutePath().toString()));
+    }
+    return createProcess(getNodeName(index), basePort + index, resources.heapBytes(), arguments);
+  }
+
+  ManagedProcess createQueue() {
+    return createProcess(
+        "queue", basePort + nodeCount, resources.queueHeapBytes(), List.of("queue"));
+  }
+
+  private ManagedProcess createProcess(
+      String name, int port, long heapBytes, List<String> arguments) {
+    Path dataDirectory = directory.resolve(name);
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add("--enable-native-access=ALL-UNNAMED");
+    command.add("--add-modules=jdk.incubator.vector");
+    command.add("-XX:+ExitOnOutOfMemoryError");
+    command.addAll(resources.createJvmOptions(heapBytes));
+    command.addAll(extraJvmOptions);
+    command.addAll(List.of("-cp", getAbsoluteClassPath(), "io.cedarline.cli.Main"));
+    command.addAll(arguments);
+    command.addAll(List.of("--data", dataDirectory.toString()));
+    command.addAll(List.of("--host", HOST, "--port", Integer.toString(port)));
+    return new ManagedProcess(
+        name,
+        URI.create("http://" + HOST + ":" + port),
+        dataDirectory,
+        directory.resolve("logs").resolve(name + ".log"),
+        command);
+  }
+
+  private static String getAbsoluteClassPath() {
+    return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
+        .map(entry -> Path.of(entry).toAbsolutePath().toString())
+        .collect(Collectors.joining(File.pathSeparator));
+  }
+}

@@ -1,0 +1,148 @@
+package io.cedarline.cli.launcher;
+
+import io.cedarline.cli.support.ApiClient;
+import io.cedarline.cli.support.ApiResponse;
+import io.cedarline.cli.support.ProgressBar;
+import io.cedarline.storage.disk.Disk;
+import io.cedarline.storage.disk.FileSystemDisk;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Node processes and a queue process on loopback. It reuses existing data, and never restarts a
+ * process by itself. Thread-safe; {@link #close} may interrupt {@link #start} from another thread.
+ */
+public final class LocalCluster implements AutoCloseable {
+  private static final Duration FORMATION_TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
+
+  /** How long a restart waits for all replicas, before it reports the cluster as it is. */
+  private static final String RECOVERY_TIMEOUT = "45s";
+
+  private final ClusterSpec spec;
+  private final List<ManagedProcess> nodes;
+  private final ManagedProcess queue;
+  private final ApiClient client;
+  private final ClusterFile clusterFile;
+  private final Disk.Lock directoryLock;
+  private boolean closed;
+
+  /** Locks the directory, and starts nothing yet. */
+  public LocalCluster(ClusterSpec spec) throws IOException {
+    this.spec = spec;
+    String firstUnusedName = ClusterSpec.getNodeName(spec.nodeCount());
+    if (Files.exists(spec.directory().resolve(firstUnusedName))) {
+      throw new IllegalArgumentException(
+          "[%s] has the data of node [%s], so it needs more than %d nodes"
+              .formatted(spec.directory(), firstUnusedName, spec.nodeCount()));
+    }
+    nodes = IntStream.range(0, spec.nodeCount()).mapToObj(spec::createNode).toList();
+    queue = spec.createQueue();
+    client = new ApiClient(nodes.stream().map(ManagedProcess::getUrl).toList());
+    clusterFile = new ClusterFile(spec.directory().resolve("cluster.json"));
+    Files.createDirectories(spec.directory().resolve("logs"));
+    directoryLock = new FileSystemDisk().lock(spec.directory().resolve("cluster.lock"));
+  }
+
+  public List<ManagedProcess> getNodes() {
+    return nodes;
+  }
+
+  public ManagedProcess getQueue() {
+    return queue;
+  }
+
+  /** Returns the nodes, then the queue. */
+  public List<ManagedProcess> getProcesses() {
+    return Stream.concat(nodes.stream(), Stream.of(queue)).toList();
+  }
+
+  /** Returns a client that uses any node that is running. */
+  public ApiClient getClient() {
+    return client;
+  }
+
+  /** Starts all processes, forms the cluster if it is new, and writes {@code cluster.json}. */
+  public void start(PrintWriter progressOutput) throws IOException, InterruptedException {
+    launchProcesses();
+    try (ProgressBar progress = new ProgressBar(progressOutput, "Starting", nodes.size() + 1)) {
+      for (ManagedProcess process : getProcesses()) {
+        process.awaitReady();
+        progress.advance(1);
+      }
+    }
+    // A second bootstrap could form a new cluster from nodes that have lost their disks.
+    Path bootstrapRecord = spec.directory().resolve("bootstrapped");
+    if (!Files.exists(bootstrapRecord)) {
+      sendUntilAvailable(client, "POST", "/_cluster/bootstrap");
+      Files.createFile(bootstrapRecord);
+    }
+    for (ManagedProcess node : nodes) {
+      sendUntilAvailable(
+          node.getClient(), "GET", "/_cluster/health?timeout=2s&wait_for_nodes=" + nodes.size());
+    }
+    client.get("/_cluster/health?wait_for_status=green&timeout=" + RECOVERY_TIMEOUT);
+    clusterFile.write(nodes, queue);
+  }
+
+  private synchronized void launchProcesses() throws IOException {
+    if (closed) {
+      throw new IOException("the cluster is closed");
+    }
+    clusterFile.delete();
+    // Otherwise the readiness checks and the bootstrap could reach another program.
+    int portCount = ClusterSpec.countPorts(nodes.size());
+    OptionalInt usedPort = Ports.findUsedPort(spec.basePort(), portCount);
+    if (usedPort.isPresent()) {
+      throw new IOException(
+          "port %d is in use; the cluster needs %d free ports from its base port"
+              .formatted(usedPort.getAsInt(), portCount));
+    }
+    for (ManagedProcess process : getProcesses()) {
+      process.start();
+    }
+  }
+
+  private void sendUntilAvailable(ApiClient target, String method, String path)
+      throws IOException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + FORMATION_TIMEOUT.toNanos();
+    while (true) {
+      for (ManagedProcess process : getProcesses()) {
+        process.checkAlive();
+      }
+      ApiResponse response = target.send(method, path, null);
+      boolean isTransient = response.status() == 408 || response.status() >= 503;
+      if (!isTransient || System.nanoTime() - deadlineNanos > 0) {
+        response.requireSuccess();
+        return;
+      }
+      Thread.sleep(RETRY_INTERVAL);
+    }
+  }
+
+  /** Stops the processes with SIGTERM, and kills those that take too long. */
+  @Override
+  public synchronized void close() throws IOException {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    List<ManagedProcess> running = getProcesses().stream().filter(ManagedProcess::isAlive).toList();
+    running.forEach(ManagedProcess::requestStop);
+    long deadlineNanos = System.nanoTime() + STOP_TIMEOUT.toNanos();
+    for (ManagedProcess process : running) {
+      process.awaitStop(Duration.ofNanos(deadlineNanos - System.nanoTime()));
+    }
+    try (directoryLock) {
+      clusterFile.delete();
+    }
+  }
+}

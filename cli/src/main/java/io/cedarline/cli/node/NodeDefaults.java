@@ -1,0 +1,69 @@
+package io.cedarline.cli.node;
+
+import java.io.IOException;
+import java.io.Reader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Properties;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.IDefaultValueProvider;
+import picocli.CommandLine.Model.ArgSpec;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.ParameterException;
+
+/** Supplies the options that no flag sets: from the environment, or else from the config file. */
+final class NodeDefaults implements IDefaultValueProvider {
+  private static final String VARIABLE_PREFIX = "CEDARLINE_NODE_";
+
+  private final Map<String, String> environment;
+
+  NodeDefaults() {
+    this(System.getenv());
+  }
+
+  NodeDefaults(Map<String, String> environment) {
+    this.environment = environment;
+  }
+
+  @Override
+  public @Nullable String defaultValue(ArgSpec argument) {
+    if (!(argument instanceof OptionSpec option) || option.usageHelp() || option.versionHelp()) {
+      return null;
+    }
+    String variable = findVariable(option.longestName());
+    if (option.longestName().equals(NodeOptions.CONFIG_OPTION)) {
+      return variable;
+    }
+    String fileValue = readFile(option.command()).getProperty(option.longestName().substring(2));
+    return variable != null || fileValue == null ? variable : fileValue.strip();
+  }
+
+  private @Nullable String findVariable(String optionName) {
+    return environment.get(
+        VARIABLE_PREFIX + optionName.substring(2).replace('-', '_').toUpperCase(Locale.ROOT));
+  }
+
+  /** Picocli applies defaults after the flags, and in order, so {@code --config} is known here. */
+  private static Properties readFile(CommandSpec command) {
+    Properties properties = new Properties();
+    Path file = command.findOption(NodeOptions.CONFIG_OPTION).getValue();
+    if (file == null) {
+      return properties;
+    }
+    try (Reader reader = Files.newBufferedReader(file)) {
+      properties.load(reader);
+    } catch (IOException | IllegalArgumentException e) {
+      throw new ParameterException(command.commandLine(), "cannot read [" + file + "]: " + e, e);
+    }
+    for (String key : properties.stringPropertyNames()) {
+      if (command.findOption("--" + key) == null) {
+        throw new ParameterException(
+            command.commandLine(), "[" + file + "] has the unknown key [" + key + "]");
+      }
+    }
+    return properties;
+  }
+}

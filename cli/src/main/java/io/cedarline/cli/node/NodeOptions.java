@@ -1,0 +1,117 @@
+package io.cedarline.cli.node;
+
+import io.cedarline.cli.support.ByteSizeConverter;
+import io.cedarline.cluster.transport.HostAndPort;
+import io.cedarline.common.id.NodeId;
+import io.cedarline.server.node.NodeConfig;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options of {@code node start}, as a picocli mixin. {@link NodeDefaults} fills the gaps. */
+final class NodeOptions {
+  static final String CONFIG_OPTION = "--config";
+
+  private static final int TRANSPORT_PORT_OFFSET = 100;
+
+  @Option(
+      names = CONFIG_OPTION,
+      paramLabel = "FILE",
+      description = "A properties file whose keys are these options without the dashes.")
+  @Nullable Path configFile;
+
+  @Option(
+      names = "--name",
+      paramLabel = "NAME",
+      defaultValue = "n0",
+      description = "The node's name: unique in the cluster, and the same at every start.")
+  private String name;
+
+  @Option(names = "--data", paramLabel = "DIR", description = "The data directory. Required.")
+  private @Nullable Path dataDirectory;
+
+  @Option(
+      names = "--cluster-name",
+      paramLabel = "NAME",
+      defaultValue = "cedarline",
+      description = "Nodes with different cluster names refuse each other.")
+  private String clusterName;
+
+  @Mixin private ListenOptions listen;
+
+  @Option(
+      names = "--publish-host",
+      paramLabel = "HOST",
+      description = "The address that others connect to. Default: --host.")
+  private @Nullable String publishHost;
+
+  @Option(names = "--port", paramLabel = "PORT", defaultValue = "9200", description = "HTTP port.")
+  private int httpPort;
+
+  @Option(
+      names = "--transport-port",
+      paramLabel = "PORT",
+      description = "The port for other nodes. Default: --port plus 100.")
+  private @Nullable Integer transportPort;
+
+  @Option(
+      names = "--seeds",
+      paramLabel = "NAME=HOST:PORT",
+      split = "\\s*,\\s*",
+      splitSynopsisLabel = ",",
+      description = "Nodes of the cluster, with their transport ports. Default: this node.")
+  private @Nullable Map<String, String> seeds;
+
+  @Option(names = "--zone", paramLabel = "ZONE", description = "The node's failure domain.")
+  private @Nullable String zone;
+
+  @Option(
+      names = "--native-memory",
+      paramLabel = "SIZE",
+      converter = ByteSizeConverter.class,
+      description = "Memory for the document store, outside the heap. Default: half the heap size.")
+  private @Nullable Long nativeMemoryBytes;
+
+  @Option(
+      names = "--runtime-directory",
+      paramLabel = "DIR",
+      description =
+          "Holds the restart marker. It must survive a restart of the process, and not a reboot."
+              + " Default: a directory in /dev/shm.")
+  private @Nullable Path runtimeDirectory;
+
+  NodeConfig createConfig() {
+    if (dataDirectory == null) {
+      throw new IllegalArgumentException(
+          "[data] is not set; give it as --data, as CEDARLINE_NODE_DATA or in the --config file");
+    }
+    String publishedHost = Objects.requireNonNullElse(publishHost, listen.host);
+    int nodePort = Objects.requireNonNullElse(transportPort, httpPort + TRANSPORT_PORT_OFFSET);
+    SortedMap<NodeId, String> seedAddresses = new TreeMap<>();
+    if (seeds == null) {
+      seedAddresses.put(new NodeId(name), new HostAndPort(publishedHost, nodePort).toString());
+    } else {
+      seeds.forEach((seedName, address) -> seedAddresses.put(new NodeId(seedName), address));
+    }
+    long defaultNativeBytes =
+        Math.max(NodeConfig.MIN_NATIVE_MEMORY_BYTES, Runtime.getRuntime().maxMemory() / 2);
+    return new NodeConfig(
+        new NodeId(name),
+        clusterName,
+        dataDirectory,
+        runtimeDirectory,
+        listen.host,
+        publishedHost,
+        httpPort,
+        nodePort,
+        seedAddresses,
+        zone,
+        Objects.requireNonNullElse(nativeMemoryBytes, defaultNativeBytes),
+        listen.insecure);
+  }
+}

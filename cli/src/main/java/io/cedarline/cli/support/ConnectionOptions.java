@@ -1,0 +1,20 @@
+package io.cedarline.cli.support;
+
+import java.net.URI;
+import java.util.List;
+import picocli.CommandLine.Option;
+
+/** The {@code --url} option, as a picocli mixin. */
+public final class ConnectionOptions {
+  @Option(
+      names = "--url",
+      paramLabel = "URL",
+      split = ",",
+      defaultValue = "${env:CEDARLINE_URL:-http://127.0.0.1:9200}",
+      description = "One or more nodes. A node that refuses the connection is skipped.")
+  private List<URI> urls;
+
+  public ApiClient createClient() {
+    return new ApiClient(urls);
+  }
+}

@@ -1,0 +1,81 @@
+package io.cedarline.server.node;
+
+import io.cedarline.cluster.transport.HostAndPort;
+import io.cedarline.common.id.NodeId;
+import java.nio.file.Path;
+import java.util.SortedMap;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The validated configuration of a node process.
+ *
+ * @param host the address to listen on, for both ports
+ * @param publishHost the address that clients and other nodes connect to
+ * @param seeds the names and transport addresses of the nodes to ask for the cluster
+ * @param runtimeDirectory holds the restart marker; null selects {@link RuntimeDirectory}'s default
+ * @param nativeMemoryBytes the memory outside the heap for the document store
+ */
+public record NodeConfig(
+    NodeId name,
+    String clusterName,
+    Path dataDirectory,
+    @Nullable Path runtimeDirectory,
+    String host,
+    String publishHost,
+    int httpPort,
+    int transportPort,
+    SortedMap<NodeId, String> seeds,
+    @Nullable String zone,
+    long nativeMemoryBytes,
+    boolean insecure) {
+  public static final long MIN_NATIVE_MEMORY_BYTES = 32 << 20;
+
+  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
+
+  public NodeConfig {
+    checkName("name", name.name());
+    checkName("cluster-name", clusterName);
+    seeds.forEach(
+        (seedName, address) -> {
+          checkName("seeds", seedName.name());
+          HostAndPort.parse(address);
+        });
+    checkPort("port", httpPort);
+    checkPort("transport-port", transportPort);
+    if (publishHost.equals("0.0.0.0") || publishHost.equals("::")) {
+      throw new IllegalArgumentException(
+          "other nodes cannot connect to [" + publishHost + "]; set [publish-host]");
+    }
+    if (nativeMemoryBytes < MIN_NATIVE_MEMORY_BYTES) {
+      throw new IllegalArgumentException(
+          "[native-memory] must be at least " + (MIN_NATIVE_MEMORY_BYTES >> 20) + "mb");
+    }
+    dataDirectory = dataDirectory.toAbsolutePath().normalize();
+    if (runtimeDirectory != null
+        && runtimeDirectory.toAbsolutePath().normalize().startsWith(dataDirectory)) {
+      throw new IllegalArgumentException("[runtime-directory] must be outside [data]");
+    }
+  }
+
+  private static void checkName(String option, String value) {
+    if (!NAME.matcher(value).matches()) {
+      throw new IllegalArgumentException(
+          "[%s] has the name [%s], which does not match %s".formatted(option, value, NAME));
+    }
+  }
+
+  private static void checkPort(String option, int port) {
+    if (port < 1 || port > 65_535) {
+      throw new IllegalArgumentException("[" + option + "] is " + port + ", not from 1 to 65535");
+    }
+  }
+
+  public HostAndPort getPublishedHttpAddress() {
+    return new HostAndPort(publishHost, httpPort);
+  }
+
+  public HostAndPort getPublishedTransportAddress() {
+    return new HostAndPort(publishHost, transportPort);
+  }
+}

@@ -1,0 +1,2 @@
+/** Assembles a production node: real threads, disk, sockets, RocksDB and Lucene. */
+package io.cedarline.server.node;
