@@ -37,6 +37,8 @@ Votes and read responses also echo a nonce. Without it on reads, a response from
 
 **A learner could block every election.** The first 5,000 seeds passed; 5 of 200,000 failed `PROGRESS_AFTER_HEALING` with all replicas running. A leader had sent an entry to a learner and lost it in a crash, so the learner had the most up-to-date log. A learner never campaigns. The best voter had logged the learner's promotion and, because of suspects, needed its vote, which it refused. Letting learners campaign would have meant leaders that are not voters. Instead, learners get only committed entries.
 
+**A suspect waited for a voter that had been removed.** One of 1,000,000 seeds. The suspect asked each peer once, so it never learned that the others had gone on to remove a destroyed voter. It now repeats the question every tick.
+
 **Split votes stretched failover.** Time from a leader's crash to the next commit, 10,000 seeds, virtual time:
 
 | | p50 | p99 | p99.9 | max |

@@ -20,14 +20,12 @@ final class Recovering implements Role {
   /** The members of every membership seen so far; the local one may be out of date. */
   private final Set<ReplicaId> peers = new TreeSet<>();
 
-  private RecoveryResponse mostUpToDate;
   private int elapsedTicks;
   private boolean requestsDue = true;
 
   Recovering(ReplicaState state) {
     this.state = state;
-    mostUpToDate = createResponse(state, state.nonce);
-    addPeers(mostUpToDate.membership().getMembers());
+    addPeers(state.log.getMembership().getMembers());
   }
 
   static RecoveryResponse createResponse(ReplicaState state, long nonce) {
@@ -46,9 +44,6 @@ final class Recovering implements Role {
     if (message instanceof RecoveryResponse response && response.nonce() == state.nonce) {
       responses.put(sender, response);
       addPeers(response.membership().getMembers());
-      if (response.lastPosition().compareTo(mostUpToDate.lastPosition()) > 0) {
-        mostUpToDate = response;
-      }
     }
     return this;
   }
@@ -74,18 +69,28 @@ final class Recovering implements Role {
       return finishRecovery(0);
     }
     if (elapsedTicks >= state.config.minElectionTicks()
-        && QuorumRules.isRecoveryQuorum(mostUpToDate.membership(), state.id, responses.keySet())) {
+        && QuorumRules.isRecoveryQuorum(findLatestMembership(), state.id, responses.keySet())) {
       // A peer that has not responded may be a candidate that holds a forgotten vote. Its pre-vote
       // brought a majority to the term before its own, so it is at most one term ahead.
       return finishRecovery(1);
     }
     if (requestsDue) {
       requestsDue = false;
-      peers.stream()
-          .filter(peer -> !responses.containsKey(peer))
-          .forEach(peer -> state.send(peer, new RecoveryRequest(state.getTerm(), state.nonce)));
+      // Peers that have responded are asked again, because their membership may have changed.
+      peers.forEach(peer -> state.send(peer, new RecoveryRequest(state.getTerm(), state.nonce)));
     }
     return this;
+  }
+
+  /** Returns the membership of the most up-to-date log, among the local one and those reported. */
+  private Membership findLatestMembership() {
+    RecoveryResponse latest = createResponse(state, state.nonce);
+    for (RecoveryResponse response : responses.values()) {
+      if (response.lastPosition().compareTo(latest.lastPosition()) > 0) {
+        latest = response;
+      }
+    }
+    return latest.membership();
   }
 
   /** Adopts the highest reported term plus {@code termMargin}, with the vote in it already cast. */
@@ -100,7 +105,7 @@ final class Recovering implements Role {
 
   @Override
   public List<ReplicaId> getAwaitedVoters() {
-    return mostUpToDate.membership().voters().stream()
+    return findLatestMembership().voters().stream()
         .filter(voter -> !voter.equals(state.id) && !responses.containsKey(voter))
         .toList();
   }

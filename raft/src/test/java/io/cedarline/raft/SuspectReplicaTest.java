@@ -85,6 +85,27 @@ class SuspectReplicaTest {
   }
 
   @Test
+  void recoveryStopsWaitingForRemovedVoter() {
+    group.dropFilter = envelope -> envelope.involves(first) && envelope.involves(second);
+    first.restartFrom(first.getDisk());
+    group.scheduler.runFor(SETTLING_TIME);
+    assertThat(first.node.getAwaitedVoters()).containsExactly(second.id);
+    ReplicaId added = group.createReplicaId();
+    Membership initial = leader.log.getMembership();
+    group.copyReplica(leader, added, Duration.ZERO);
+    for (Membership next :
+        List.of(
+            initial.withLearner(added),
+            initial.withVoter(added),
+            initial.withVoter(added).without(second.id))) {
+      leader.run(node -> node.proposeMembership(next));
+      group.scheduler.runUntil(leader.node::canChangeMembership);
+    }
+    group.scheduler.runFor(SETTLING_TIME);
+    assertThat(first.node.isSuspect()).isFalse();
+  }
+
+  @Test
   void operatorOverrideEndsTheWait() {
     leader.crash();
     first.crash();
