@@ -47,8 +47,7 @@ final class ModelShard {
     acknowledgementCount++;
     ConsumerPosition old = consumers.get(command.consumerUuid());
     consumers.put(
-        command.consumerUuid(),
-        replacePositions(old, old.acknowledged().mergeByMaximum(positions)));
+        command.consumerUuid(), old.withAcknowledged(old.acknowledged().mergeByMaximum(positions)));
     floorSequence =
         consumers.values().stream()
             .mapToLong(ConsumerPosition::getLowestAcknowledged)
@@ -63,11 +62,7 @@ final class ModelShard {
     consumers.forEach(
         (uuid, old) ->
             child.consumers.put(
-                uuid, replacePositions(old, old.acknowledged().restrictTo(childId.range()))));
+                uuid, old.withAcknowledged(old.acknowledged().restrictTo(childId.range()))));
     return child;
-  }
-
-  private static ConsumerPosition replacePositions(ConsumerPosition old, RangePositions positions) {
-    return new ConsumerPosition(old.registration(), old.startSequence(), positions);
   }
 }
