@@ -1,0 +1,70 @@
+package io.cedarline.cluster.search;
+
+import io.cedarline.cluster.search.SearchMessages.QueryResponse;
+import io.cedarline.common.id.HashRange;
+import io.cedarline.common.id.NodeId;
+import io.cedarline.common.index.IndexDefinition;
+import io.cedarline.search.execution.Hit;
+import io.cedarline.search.execution.QueryResult;
+import io.cedarline.shard.Document;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node's response for some ranges of an index, and the documents of its hits that have been
+ * fetched so far. The stages of one search access it one after another.
+ */
+final class NodeAnswer {
+  private final IndexDefinition index;
+  private final NodeId node;
+  private final List<HashRange> ranges;
+  private final QueryResponse response;
+  private final @Nullable Document[] documents;
+
+  /** The hit at {@code rank} in the order of {@code answer}. */
+  record Candidate(NodeAnswer answer, int rank) {
+    Hit getHit() {
+      return answer.getResult().hits().get(rank);
+    }
+
+    @Nullable Document findDocument() {
+      return answer.documents[rank];
+    }
+
+    void setDocument(Document document) {
+      answer.documents[rank] = document;
+    }
+  }
+
+  NodeAnswer(IndexDefinition index, NodeId node, List<HashRange> ranges, QueryResponse response) {
+    this.index = index;
+    this.node = node;
+    this.ranges = ranges;
+    this.response = response;
+    documents = new Document[response.result().hits().size()];
+    int rank = documents.length - response.documents().size();
+    for (Document document : response.documents()) {
+      documents[rank++] = document;
+    }
+  }
+
+  IndexDefinition getIndex() {
+    return index;
+  }
+
+  NodeId getNode() {
+    return node;
+  }
+
+  List<HashRange> getRanges() {
+    return ranges;
+  }
+
+  QueryResult getResult() {
+    return response.result();
+  }
+
+  List<SearchMessages.ViewKey> getViews() {
+    return response.views();
+  }
+}

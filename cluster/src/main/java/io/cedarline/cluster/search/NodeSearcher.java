@@ -1,0 +1,150 @@
+package io.cedarline.cluster.search;
+
+import io.cedarline.cluster.metadata.MetadataClient;
+import io.cedarline.cluster.search.SearchMessages.FetchRequest;
+import io.cedarline.cluster.search.SearchMessages.QueryRequest;
+import io.cedarline.cluster.search.SearchMessages.QueryResponse;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.id.HashRange;
+import io.cedarline.common.runtime.Clock;
+import io.cedarline.search.execution.Hit;
+import io.cedarline.search.execution.LuceneExecutor;
+import io.cedarline.search.execution.QueryResult;
+import io.cedarline.search.execution.SearchTarget;
+import io.cedarline.search.fetch.SourceFilter;
+import io.cedarline.search.mapping.IndexSchema;
+import io.cedarline.shard.Document;
+import io.cedarline.shard.ShardView;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Function;
+
+/** Serves queries and fetches from this node's replicas. Thread-safe; its methods block. */
+final class NodeSearcher {
+  /** Bounds the memory of one response, whose documents may each be several megabytes. */
+  private static final long MAX_FETCH_BYTES = 64 << 20;
+
+  private static final byte[] NO_SOURCE = new byte[0];
+
+  private final ViewSource shards;
+  private final MetadataClient metadata;
+  private final ViewLeases leases;
+  private final Clock clock;
+
+  NodeSearcher(ViewSource shards, MetadataClient metadata, ViewLeases leases, Clock clock) {
+    this.shards = shards;
+    this.metadata = metadata;
+    this.leases = leases;
+    this.clock = clock;
+  }
+
+  QueryResponse executeQuery(QueryRequest request, long deadlineNanos) {
+    List<ShardView> views = new ArrayList<>();
+    boolean fetchFollows = false;
+    try {
+      List<SearchTarget> targets = new ArrayList<>();
+      List<HashRange> unservedRanges = new ArrayList<>();
+      for (HashRange range : request.ranges()) {
+        List<ShardView> acquired =
+            shards.acquireViews(request.indexUuid(), request.generation(), range);
+        views.addAll(acquired);
+        acquired.forEach(view -> targets.add(createTarget(view, range)));
+        if (acquired.isEmpty()) {
+          unservedRanges.add(range);
+        }
+      }
+      if (views.isEmpty()) {
+        return new QueryResponse(QueryResult.EMPTY, unservedRanges, List.of(), List.of());
+      }
+      QueryResult result =
+          LuceneExecutor.execute(
+              request.search(),
+              chooseSchema(request, views),
+              targets,
+              () -> clock.getNanoTime() - deadlineNanos >= 0);
+      List<Hit> hits = request.search().needsDocuments() ? result.hits() : List.of();
+      int firstFetchedHit = Math.min(request.firstFetchedHit(), hits.size());
+      List<Document> documents =
+          readDocuments(
+              hits.subList(firstFetchedHit, hits.size()),
+              hit -> requireDocument(views.get(hit.targetIndex()), hit.id()),
+              request.search().source());
+      // If some ranges are unserved, the page may start before firstFetchedHit.
+      fetchFollows =
+          firstFetchedHit > 0
+              && (request.firstFetchedHit() == SearchMessages.FETCH_LATER
+                  || !unservedRanges.isEmpty());
+      return new QueryResponse(
+          result, unservedRanges, views.stream().map(ViewLeases::createKey).toList(), documents);
+    } finally {
+      views.forEach(fetchFollows ? leases::retain : ShardView::close);
+    }
+  }
+
+  private static SearchTarget createTarget(ShardView view, HashRange requestedRange) {
+    HashRange range = view.getRange().intersect(requestedRange).orElseThrow();
+    return new SearchTarget(
+        view.getReader().getLuceneReader(), range.equals(view.getShardId().range()) ? null : range);
+  }
+
+  /**
+   * Returns the latest schema of the generation. It suits every view, because fields are only
+   * added, and it knows a field whose mapping was acknowledged after the views were taken.
+   */
+  private IndexSchema chooseSchema(QueryRequest request, List<ShardView> views) {
+    IndexSchema latest =
+        views.stream()
+            .map(ShardView::getSchema)
+            .max(Comparator.comparingLong(schema -> schema.getDefinition().version()))
+            .orElseThrow();
+    return metadata
+        .getState()
+        .findIndex(request.indexUuid())
+        .flatMap(index -> index.findDefinition(request.generation()))
+        .filter(definition -> definition.version() > latest.getDefinition().version())
+        .map(IndexSchema::of)
+        .orElse(latest);
+  }
+
+  List<Document> fetchDocuments(FetchRequest request) {
+    return readDocuments(
+        request.items(),
+        item ->
+            leases.readView(
+                request.views().get(item.viewIndex()), view -> requireDocument(view, item.id())),
+        request.source());
+  }
+
+  private static <T> List<Document> readDocuments(
+      List<T> items, Function<T, Document> reader, SourceFilter filter) {
+    List<Document> documents = new ArrayList<>(items.size());
+    long byteCount = 0;
+    for (T item : items) {
+      Document stored = reader.apply(item);
+      byte[] filtered = filter.apply(stored.source());
+      byte[] source = filtered == null ? NO_SOURCE : filtered;
+      byteCount += source.length;
+      if (byteCount > MAX_FETCH_BYTES) {
+        throw new CedarlineException(
+            ErrorType.ILLEGAL_ARGUMENT,
+            "the sources of the hits exceed %d bytes; reduce [size] or filter [_source]"
+                .formatted(MAX_FETCH_BYTES));
+      }
+      documents.add(new Document(stored.version(), stored.sequence(), source));
+    }
+    return documents;
+  }
+
+  /** The coordinator answers from another replica if this one is damaged. */
+  private static Document requireDocument(ShardView view, String id) {
+    return view.findDocument(id)
+        .orElseThrow(
+            () ->
+                new CedarlineException(
+                    ErrorType.INTERNAL,
+                    "document [%s] is in the search index of shard [%s] but not in its store"
+                        .formatted(id, view.getShardId())));
+  }
+}

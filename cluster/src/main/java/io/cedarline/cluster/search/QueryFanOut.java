@@ -1,0 +1,264 @@
+package io.cedarline.cluster.search;
+
+import io.cedarline.cluster.search.SearchMessages.QueryRequest;
+import io.cedarline.cluster.search.SearchMessages.QueryResponse;
+import io.cedarline.cluster.state.ClusterState;
+import io.cedarline.cluster.state.IndexMetadata;
+import io.cedarline.cluster.state.ShardRoute;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.id.HashRange;
+import io.cedarline.common.id.NodeId;
+import io.cedarline.common.index.IndexDefinition;
+import io.cedarline.common.runtime.Futures;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Queries hash ranges of one generation of an index, each exactly once.
+ *
+ * <p>Attempts form a tree. An attempt asks one node for some ranges. If it fails or is hedged, its
+ * fallback covers the same ranges with other nodes. The attempt's result is its own response or its
+ * whole fallback, never a mixture, so no range is counted twice. Thread-safe without locks.
+ */
+final class QueryFanOut {
+
+  /** How long to retry a range that no replica serves. It outlasts an election or a split. */
+  private static final Duration RETRY_WINDOW = Duration.ofSeconds(10);
+
+  private static final Duration PARTIAL_RETRY_WINDOW = Duration.ofMillis(250);
+
+  private final SearchContext context;
+  private final IndexDefinition index;
+  private final FetchMode fetchMode;
+
+  /** When nodes return documents together with their hits. */
+  enum FetchMode {
+    /** Never: the hits of other indices compete for the page. */
+    LATER,
+    /** If one node holds all ranges, because its hits are then the final ones. */
+    INLINE_IF_SINGLE_NODE,
+    /** Always, and for every hit. It replaces a fetch that failed. */
+    INLINE
+  }
+
+  /**
+   * How some ranges came to be asked.
+   *
+   * @param attempts the ancestors whose nodes are not asked again in this round
+   * @param retryDeadline the elapsed time at which retries stop, or null before the first retry
+   */
+  private record History(List<Attempt> attempts, @Nullable Duration retryDeadline) {
+    History add(Attempt attempt) {
+      return new History(
+          Stream.concat(attempts.stream(), Stream.of(attempt)).toList(), retryDeadline);
+    }
+
+    /** A new round asks every node again, except those that still owe a response. */
+    History startRound(Duration deadline) {
+      return new History(
+          attempts.stream().filter(attempt -> attempt.failure == null).toList(), deadline);
+    }
+
+    boolean isUntried(NodeId node) {
+      return attempts.stream().noneMatch(attempt -> attempt.node.equals(node));
+    }
+
+    /** Returns whether an ancestor has its result, so that nobody waits for these ranges. */
+    boolean isAbandoned() {
+      return attempts.stream().anyMatch(attempt -> attempt.result.isDone());
+    }
+
+    /** Returns a failure that waiting does not cure, such as overload, or else the last one. */
+    @Nullable CedarlineException findFailure() {
+      CedarlineException found = null;
+      for (Attempt attempt : attempts) {
+        CedarlineException failure = attempt.failure;
+        if (failure != null && (found == null || isTransient(found))) {
+          found = failure;
+        }
+      }
+      return found;
+    }
+  }
+
+  QueryFanOut(SearchContext context, IndexDefinition index, FetchMode fetchMode) {
+    this.context = context;
+    this.index = index;
+    this.fetchMode = fetchMode;
+  }
+
+  /** Fails only with a client error or {@link SearchErrors#INDEX_CHANGED}. */
+  CompletableFuture<Coverage> coverRanges(List<HashRange> ranges) {
+    return cover(ranges, new History(List.of(), null));
+  }
+
+  /** Plans with the latest routes, so that a retry follows splits and moves. */
+  private CompletableFuture<Coverage> cover(List<HashRange> ranges, History history) {
+    ClusterState state = context.metadata().getState();
+    IndexMetadata current = state.indices().get(index.name());
+    if (current == null
+        || !current.uuid().equals(index.uuid())
+        || current.definition().generation() != index.generation()) {
+      return CompletableFuture.failedFuture(
+          new CedarlineException(
+              SearchErrors.INDEX_CHANGED,
+              "index [" + index.name() + "] changed during the search"));
+    }
+    Map<NodeId, List<HashRange>> plan = new TreeMap<>();
+    List<HashRange> unassigned = new ArrayList<>();
+    for (HashRange range : ranges) {
+      for (ShardRoute route : state.getRoutes(index.uuid(), range)) {
+        context
+            .selector()
+            .chooseNode(state, route, history::isUntried)
+            .map(node -> plan.computeIfAbsent(node, _ -> new ArrayList<>()))
+            .orElse(unassigned)
+            .add(route.shardId().range().intersect(range).orElseThrow());
+      }
+    }
+    List<CompletableFuture<Coverage>> parts = new ArrayList<>();
+    plan.forEach((node, assigned) -> parts.add(new Attempt(node, assigned, history).start()));
+    if (!unassigned.isEmpty()) {
+      parts.add(retryOrFail(unassigned, history));
+    }
+    return Coverage.combineAll(parts);
+  }
+
+  private CompletableFuture<Coverage> retryOrFail(List<HashRange> ranges, History history) {
+    Duration elapsed = context.getElapsedTime();
+    Duration window = context.allowPartialResults() ? PARTIAL_RETRY_WINDOW : RETRY_WINDOW;
+    Duration deadline = Objects.requireNonNullElse(history.retryDeadline(), elapsed.plus(window));
+    CedarlineException cause =
+        Objects.requireNonNullElseGet(
+            history.findFailure(),
+            () -> new CedarlineException(SearchErrors.UNAVAILABLE, "no replica responded"));
+    if (!isTransient(cause)
+        || history.isAbandoned()
+        || elapsed.compareTo(deadline) >= 0
+        || context.getRemainingTime().isZero()) {
+      return CompletableFuture.completedFuture(
+          new Coverage(
+              List.of(),
+              ranges.stream()
+                  .map(range -> new SearchResponse.Failure(index.name(), range, cause))
+                  .toList()));
+    }
+    return context.waitBeforeRetry().thenCompose(_ -> cover(ranges, history.startRound(deadline)));
+  }
+
+  private static boolean isTransient(CedarlineException failure) {
+    return failure.getType().equals(SearchErrors.UNAVAILABLE);
+  }
+
+  private int chooseFirstFetchedHit(List<HashRange> ranges) {
+    boolean wholeIndex = ranges.stream().mapToLong(HashRange::size).sum() == HashRange.HASH_COUNT;
+    return switch (fetchMode) {
+      case LATER -> SearchMessages.FETCH_LATER;
+      case INLINE_IF_SINGLE_NODE ->
+          wholeIndex ? context.request().from() : SearchMessages.FETCH_LATER;
+      case INLINE -> 0;
+    };
+  }
+
+  /** One request to one node, and its fallback. */
+  private final class Attempt {
+    private final NodeId node;
+    private final List<HashRange> ranges;
+    private final History history;
+    private final CompletableFuture<Coverage> result = new CompletableFuture<>();
+
+    /** Completing it starts the fallback, once, whether a hedge or a failure comes first. */
+    private final CompletableFuture<History> fallbackStart = new CompletableFuture<>();
+
+    private final CompletableFuture<Coverage> fallback;
+
+    /** Why the node did not serve all ranges. */
+    private volatile @Nullable CedarlineException failure;
+
+    Attempt(NodeId node, List<HashRange> ranges, History history) {
+      this.node = node;
+      this.ranges = List.copyOf(ranges);
+      this.history = history;
+      fallback = fallbackStart.thenCompose(next -> cover(ranges, next));
+    }
+
+    CompletableFuture<Coverage> start() {
+      QueryRequest request =
+          new QueryRequest(
+              index.uuid(),
+              index.generation(),
+              ranges,
+              context.request(),
+              chooseFirstFetchedHit(ranges),
+              context.getRemainingTime().toNanos());
+      context
+          .client()
+          .send(node, SearchMessages.QUERY, request, context.getResponseTimeout(), this::hedge)
+          .whenComplete(
+              (response, error) -> {
+                if (error == null) {
+                  handleResponse(response);
+                } else {
+                  handleFailure(SearchErrors.convertFailure(node, error));
+                }
+              });
+      return result;
+    }
+
+    /** An incomplete fallback does not end the attempt, because the node may still respond. */
+    private void hedge() {
+      fallbackStart.complete(history.add(this));
+      fallback.whenComplete(
+          (coverage, error) -> {
+            if (error != null) {
+              result.completeExceptionally(error);
+            } else if (coverage.failures().isEmpty()) {
+              result.complete(coverage);
+            }
+          });
+    }
+
+    private void handleResponse(QueryResponse response) {
+      List<HashRange> unserved = response.unservedRanges();
+      List<HashRange> served = ranges.stream().filter(range -> !unserved.contains(range)).toList();
+      if (served.isEmpty()) {
+        handleFailure(createStaleError());
+        return;
+      }
+      Coverage own =
+          new Coverage(List.of(new NodeAnswer(index, node, served, response)), List.of());
+      if (unserved.isEmpty()) {
+        result.complete(own);
+      } else if (!result.isDone()) {
+        failure = createStaleError();
+        Futures.forward(
+            cover(unserved, history.add(this))
+                .thenApply(rest -> Coverage.combine(List.of(own, rest))),
+            result);
+      }
+    }
+
+    private CedarlineException createStaleError() {
+      return new CedarlineException(
+          SearchErrors.UNAVAILABLE,
+          "node [" + node + "] has no replica within [index.search.max_staleness]");
+    }
+
+    private void handleFailure(CedarlineException error) {
+      if (SearchErrors.isClientError(error)) {
+        result.completeExceptionally(error);
+      } else if (!result.isDone()) {
+        failure = error;
+        fallbackStart.complete(history.add(this));
+        Futures.forward(fallback, result);
+      }
+    }
+  }
+}

@@ -1,0 +1,43 @@
+package io.cedarline.cluster.search;
+
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.id.NodeId;
+import io.cedarline.common.runtime.Futures;
+import io.cedarline.common.transport.TransportException;
+import java.time.Duration;
+
+/** The failures of a distributed search. */
+final class SearchErrors {
+  /** No replica could serve a range. Another attempt may succeed. */
+  static final ErrorType UNAVAILABLE = new ErrorType(503, "no_shard_available_action_exception");
+
+  static final ErrorType TIMEOUT = new ErrorType(504, "timeout_exception");
+
+  /** An index was deleted or switched generation during the search, which must start again. */
+  static final ErrorType INDEX_CHANGED = new ErrorType(503, "index_changed_exception");
+
+  private SearchErrors() {}
+
+  static CedarlineException createTimeoutError(Duration timeout) {
+    return new CedarlineException(
+        TIMEOUT, "the search did not finish within its [timeout] of " + timeout.toMillis() + "ms");
+  }
+
+  /** Converts the failure of a request to {@code node}. */
+  static CedarlineException convertFailure(NodeId node, Throwable failure) {
+    Throwable cause = Futures.unwrap(failure);
+    if (cause instanceof CedarlineException error) {
+      return error;
+    }
+    return new CedarlineException(
+        cause instanceof TransportException ? UNAVAILABLE : ErrorType.INTERNAL,
+        "search request to node [" + node + "] failed: " + cause.getMessage(),
+        cause);
+  }
+
+  /** Returns whether the request itself is at fault, so that every replica would refuse it. */
+  static boolean isClientError(CedarlineException error) {
+    return error.getType().status() < 500 && !error.getType().equals(ErrorType.REJECTED);
+  }
+}

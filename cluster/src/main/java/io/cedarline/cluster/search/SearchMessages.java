@@ -1,0 +1,136 @@
+package io.cedarline.cluster.search;
+
+import io.cedarline.common.codec.BinaryReader;
+import io.cedarline.common.codec.BinaryWriter;
+import io.cedarline.common.codec.Codec;
+import io.cedarline.common.codec.Empty;
+import io.cedarline.common.id.HashRange;
+import io.cedarline.common.id.ShardId;
+import io.cedarline.common.transport.Lane;
+import io.cedarline.common.transport.Rpc;
+import io.cedarline.search.execution.QueryResult;
+import io.cedarline.search.fetch.SourceFilter;
+import io.cedarline.search.request.SearchRequest;
+import io.cedarline.shard.Document;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * The messages between a coordinator and the nodes that it searches. Each is its record's
+ * components in order; the transport's handshake versions them.
+ */
+final class SearchMessages {
+  static final Rpc<QueryRequest, QueryResponse> QUERY =
+      new Rpc<>(
+          "search.query",
+          Lane.SEARCH,
+          new Codec<>(QueryRequest::write, QueryRequest::read),
+          new Codec<>(QueryResponse::write, QueryResponse::read));
+
+  static final Rpc<FetchRequest, List<Document>> FETCH =
+      new Rpc<>(
+          "search.fetch",
+          Lane.SEARCH,
+          new Codec<>(FetchRequest::write, FetchRequest::read),
+          Document.CODEC.toListCodec());
+
+  /** Answered without queueing, so that it tells a busy node from a frozen one. */
+  static final Rpc<Empty, Empty> PING =
+      new Rpc<>("search.ping", Lane.SEARCH, Empty.CODEC, Empty.CODEC);
+
+  /** The {@code firstFetchedHit} of a query whose documents are fetched by a second request. */
+  static final int FETCH_LATER = Integer.MAX_VALUE;
+
+  private SearchMessages() {}
+
+  /** Identifies the contents of a view. */
+  record ViewKey(ShardId shardId, long logIndex) {
+    static ViewKey read(BinaryReader input) {
+      return new ViewKey(ShardId.read(input), input.readVarLong());
+    }
+
+    void write(BinaryWriter output) {
+      shardId.write(output);
+      output.writeVarLong(logIndex);
+    }
+  }
+
+  /**
+   * Asks a node to search disjoint {@code ranges} of one generation of an index.
+   *
+   * @param firstFetchedHit the response includes the documents of the hits from this index on
+   */
+  record QueryRequest(
+      UUID indexUuid,
+      int generation,
+      List<HashRange> ranges,
+      SearchRequest search,
+      int firstFetchedHit,
+      long timeoutNanos) {
+    static QueryRequest read(BinaryReader input) {
+      return new QueryRequest(
+          input.readUuid(),
+          input.readVarInt(),
+          input.readList(HashRange::read),
+          SearchRequest.read(input),
+          input.readVarInt(),
+          input.readVarLong());
+    }
+
+    void write(BinaryWriter output) {
+      output.writeUuid(indexUuid).writeVarLong(generation).writeList(ranges, HashRange::write);
+      search.write(output);
+      output.writeVarLong(firstFetchedHit).writeVarLong(timeoutNanos);
+    }
+  }
+
+  /**
+   * The result for the requested ranges, except {@code unservedRanges}, for which the node has no
+   * current view.
+   *
+   * @param views the view of each target that the hits refer to
+   * @param documents the documents of the last hits, with filtered sources
+   */
+  record QueryResponse(
+      QueryResult result,
+      List<HashRange> unservedRanges,
+      List<ViewKey> views,
+      List<Document> documents) {
+    static QueryResponse read(BinaryReader input) {
+      return new QueryResponse(
+          QueryResult.read(input),
+          input.readList(HashRange::read),
+          input.readList(ViewKey::read),
+          input.readList(Document.CODEC.decoder()));
+    }
+
+    void write(BinaryWriter output) {
+      result.write(output);
+      output.writeList(unservedRanges, HashRange::write).writeList(views, ViewKey::write);
+      output.writeList(documents, Document.CODEC.encoder());
+    }
+  }
+
+  /** A document in the view at {@code viewIndex} of its {@link FetchRequest}. */
+  record FetchItem(int viewIndex, String id) {
+    static FetchItem read(BinaryReader input) {
+      return new FetchItem(input.readVarInt(), input.readString());
+    }
+
+    void write(BinaryWriter output) {
+      output.writeVarLong(viewIndex).writeString(id);
+    }
+  }
+
+  record FetchRequest(List<ViewKey> views, List<FetchItem> items, SourceFilter source) {
+    static FetchRequest read(BinaryReader input) {
+      return new FetchRequest(
+          input.readList(ViewKey::read), input.readList(FetchItem::read), SourceFilter.read(input));
+    }
+
+    void write(BinaryWriter output) {
+      output.writeList(views, ViewKey::write).writeList(items, FetchItem::write);
+      source.write(output);
+    }
+  }
+}

@@ -1,0 +1,13 @@
+package io.cedarline.cluster.search;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a search is distributed.
+ *
+ * @param preference {@code _local}, or a string that selects the same replicas every time
+ * @param allowPartialResults whether to answer without the ranges that fail or time out
+ */
+public record SearchOptions(@Nullable String preference, boolean allowPartialResults) {
+  public static final SearchOptions DEFAULT = new SearchOptions(null, false);
+}

@@ -1,0 +1,141 @@
+package io.cedarline.cluster.search;
+
+import io.cedarline.cluster.metadata.MetadataClient;
+import io.cedarline.cluster.search.SearchMessages.QueryRequest;
+import io.cedarline.cluster.search.SearchMessages.QueryResponse;
+import io.cedarline.cluster.state.ClusterState;
+import io.cedarline.cluster.state.IndexMetadata;
+import io.cedarline.common.codec.Empty;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.id.NodeId;
+import io.cedarline.common.index.IndexDefinition;
+import io.cedarline.common.runtime.Clock;
+import io.cedarline.common.runtime.EventLoop;
+import io.cedarline.common.runtime.Futures;
+import io.cedarline.common.runtime.NodeRuntime;
+import io.cedarline.common.runtime.WorkerPool;
+import io.cedarline.common.transport.Transport;
+import io.cedarline.search.mapping.IndexSchema;
+import io.cedarline.search.request.SearchRequest;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Coordinates this node's searches, and serves those of other nodes. Thread-safe. */
+public final class SearchService {
+  private static final int MAX_CONCURRENT_SEARCHES = 4096;
+
+  private final NodeId localNode;
+  private final MetadataClient metadata;
+  private final Clock clock;
+  private final EventLoop loop;
+  private final SearchClient client;
+  private final SearchQueue queue;
+  private final ViewLeases leases;
+  private final NodeSearcher searcher;
+  private final Semaphore searchPermits = new Semaphore(MAX_CONCURRENT_SEARCHES);
+
+  /** Registers the search handlers with {@code transport}. */
+  public SearchService(
+      NodeRuntime runtime, Transport transport, MetadataClient metadata, ViewSource shards) {
+    this.metadata = metadata;
+    localNode = transport.getLocalNode();
+    clock = runtime.getClock();
+    loop = runtime.createEventLoop("search");
+    client = new SearchClient(transport, clock, loop);
+    queue = new SearchQueue(runtime.getExecutor(WorkerPool.SEARCH));
+    leases = new ViewLeases(clock, loop);
+    searcher = new NodeSearcher(shards, metadata, leases, clock);
+    transport.register(SearchMessages.QUERY, (_, request) -> handleQuery(request));
+    transport.register(
+        SearchMessages.FETCH,
+        (_, request) -> queue.submitContinuation(() -> searcher.fetchDocuments(request)));
+    transport.register(
+        SearchMessages.PING, (_, _) -> CompletableFuture.completedFuture(Empty.INSTANCE));
+  }
+
+  private CompletableFuture<QueryResponse> handleQuery(QueryRequest request) {
+    long deadlineNanos = clock.getNanoTime() + request.timeoutNanos();
+    return queue.submitQuery(() -> searcher.executeQuery(request, deadlineNanos));
+  }
+
+  /**
+   * Searches the indices that {@code resolver} selects. The future may complete on an I/O thread.
+   */
+  public CompletableFuture<SearchResponse> search(
+      Function<ClusterState, List<IndexMetadata>> resolver,
+      SearchRequest request,
+      SearchOptions options) {
+    ReplicaSelector selector =
+        new ReplicaSelector(localNode, options.preference(), request, client::isAvoided);
+    if (!searchPermits.tryAcquire()) {
+      return CompletableFuture.failedFuture(
+          new CedarlineException(
+              ErrorType.REJECTED,
+              "this node already coordinates " + MAX_CONCURRENT_SEARCHES + " searches"));
+    }
+    SearchContext context =
+        new SearchContext(
+            request,
+            options.allowPartialResults(),
+            clock.getNanoTime(),
+            selector,
+            client,
+            metadata,
+            clock,
+            loop);
+    return CompletableFuture.completedFuture(context)
+        .thenCompose(_ -> resolveAndSearch(resolver, context))
+        .whenComplete((_, _) -> searchPermits.release());
+  }
+
+  /** Starts again after a rollover or deletion, so that one search reads one generation. */
+  private CompletableFuture<SearchResponse> resolveAndSearch(
+      Function<ClusterState, List<IndexMetadata>> resolver, SearchContext context) {
+    return metadata
+        .resolve(resolver)
+        .thenCompose(
+            indices -> {
+              List<IndexDefinition> definitions =
+                  indices.stream().map(IndexMetadata::definition).toList();
+              definitions.forEach(index -> checkResultWindow(index, context.request()));
+              return new SearchOperation(context, definitions).execute();
+            })
+        .exceptionallyCompose(
+            failure -> {
+              if (!(Futures.unwrap(failure) instanceof CedarlineException error)
+                  || !error.getType().equals(SearchErrors.INDEX_CHANGED)
+                  || context.getRemainingTime().isZero()) {
+                return CompletableFuture.failedFuture(failure);
+              }
+              return context
+                  .waitBeforeRetry()
+                  .thenCompose(_ -> resolveAndSearch(resolver, context));
+            });
+  }
+
+  private static void checkResultWindow(IndexDefinition index, SearchRequest request) {
+    int limit = IndexSchema.of(index).getSettings().getMaxResultWindow();
+    int window = request.from() + request.size();
+    if (window > limit) {
+      throw new CedarlineException(
+          ErrorType.ILLEGAL_ARGUMENT,
+          ("the result window, [from] + [size], is %d, but [index.max_result_window] of index [%s]"
+                  + " is %d; use [search_after] to read further")
+              .formatted(window, index.name(), limit));
+    }
+  }
+
+  /** Runs the last step of a search, such as reducing its aggregations, on a search thread. */
+  public <T> CompletableFuture<T> finishSearch(Supplier<T> task) {
+    return queue.submitContinuation(task);
+  }
+
+  /** Releases the views that are held for fetches. Call it before the shards close. */
+  public void close() {
+    leases.close();
+  }
+}

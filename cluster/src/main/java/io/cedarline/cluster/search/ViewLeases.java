@@ -1,0 +1,134 @@
+package io.cedarline.cluster.search;
+
+import io.cedarline.cluster.search.SearchMessages.ViewKey;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.runtime.Clock;
+import io.cedarline.common.runtime.EventLoop;
+import io.cedarline.shard.ShardView;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/**
+ * Keeps views open between a query and its fetch. A lease belongs to a view, not to a search, and
+ * expires a fixed time after the view's last query. So no message releases it, and a coordinator
+ * that dies leaks nothing. Thread-safe; the monitor guards all state.
+ */
+final class ViewLeases {
+  static final Duration LEASE_DURATION = Duration.ofSeconds(3);
+
+  private static final Duration SWEEP_INTERVAL = Duration.ofMillis(500);
+
+  /** Beyond this, the coordinator's fetch fails and it repeats the query with an inline fetch. */
+  private static final int MAX_LEASE_COUNT = 16_384;
+
+  private final Clock clock;
+  private final EventLoop loop;
+  private final Map<ViewKey, Lease> leases = new LinkedHashMap<>();
+  private boolean sweepScheduled;
+  private boolean closed;
+
+  private static final class Lease {
+    private final ShardView view;
+    private long expiryNanos;
+    private int readerCount;
+
+    Lease(ShardView view) {
+      this.view = view;
+    }
+  }
+
+  ViewLeases(Clock clock, EventLoop loop) {
+    this.clock = clock;
+    this.loop = loop;
+  }
+
+  static ViewKey createKey(ShardView view) {
+    return new ViewKey(view.getShardId(), view.getLogIndex());
+  }
+
+  /** Takes over the caller's reference to {@code view}, and starts or extends its lease. */
+  void retain(ShardView view) {
+    if (!renewLease(view)) {
+      view.close();
+    }
+  }
+
+  /** Returns whether a new lease holds {@code view}. */
+  private synchronized boolean renewLease(ShardView view) {
+    ViewKey key = createKey(view);
+    Lease lease = leases.get(key);
+    boolean created = lease == null;
+    if (lease == null) {
+      if (closed || leases.size() >= MAX_LEASE_COUNT) {
+        return false;
+      }
+      lease = new Lease(view);
+      leases.put(key, lease);
+      scheduleSweep();
+    }
+    lease.expiryNanos = clock.getNanoTime() + LEASE_DURATION.toNanos();
+    return created;
+  }
+
+  /** Calls {@code reader} with the view of {@code key}, which stays open during the call. */
+  <T> T readView(ViewKey key, Function<ShardView, T> reader) {
+    Lease lease;
+    synchronized (this) {
+      lease = closed ? null : leases.get(key);
+      if (lease == null) {
+        throw new CedarlineException(
+            SearchErrors.UNAVAILABLE,
+            "the search view of shard [" + key.shardId() + "] has expired");
+      }
+      lease.readerCount++;
+    }
+    try {
+      return reader.apply(lease.view);
+    } finally {
+      synchronized (this) {
+        lease.readerCount--;
+      }
+    }
+  }
+
+  /** Releases every view. One that is being read is released by the next sweep. */
+  void close() {
+    synchronized (this) {
+      closed = true;
+    }
+    releaseExpiredViews();
+  }
+
+  private synchronized void scheduleSweep() {
+    if (!sweepScheduled && !leases.isEmpty()) {
+      sweepScheduled = true;
+      loop.schedule(SWEEP_INTERVAL, this::sweep);
+    }
+  }
+
+  private void sweep() {
+    releaseExpiredViews();
+    synchronized (this) {
+      sweepScheduled = false;
+      scheduleSweep();
+    }
+  }
+
+  private void releaseExpiredViews() {
+    List<ShardView> expired = new ArrayList<>();
+    synchronized (this) {
+      long now = clock.getNanoTime();
+      for (Lease lease : leases.values()) {
+        if (lease.readerCount == 0 && (closed || now - lease.expiryNanos >= 0)) {
+          expired.add(lease.view);
+        }
+      }
+      expired.forEach(view -> leases.remove(createKey(view)));
+    }
+    expired.forEach(ShardView::close);
+  }
+}

@@ -1,0 +1,176 @@
+package io.cedarline.cluster.search;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.cedarline.cluster.state.ClusterState;
+import io.cedarline.cluster.state.IndexMetadata;
+import io.cedarline.cluster.state.IndexNames;
+import io.cedarline.cluster.state.InitialMember;
+import io.cedarline.cluster.state.NodeInfo;
+import io.cedarline.cluster.state.NodeMetadata;
+import io.cedarline.cluster.state.ShardRoute;
+import io.cedarline.common.id.HashRange;
+import io.cedarline.common.id.NodeId;
+import io.cedarline.common.id.RoutingHash;
+import io.cedarline.common.id.ShardId;
+import io.cedarline.common.index.IndexDefinition;
+import io.cedarline.common.simulation.SimulatedNetwork;
+import io.cedarline.common.simulation.SimulatedScheduler;
+import io.cedarline.replication.DiskIncarnation;
+import io.cedarline.search.index.LuceneOptions;
+import io.cedarline.search.index.LuceneSearchIndexStore;
+import io.cedarline.search.index.SearchIndex;
+import io.cedarline.search.index.SearchIndexId;
+import io.cedarline.search.mapping.IndexSchema;
+import io.cedarline.search.mapping.TestSchemas;
+import io.cedarline.search.request.SearchRequest;
+import io.cedarline.shard.Document;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Three rows of simulated nodes that hold one index of four shards. Document {@code d<i>} has the
+ * rank {@code i}, and its source names the revision of the snapshot that holds it.
+ */
+final class SearchCluster implements AutoCloseable {
+  static final int DOCUMENT_COUNT = 60;
+  static final List<HashRange> SHARD_RANGES = HashRange.ALL.divide(4);
+
+  private static final IndexDefinition DEFINITION =
+      TestSchemas.createSchema("{'properties':{'rank':{'type':'long'},'revision':{'type':'long'}}}")
+          .getDefinition();
+
+  final SimulatedScheduler scheduler;
+  final SimulatedNetwork network;
+  final List<SearchNode> nodes = new ArrayList<>();
+
+  private final Path directory;
+  private final int rowSize;
+  private final Map<String, SearchNode.Snapshot> snapshots = new TreeMap<>();
+  private final List<SearchIndex> indices = new ArrayList<>();
+  private ClusterState state = ClusterState.EMPTY;
+
+  SearchCluster(long seed, int rowSize, Path directory) {
+    this.directory = directory;
+    this.rowSize = rowSize;
+    scheduler = new SimulatedScheduler(seed);
+    network = new SimulatedNetwork(scheduler);
+    for (int i = 0; i < 3 * rowSize; i++) {
+      nodes.add(new SearchNode(new NodeId("n" + i), scheduler, network, () -> state));
+    }
+    nodes.forEach(node -> installViews(node, 1, 0, false));
+    publishState(1, false);
+  }
+
+  /** Each row groups the shards differently. */
+  private List<SearchNode> findHolders(HashRange range) {
+    int shard = (int) (range.start() / SHARD_RANGES.getFirst().size());
+    int[] columns = {shard, shard / 2, shard + shard / 2};
+    List<SearchNode> holders = new ArrayList<>();
+    for (int row = 0; row < 3; row++) {
+      holders.add(nodes.get(row * rowSize + columns[row] % rowSize));
+    }
+    return holders;
+  }
+
+  /** Replaces all views of {@code node}. */
+  void installViews(SearchNode node, int generation, int revision, boolean split) {
+    node.snapshots.clear();
+    for (HashRange range : split ? HashRange.ALL.divide(8) : SHARD_RANGES) {
+      if (findHolders(range).contains(node)) {
+        node.snapshots.add(
+            snapshots.computeIfAbsent(
+                range + "_" + generation + "_" + revision,
+                key -> createSnapshot(key, range, generation, revision)));
+      }
+    }
+  }
+
+  private SearchNode.Snapshot createSnapshot(
+      String key, HashRange range, int generation, int revision) {
+    IndexSchema schema = IndexSchema.of(createDefinition(generation));
+    ShardId shardId = new ShardId(DEFINITION.uuid(), range);
+    SearchIndex index =
+        new LuceneSearchIndexStore(directory.resolve(key), LuceneOptions.DEFAULT)
+            .open(new SearchIndexId(shardId, generation));
+    indices.add(index);
+    Map<String, Document> documents = new TreeMap<>();
+    for (int rank = 0; rank < DOCUMENT_COUNT; rank++) {
+      String id = "d" + rank;
+      long hash = RoutingHash.compute(id);
+      if (range.contains(hash)) {
+        byte[] source = formatSource(rank, revision).getBytes(UTF_8);
+        index.upsert(schema, id, hash, rank, revision, source);
+        documents.put(id, new Document(revision, rank, source));
+      }
+    }
+    return new SearchNode.Snapshot(shardId, revision, schema, index.refresh(), documents);
+  }
+
+  static String formatSource(long rank, long revision) {
+    return "{\"rank\":%d,\"revision\":%d}".formatted(rank, revision);
+  }
+
+  private static IndexDefinition createDefinition(int generation) {
+    return new IndexDefinition(
+        DEFINITION.name(),
+        DEFINITION.uuid(),
+        generation,
+        generation,
+        DEFINITION.settingsJson(),
+        DEFINITION.mappingsJson());
+  }
+
+  void publishState(int generation, boolean split) {
+    DiskIncarnation disk = new DiskIncarnation(new UUID(0, 0), new UUID(0, 0));
+    NavigableMap<NodeId, NodeMetadata> members = new TreeMap<>();
+    for (int i = 0; i < nodes.size(); i++) {
+      NodeInfo info = new NodeInfo(nodes.get(i).id, "", "", null, disk);
+      members.put(info.id(), new NodeMetadata(info, i / rowSize, true, false));
+    }
+    NavigableMap<ShardId, ShardRoute> routes = new TreeMap<>();
+    for (HashRange range : split ? HashRange.ALL.divide(8) : SHARD_RANGES) {
+      ShardId shardId = new ShardId(DEFINITION.uuid(), range);
+      List<InitialMember> holders =
+          findHolders(range).stream().map(node -> new InitialMember(node.id, disk)).toList();
+      routes.put(shardId, ShardRoute.createInitial(shardId, holders));
+    }
+    state =
+        new ClusterState(
+            new UUID(1, 1),
+            state.version() + 1,
+            members,
+            new TreeMap<>(
+                Map.of(DEFINITION.name(), IndexMetadata.create(createDefinition(generation), 0))),
+            routes,
+            new TreeMap<>(),
+            new TreeMap<>(),
+            new TreeMap<>(),
+            new TreeMap<>());
+  }
+
+  void deleteIndex() {
+    state = ClusterState.EMPTY;
+    nodes.forEach(node -> node.snapshots.clear());
+  }
+
+  CompletableFuture<SearchResponse> startSearch(
+      SearchNode coordinator, String body, SearchOptions options) {
+    return coordinator.service.search(
+        current -> IndexNames.resolveAll(current, DEFINITION.name(), false),
+        SearchRequest.parse(TestSchemas.parseJson(body), 0),
+        options);
+  }
+
+  @Override
+  public void close() {
+    snapshots.values().forEach(snapshot -> snapshot.reader().release());
+    indices.forEach(SearchIndex::close);
+  }
+}

@@ -1,0 +1,156 @@
+package io.cedarline.cluster.search;
+
+import io.cedarline.cluster.metadata.MetadataClient;
+import io.cedarline.cluster.metadata.MetadataCommand;
+import io.cedarline.cluster.state.ClusterState;
+import io.cedarline.common.id.HashRange;
+import io.cedarline.common.id.NodeId;
+import io.cedarline.common.id.ShardId;
+import io.cedarline.common.simulation.SimulatedNetwork;
+import io.cedarline.common.simulation.SimulatedRuntime;
+import io.cedarline.common.simulation.SimulatedScheduler;
+import io.cedarline.search.index.SearchReader;
+import io.cedarline.search.mapping.IndexSchema;
+import io.cedarline.shard.Document;
+import io.cedarline.shard.ShardView;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** A simulated node that runs the search service over views that the test controls. */
+final class SearchNode {
+  /** The immutable contents of a shard at one log index. */
+  record Snapshot(
+      ShardId shardId,
+      long logIndex,
+      IndexSchema schema,
+      SearchReader reader,
+      Map<String, Document> documents) {}
+
+  final NodeId id;
+  final SimulatedRuntime runtime;
+  final SearchService service;
+  final List<Snapshot> snapshots = new ArrayList<>();
+  int openViewCount;
+  int acquiredViewCount;
+  boolean storeDamaged;
+
+  SearchNode(
+      NodeId id,
+      SimulatedScheduler scheduler,
+      SimulatedNetwork network,
+      Supplier<ClusterState> state) {
+    this.id = id;
+    runtime = new SimulatedRuntime(scheduler, id.name());
+    service =
+        new SearchService(
+            runtime,
+            network.createTransport(id, runtime),
+            new ReadOnlyMetadata(state),
+            this::acquireViews);
+  }
+
+  private List<ShardView> acquireViews(UUID indexUuid, int generation, HashRange range) {
+    List<Snapshot> overlapping =
+        snapshots.stream()
+            .filter(each -> each.shardId().overlaps(new ShardId(indexUuid, range)))
+            .filter(each -> each.schema().getDefinition().generation() == generation)
+            .toList();
+    long coveredSize =
+        overlapping.stream()
+            .mapToLong(each -> each.shardId().range().intersect(range).orElseThrow().size())
+            .sum();
+    return coveredSize < range.size()
+        ? List.of()
+        : overlapping.stream().<ShardView>map(View::new).toList();
+  }
+
+  private final class View implements ShardView {
+    private final Snapshot snapshot;
+    private boolean closed;
+
+    View(Snapshot snapshot) {
+      this.snapshot = snapshot;
+      openViewCount++;
+      acquiredViewCount++;
+    }
+
+    @Override
+    public ShardId getShardId() {
+      return snapshot.shardId();
+    }
+
+    @Override
+    public HashRange getRange() {
+      return snapshot.shardId().range();
+    }
+
+    @Override
+    public long getLogIndex() {
+      return snapshot.logIndex();
+    }
+
+    @Override
+    public IndexSchema getSchema() {
+      return snapshot.schema();
+    }
+
+    @Override
+    public SearchReader getReader() {
+      return snapshot.reader();
+    }
+
+    @Override
+    public Optional<Document> findDocument(String documentId) {
+      checkOpen();
+      return Optional.ofNullable(snapshot.documents().get(documentId)).filter(_ -> !storeDamaged);
+    }
+
+    @Override
+    public void close() {
+      checkOpen();
+      closed = true;
+      openViewCount--;
+    }
+
+    /** The service would mask an exception by retrying elsewhere, so this stops the test. */
+    private void checkOpen() {
+      if (closed) {
+        runtime.reportFatalError("a closed view was used", new IllegalStateException());
+      }
+    }
+  }
+
+  private record ReadOnlyMetadata(Supplier<ClusterState> state) implements MetadataClient {
+    @Override
+    public ClusterState getState() {
+      return state.get();
+    }
+
+    @Override
+    public CompletableFuture<ClusterState> readLatestState(Duration timeout) {
+      return CompletableFuture.completedFuture(getState());
+    }
+
+    @Override
+    public void addListener(Consumer<ClusterState> listener) {
+      throw new UnsupportedOperationException("addListener");
+    }
+
+    @Override
+    public void registerCommand(Class<? extends MetadataCommand> type) {
+      throw new UnsupportedOperationException("registerCommand");
+    }
+
+    @Override
+    public CompletableFuture<ClusterState> submit(MetadataCommand command, Duration timeout) {
+      throw new UnsupportedOperationException("submit");
+    }
+  }
+}

@@ -1,0 +1,332 @@
+package io.cedarline.cluster.search;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.id.HashRange;
+import io.cedarline.common.id.NodeId;
+import io.cedarline.common.id.RoutingHash;
+import io.cedarline.common.runtime.Futures;
+import io.cedarline.common.runtime.WorkerPool;
+import io.cedarline.common.simulation.NetworkConditions;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs searches on a simulated network, in virtual time. */
+class SearchServiceTest {
+  private static final String PAGE = "{'sort':['rank','revision'],'from':7,'size':20}";
+
+  @TempDir Path directory;
+
+  private final List<String> requests = new ArrayList<>();
+  private SearchCluster cluster;
+  private SearchNode coordinator;
+
+  private void startCluster(long seed, int rowSize) {
+    cluster = new SearchCluster(seed, rowSize, directory);
+    coordinator = cluster.nodes.getFirst();
+    runOnRequest(_ -> {});
+  }
+
+  private void runOnRequest(Consumer<String> listener) {
+    cluster.network.setDropFilter(
+        packet -> {
+          if (!packet.isResponse()) {
+            requests.add(packet.rpcName() + " " + packet.target());
+            listener.accept(requests.getLast());
+          }
+          return false;
+        });
+  }
+
+  @AfterEach
+  void checkThatViewsAreReleased() {
+    cluster.nodes.forEach(node -> node.runtime.resume());
+    cluster.scheduler.runFor(Duration.ofMinutes(1));
+    for (SearchNode node : cluster.nodes) {
+      assertThat(node.runtime.isCrashed() ? 0 : node.openViewCount).as(node.id.name()).isZero();
+    }
+    cluster.close();
+  }
+
+  private SearchResponse search(String body, SearchOptions options) {
+    return cluster.scheduler.awaitResult(cluster.startSearch(coordinator, body, options));
+  }
+
+  private SearchResponse searchAndCheckPage() {
+    return checkPage(search(PAGE, SearchOptions.DEFAULT));
+  }
+
+  /** The revision in a hit's sort values comes from the index, and its source from the store. */
+  private static SearchResponse checkPage(SearchResponse response) {
+    assertThat(response.matchCount()).isEqualTo(SearchCluster.DOCUMENT_COUNT);
+    assertThat(response.hits()).hasSize(20);
+    for (int i = 0; i < 20; i++) {
+      SearchResponse.FetchedHit hit = response.hits().get(i);
+      assertThat(new String(hit.document().source(), UTF_8))
+          .isEqualTo(SearchCluster.formatSource(7 + i, hit.hit().sortValues().get(1).longValue()));
+    }
+    return response;
+  }
+
+  private ErrorType awaitError(CompletableFuture<SearchResponse> search) {
+    cluster.scheduler.runUntil(search::isDone);
+    return ((CedarlineException) Futures.unwrap(search.exceptionNow())).getType();
+  }
+
+  private List<NodeId> takeSearchedNodes() {
+    List<NodeId> searched =
+        cluster.nodes.stream()
+            .filter(node -> node.acquiredViewCount > 0)
+            .map(node -> node.id)
+            .toList();
+    cluster.nodes.forEach(node -> node.acquiredViewCount = 0);
+    return searched;
+  }
+
+  @Test
+  void asksEachNodeOfOneRowOnce() {
+    startCluster(1, 2);
+    assertThat(searchAndCheckPage().shardCount()).isEqualTo(4);
+    assertThat(takeSearchedNodes()).containsExactly(new NodeId("n0"), new NodeId("n1"));
+    assertThat(requests).containsOnlyOnce("search.query n1", "search.fetch n1");
+  }
+
+  @Test
+  void fetchesInlineFromNodeThatHoldsEveryShard() {
+    startCluster(1, 1);
+    searchAndCheckPage();
+    assertThat(requests).noneMatch(request -> request.startsWith("search.fetch"));
+    assertThat(coordinator.openViewCount).isZero();
+  }
+
+  @Test
+  void routesScoredQueryToSameRowFromEveryCoordinator() {
+    startCluster(1, 2);
+    Set<List<NodeId>> rows = new HashSet<>();
+    for (int rank = 0; rank < 20; rank++) {
+      Set<List<NodeId>> rowsOfQuery = new HashSet<>();
+      for (SearchNode node : cluster.nodes) {
+        coordinator = node;
+        search("{'query':{'term':{'rank':%d}}}".formatted(rank), SearchOptions.DEFAULT);
+        rowsOfQuery.add(takeSearchedNodes());
+      }
+      assertThat(rowsOfQuery).hasSize(1);
+      rows.addAll(rowsOfQuery);
+    }
+    assertThat(rows).hasSize(3);
+  }
+
+  @Test
+  void hedgesPausedNodeThenAvoidsItUntilItResumes() {
+    startCluster(1, 2);
+    SearchNode paused = cluster.nodes.get(1);
+    paused.runtime.pause();
+    assertThat(searchAndCheckPage().tookMillis()).isLessThan(200);
+    assertThat(searchAndCheckPage().tookMillis()).isLessThan(20);
+
+    paused.runtime.resume();
+    cluster.scheduler.runFor(Duration.ofSeconds(1));
+    searchAndCheckPage();
+    takeSearchedNodes();
+    searchAndCheckPage();
+    assertThat(takeSearchedNodes()).contains(paused.id);
+  }
+
+  @Test
+  void doesNotHedgeBusyNodeButLearnsToAvoidIt() {
+    startCluster(1, 2);
+    SearchNode slow = cluster.nodes.get(1);
+    slow.runtime.setMaxPoolDelay(WorkerPool.SEARCH, Duration.ofMillis(900));
+    searchAndCheckPage();
+    assertThat(takeSearchedNodes()).containsExactly(coordinator.id, slow.id);
+
+    for (int i = 0; i < 50; i++) {
+      searchAndCheckPage();
+    }
+    assertThat(slow.acquiredViewCount).isLessThan(50);
+  }
+
+  @Test
+  void replacesAnswerOfNodeThatFreezesBeforeItsFetch() {
+    startCluster(1, 2);
+    runOnRequest(
+        request -> {
+          if (request.equals("search.fetch n1")) {
+            cluster.nodes.get(1).runtime.pause();
+          }
+        });
+    assertThat(searchAndCheckPage().tookMillis()).isLessThan(200);
+    assertThat(requests).contains("search.fetch n1");
+  }
+
+  @Test
+  void fetchesFromViewThatMatched() {
+    startCluster(1, 2);
+    runOnRequest(
+        request -> {
+          if (request.startsWith("search.fetch")) {
+            cluster.nodes.forEach(node -> cluster.installViews(node, 1, 1, false));
+          }
+        });
+    assertThat(searchAndCheckPage().hits()).allMatch(hit -> hit.document().version() == 0);
+  }
+
+  @Test
+  void repeatsQueryWhoseViewHasExpired() {
+    startCluster(1, 2);
+    List<SearchNode> others = cluster.nodes.subList(1, 6);
+    others.forEach(node -> node.runtime.pause());
+    CompletableFuture<SearchResponse> search =
+        cluster.startSearch(coordinator, PAGE, SearchOptions.DEFAULT);
+    cluster.scheduler.runFor(ViewLeases.LEASE_DURATION.plusSeconds(1));
+    assertThat(coordinator.openViewCount).isZero();
+
+    others.forEach(node -> node.runtime.resume());
+    checkPage(cluster.scheduler.awaitResult(search));
+  }
+
+  @Test
+  void answersFromAnotherReplicaIfStoreIsDamaged() {
+    startCluster(1, 2);
+    coordinator.storeDamaged = true;
+    searchAndCheckPage();
+  }
+
+  @Test
+  void failsOrReportsRangeThatNoReplicaServes() {
+    startCluster(1, 2);
+    HashRange lost = SearchCluster.SHARD_RANGES.get(2);
+    cluster.nodes.forEach(
+        node -> node.snapshots.removeIf(each -> each.shardId().range().equals(lost)));
+
+    assertThat(awaitError(cluster.startSearch(coordinator, PAGE, SearchOptions.DEFAULT)))
+        .isEqualTo(SearchErrors.UNAVAILABLE);
+    SearchResponse partial = search(PAGE, new SearchOptions(null, true));
+    assertThat(partial.failures()).extracting(SearchResponse.Failure::range).containsExactly(lost);
+    assertThat(partial.matchCount())
+        .isEqualTo(
+            IntStream.range(0, SearchCluster.DOCUMENT_COUNT)
+                .filter(rank -> !lost.contains(RoutingHash.compute("d" + rank)))
+                .count());
+  }
+
+  @Test
+  void restartsOnNewGenerationInsteadOfMixingTwo() {
+    startCluster(1, 2);
+    HashRange lost = SearchCluster.SHARD_RANGES.get(2);
+    cluster.nodes.forEach(
+        node -> node.snapshots.removeIf(each -> each.shardId().range().equals(lost)));
+    CompletableFuture<SearchResponse> search =
+        cluster.startSearch(coordinator, PAGE, SearchOptions.DEFAULT);
+    cluster.scheduler.runFor(Duration.ofMillis(200));
+
+    cluster.nodes.forEach(node -> cluster.installViews(node, 2, 5, false));
+    cluster.publishState(2, false);
+
+    assertThat(checkPage(cluster.scheduler.awaitResult(search)).hits())
+        .allMatch(hit -> hit.document().version() == 5);
+  }
+
+  @Test
+  void reportsIndexThatIsDeletedDuringSearch() {
+    startCluster(1, 2);
+    CompletableFuture<SearchResponse> search =
+        cluster.startSearch(coordinator, PAGE, SearchOptions.DEFAULT);
+    cluster.deleteIndex();
+    assertThat(awaitError(search)).isEqualTo(ErrorType.INDEX_NOT_FOUND);
+  }
+
+  @Test
+  void doesNotRetryClientError() {
+    startCluster(1, 2);
+    assertThat(
+            awaitError(
+                    cluster.startSearch(coordinator, "{'sort':'unmapped'}", SearchOptions.DEFAULT))
+                .status())
+        .isEqualTo(400);
+    assertThat(takeSearchedNodes()).hasSize(2);
+  }
+
+  @Test
+  void failsOrFlagsSearchThatTimesOut() {
+    startCluster(1, 2);
+    String body = "{'timeout':'0ms'}";
+    assertThat(awaitError(cluster.startSearch(coordinator, body, SearchOptions.DEFAULT)))
+        .isEqualTo(SearchErrors.TIMEOUT);
+    assertThat(search(body, new SearchOptions(null, true)).timedOut()).isTrue();
+  }
+
+  @Test
+  void shedsSearchesBeyondQueueCapacityAndRecovers() {
+    startCluster(1, 1);
+    cluster.nodes.forEach(
+        node -> node.runtime.setMaxPoolDelay(WorkerPool.SEARCH, Duration.ofSeconds(2)));
+    List<CompletableFuture<SearchResponse>> searches =
+        IntStream.range(0, 4 * SearchQueue.CAPACITY)
+            .mapToObj(_ -> cluster.startSearch(coordinator, "{'size':0}", SearchOptions.DEFAULT))
+            .toList();
+    cluster.scheduler.runFor(Duration.ofSeconds(20));
+
+    assertThat(searches).allMatch(CompletableFuture::isDone);
+    assertThat(
+            searches.stream()
+                .filter(CompletableFuture::isCompletedExceptionally)
+                .map(this::awaitError))
+        .hasSizeBetween(1, SearchQueue.CAPACITY)
+        .containsOnly(ErrorType.REJECTED);
+    searchAndCheckPage();
+  }
+
+  /** Routes and views split independently of each other, while one row at a time is faulty. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void neverMissesOrDoublesDocumentUnderFaults(long seed) {
+    int rowSize = 1 + (int) (seed % 2);
+    startCluster(seed, rowSize);
+    cluster.network.setConditions(
+        new NetworkConditions(Duration.ofMillis(3), 0, 0, 0.05, Duration.ofMillis(300)));
+    Random random = new Random(seed);
+    List<CompletableFuture<SearchResponse>> searches = new ArrayList<>();
+    for (int round = 0; round < 60; round++) {
+      SearchNode victim = cluster.nodes.get(random.nextInt(cluster.nodes.size()));
+      for (int step = 0; step < 20; step++) {
+        SearchNode node = cluster.nodes.get(random.nextInt(cluster.nodes.size()));
+        switch (random.nextInt(12)) {
+          case 0 -> victim.runtime.pause();
+          case 1 -> cluster.network.isolate(victim.id);
+          case 2 -> victim.snapshots.removeIf(_ -> random.nextBoolean());
+          case 3 -> cluster.publishState(1, random.nextBoolean());
+          case 4, 5 -> cluster.installViews(node, 1, random.nextInt(2), random.nextBoolean());
+          default -> {
+            if (!node.equals(victim)) {
+              searches.add(cluster.startSearch(node, PAGE, SearchOptions.DEFAULT));
+            }
+          }
+        }
+        cluster.scheduler.runFor(Duration.ofMillis(random.nextInt(4)));
+      }
+      searches.forEach(search -> checkPage(cluster.scheduler.awaitResult(search)));
+      searches.clear();
+      victim.runtime.resume();
+      cluster.network.heal();
+      cluster.installViews(victim, 1, 0, false);
+      cluster.scheduler.runFor(Duration.ofMillis(random.nextInt(1000)));
+    }
+  }
+}

@@ -1,0 +1,178 @@
+package io.cedarline.search.execution;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.search.compile.CompileContext;
+import io.cedarline.search.compile.QueryCompiler;
+import io.cedarline.search.mapping.IndexSchema;
+import io.cedarline.search.query.QueryLimits;
+import io.cedarline.search.query.QueryNode;
+import io.cedarline.search.request.SearchRequest;
+import io.cedarline.search.sort.LuceneSort;
+import io.cedarline.search.sort.SortClause;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.index.MultiReader;
+import org.apache.lucene.index.QueryTimeout;
+import org.apache.lucene.search.BooleanClause.Occur;
+import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.FieldDoc;
+import org.apache.lucene.search.FuzzyTermsEnum;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.ScoreDoc;
+import org.apache.lucene.search.Sort;
+import org.apache.lucene.search.TopFieldCollector;
+import org.apache.lucene.search.TopFieldCollectorManager;
+import org.apache.lucene.search.TopFieldDocs;
+import org.apache.lucene.search.TopScoreDocCollectorManager;
+import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
+
+/**
+ * Runs a search with Lucene's own scorers and collectors, on the calling thread. All targets form
+ * one reader, so they share term statistics and one top-k threshold. Its result is the reference
+ * for any specialised executor.
+ */
+public final class LuceneExecutor {
+  private final SearchRequest request;
+  private final List<SearchTarget> targets;
+  private final CompileContext context;
+  private final IndexSearcher searcher;
+
+  private LuceneExecutor(
+      SearchRequest request, List<SearchTarget> targets, CompileContext context) {
+    this.request = request;
+    this.targets = targets;
+    this.context = context;
+    this.searcher = context.searcher();
+  }
+
+  /**
+   * Searches {@code targets}, which are shards of one index, until {@code timeout} says to stop.
+   */
+  public static QueryResult execute(
+      SearchRequest request, IndexSchema schema, List<SearchTarget> targets, QueryTimeout timeout) {
+    IndexReader[] readers = targets.stream().map(SearchTarget::reader).toArray(IndexReader[]::new);
+    try (MultiReader reader = new MultiReader(readers, false)) {
+      IndexSearcher searcher = new IndexSearcher(reader);
+      searcher.setQueryCache(null);
+      searcher.setTimeout(timeout);
+      CompileContext context = new CompileContext(schema, searcher, request.nowMillis());
+      return new LuceneExecutor(request, targets, context).search();
+    } catch (IndexSearcher.TooManyClauses _) {
+      throw QueryLimits.createTooManyClausesError();
+    } catch (TooComplexToDeterminizeException | FuzzyTermsEnum.FuzzyTermsException e) {
+      throw CompileContext.createError("a pattern or fuzzy term is too complex: " + e.getMessage());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /**
+   * Aggregations visit every match without scores, and hits are scored but skip most matches, so
+   * they take one pass each.
+   */
+  private QueryResult search() throws IOException {
+    Query query = compileMainQuery();
+    QueryNode postFilter = request.postFilter();
+    Query hitQuery = postFilter == null ? query : addFilter(query, compile(postFilter));
+    LuceneSort sort = new LuceneSort(context, request.sort());
+    FieldDoc after =
+        request.searchAfter().isEmpty() ? null : sort.createPositionAfter(request.searchAfter());
+
+    int countLimit = Math.max(0, request.totalHitsLimit());
+
+    long matchCount;
+    List<Hit> hits = List.of();
+    if (request.getTopHitCount() == 0) {
+      matchCount = countMatches(hitQuery, countLimit);
+    } else {
+      int hitCount = Math.clamp(searcher.getIndexReader().maxDoc(), 1, request.getTopHitCount());
+      TopFieldDocs top =
+          searcher.search(
+              hitQuery, new TopFieldCollectorManager(sort.getSort(), hitCount, after, countLimit));
+      matchCount = top.totalHits.value();
+      hits = createHits(top.scoreDocs, sort, hitQuery);
+    }
+    float maxScore = findMaxScore(hits, hitQuery);
+    return new QueryResult(matchCount, maxScore, hits, null, searcher.timedOut());
+  }
+
+  private Query compileMainQuery() {
+    Query query = compile(request.query());
+    if (request.minScore() != null) {
+      query = QueryCompiler.applyMinScore(query, request.minScore());
+    }
+    boolean filtered = targets.stream().anyMatch(target -> target.filter() != null);
+    return filtered ? addFilter(query, new TargetFilterQuery(targets)) : query;
+  }
+
+  /** Rewrites at once, because several passes use the query and expanding fuzzy terms is slow. */
+  private Query compile(QueryNode node) {
+    try {
+      return searcher.rewrite(new QueryCompiler(context).compile(node));
+    } catch (IllegalArgumentException e) {
+      throw new CedarlineException(
+          CompileContext.QUERY_SHARD, "failed to create query: " + e.getMessage(), e);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static Query addFilter(Query query, Query filter) {
+    return new BooleanQuery.Builder().add(query, Occur.MUST).add(filter, Occur.FILTER).build();
+  }
+
+  private long countMatches(Query query, int countLimit) throws IOException {
+    if (countLimit == SearchRequest.EXACT_TOTAL_HITS) {
+      return searcher.count(query);
+    }
+    // In index order, collection stops as soon as the count exceeds the limit.
+    return searcher
+        .search(query, new TopFieldCollectorManager(Sort.INDEXORDER, 1, countLimit))
+        .totalHits
+        .value();
+  }
+
+  private List<Hit> createHits(ScoreDoc[] documents, LuceneSort sort, Query query)
+      throws IOException {
+    int scoreClause = request.findScoreClause();
+    if (scoreClause < 0 && request.trackScores()) {
+      TopFieldCollector.populateScores(documents, searcher, query);
+    }
+    List<Hit> hits = new ArrayList<>(documents.length);
+    for (ScoreDoc document : documents) {
+      FieldDoc sorted = (FieldDoc) document;
+      List<JsonNode> sortValues = sort.getSortValues(sorted);
+      hits.add(
+          new Hit(
+              sort.getId(sorted),
+              sort.getRoutingHash(sorted),
+              scoreClause < 0 ? document.score : sortValues.get(scoreClause).floatValue(),
+              sortValues,
+              findTargetIndex(document.doc)));
+    }
+    return hits;
+  }
+
+  private int findTargetIndex(int document) {
+    int index = 0;
+    int end = targets.getFirst().reader().maxDoc();
+    while (document >= end) {
+      end += targets.get(++index).reader().maxDoc();
+    }
+    return index;
+  }
+
+  private float findMaxScore(List<Hit> hits, Query query) throws IOException {
+    if (request.trackScores() && request.size() > 0 && !request.isSortedByRelevance()) {
+      ScoreDoc[] best = searcher.search(query, new TopScoreDocCollectorManager(1, 1)).scoreDocs;
+      return best.length == 0 ? Float.NaN : best[0].score;
+    }
+    boolean bestFirst = request.sort().getFirst().equals(new SortClause.Score(true));
+    return bestFirst && !hits.isEmpty() ? hits.getFirst().score() : Float.NaN;
+  }
+}

@@ -1,0 +1,90 @@
+package io.cedarline.search.request;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.common.codec.BinaryReader;
+import io.cedarline.common.codec.BinaryWriter;
+import io.cedarline.common.codec.CorruptDataException;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.json.Json;
+import io.cedarline.search.fetch.SourceFilter;
+import io.cedarline.search.query.QueryNode;
+import io.cedarline.search.sort.SortClause;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A parsed search. Immutable. On the wire it is {@code nowMillis} and {@code json}, which each node
+ * parses again, so the query language has one decoder.
+ *
+ * @param nowMillis the value of {@code now} on every node
+ * @param queryHash equal for requests whose {@code query} is equal, on every node
+ * @param searchAfter empty, or one value for each element of {@code sort}
+ * @param totalHitsLimit up to how many matches are counted exactly, or {@link #NO_TOTAL_HITS}
+ */
+public record SearchRequest(
+    byte[] json,
+    long nowMillis,
+    QueryNode query,
+    int queryHash,
+    @Nullable QueryNode postFilter,
+    @Nullable Float minScore,
+    List<SortClause> sort,
+    List<JsonNode> searchAfter,
+    int from,
+    int size,
+    int totalHitsLimit,
+    boolean trackScores,
+    SourceFilter source,
+    boolean includeVersion,
+    boolean includeSequence,
+    Duration timeout) {
+  public static final int NO_TOTAL_HITS = -1;
+  public static final int EXACT_TOTAL_HITS = Integer.MAX_VALUE;
+  public static final int MAX_BODY_BYTES = 8 << 20;
+
+  public static SearchRequest parse(ObjectNode body, long nowMillis) {
+    return SearchRequestParser.parse(body, Json.toBytes(body), nowMillis);
+  }
+
+  public static SearchRequest read(BinaryReader input) {
+    long nowMillis = input.readLong();
+    byte[] json = input.readBytes();
+    try {
+      ObjectNode body = Json.parseObject(json, ErrorType.PARSING, "search request");
+      return SearchRequestParser.parse(body, json, nowMillis);
+    } catch (CedarlineException e) {
+      throw new CorruptDataException("invalid search request: " + e.getReason(), e);
+    }
+  }
+
+  public void write(BinaryWriter output) {
+    output.writeLong(nowMillis).writeBytes(json);
+  }
+
+  /** Returns how many of its best hits each node must return. */
+  public int getTopHitCount() {
+    return size == 0 ? 0 : from + size;
+  }
+
+  /** Returns the index of the first {@code _score} in {@code sort}, or -1. */
+  public int findScoreClause() {
+    for (int i = 0; i < sort.size(); i++) {
+      if (sort.get(i) instanceof SortClause.Score) {
+        return i;
+      }
+    }
+    return -1;
+  }
+
+  public boolean isSortedByRelevance() {
+    return sort.equals(SortClause.BY_RELEVANCE);
+  }
+
+  /** Returns whether the response needs more of a hit than the search index holds. */
+  public boolean needsDocuments() {
+    return source.enabled() || includeVersion || includeSequence;
+  }
+}

@@ -1,0 +1,109 @@
+package io.cedarline.search.request;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.runtime.TimeValues;
+import io.cedarline.search.fetch.SourceFilter;
+import io.cedarline.search.parse.JsonOptions;
+import io.cedarline.search.query.QueryLimits;
+import io.cedarline.search.query.QueryNode;
+import io.cedarline.search.query.QueryParser;
+import io.cedarline.search.sort.SortClause;
+import io.cedarline.search.sort.SortParser;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+
+/** Parses and validates the body of a search, without reference to any index. */
+final class SearchRequestParser {
+  private static final int DEFAULT_SIZE = 10;
+  private static final int DEFAULT_TOTAL_HITS_LIMIT = 10_000;
+  private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
+
+  /** Unsupported features that clients switch off explicitly. */
+  private static final List<String> DISABLED_FLAGS = List.of("explain", "profile");
+
+  private SearchRequestParser() {}
+
+  static SearchRequest parse(ObjectNode body, byte[] json, long nowMillis) {
+    QueryLimits.checkLimit(
+        "the size of the search in bytes", json.length, SearchRequest.MAX_BODY_BYTES);
+    JsonOptions options = new JsonOptions("search", body);
+    for (String flag : DISABLED_FLAGS) {
+      if (options.getBoolean(flag, false)) {
+        throw options.createError("does not support [" + flag + "]");
+      }
+    }
+    int from = options.getInt("from", 0, 0);
+    int size = options.getInt("size", DEFAULT_SIZE, 0);
+    QueryLimits.checkLimit("[from] + [size]", (long) from + size, Integer.MAX_VALUE);
+    List<SortClause> parsedSort = options.find("sort", SortParser::parse);
+    List<SortClause> sort =
+        parsedSort == null || parsedSort.isEmpty() ? SortClause.BY_RELEVANCE : parsedSort;
+    Double minScore = options.findDouble("min_score");
+    SearchRequest request =
+        new SearchRequest(
+            json,
+            nowMillis,
+            Objects.requireNonNullElse(
+                options.find("query", QueryParser::parse), QueryNode.MATCH_ALL),
+            body.path("query").hashCode(),
+            options.find("post_filter", QueryParser::parse),
+            minScore == null ? null : minScore.floatValue(),
+            sort,
+            parseSearchAfter(options, sort, from),
+            from,
+            size,
+            parseTotalHitsLimit(options),
+            options.getBoolean("track_scores", false),
+            Objects.requireNonNullElse(
+                options.find("_source", SourceFilter::parse), SourceFilter.ALL),
+            options.getBoolean("version", false),
+            options.getBoolean("seq_no_primary_term", false),
+            parseTimeout(options));
+    options.rejectUnreadKeys();
+    return request;
+  }
+
+  private static List<JsonNode> parseSearchAfter(
+      JsonOptions options, List<SortClause> sort, int from) {
+    JsonNode values = options.find("search_after");
+    if (values == null) {
+      return List.of();
+    }
+    if (!values.isArray() || values.valueStream().anyMatch(JsonNode::isContainerNode)) {
+      throw options.createError("[search_after] must be an array of single values");
+    }
+    if (sort.equals(SortClause.BY_RELEVANCE)) {
+      throw new CedarlineException(
+          ErrorType.ILLEGAL_ARGUMENT, "[search_after] requires a [sort] on at least one field");
+    }
+    if (values.size() != sort.size()) {
+      throw new CedarlineException(
+          ErrorType.ILLEGAL_ARGUMENT,
+          "[search_after] has %d values, but [sort] has %d".formatted(values.size(), sort.size()));
+    }
+    if (from != 0) {
+      throw options.createInvalidValueError("from", "0 when [search_after] is used", from);
+    }
+    return values.valueStream().toList();
+  }
+
+  private static int parseTotalHitsLimit(JsonOptions options) {
+    return switch (options.findString("track_total_hits")) {
+      case null -> DEFAULT_TOTAL_HITS_LIMIT;
+      case "true" -> SearchRequest.EXACT_TOTAL_HITS;
+      case "false" -> SearchRequest.NO_TOTAL_HITS;
+      default -> options.getInt("track_total_hits", 0, SearchRequest.NO_TOTAL_HITS);
+    };
+  }
+
+  private static Duration parseTimeout(JsonOptions options) {
+    String timeout = options.findString("timeout");
+    return timeout == null || timeout.equals("-1")
+        ? DEFAULT_TIMEOUT
+        : TimeValues.parse("timeout", timeout);
+  }
+}

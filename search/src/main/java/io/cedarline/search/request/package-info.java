@@ -1,0 +1,2 @@
+/** The body of a search request. */
+package io.cedarline.search.request;

@@ -1,0 +1,84 @@
+package io.cedarline.search.execution;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.common.id.HashRange;
+import io.cedarline.common.id.RoutingHash;
+import io.cedarline.common.id.ShardId;
+import io.cedarline.common.json.Json;
+import io.cedarline.search.index.LuceneOptions;
+import io.cedarline.search.index.LuceneSearchIndexStore;
+import io.cedarline.search.index.SearchIndex;
+import io.cedarline.search.index.SearchIndexId;
+import io.cedarline.search.index.SearchReader;
+import io.cedarline.search.mapping.IndexSchema;
+import io.cedarline.search.mapping.TestSchemas;
+import io.cedarline.search.request.SearchRequest;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The Lucene indices of the shards of one index. */
+final class TestShards implements AutoCloseable {
+  static final long NOW_MILLIS = Instant.parse("2026-03-15T12:00:00Z").toEpochMilli();
+
+  private final IndexSchema schema;
+  private final List<HashRange> ranges;
+  private final List<SearchIndex> indices = new ArrayList<>();
+  private final List<SearchReader> readers = new ArrayList<>();
+  private long sequence;
+
+  TestShards(Path directory, IndexSchema schema, int shardCount) {
+    this.schema = schema;
+    ranges = HashRange.ALL.divide(shardCount);
+    LuceneSearchIndexStore store = new LuceneSearchIndexStore(directory, LuceneOptions.DEFAULT);
+    for (HashRange range : ranges) {
+      indices.add(
+          store.open(new SearchIndexId(new ShardId(schema.getDefinition().uuid(), range), 1)));
+    }
+  }
+
+  private SearchIndex findIndex(String id) {
+    long hash = RoutingHash.compute(id);
+    HashRange range = ranges.stream().filter(each -> each.contains(hash)).findFirst().orElseThrow();
+    return indices.get(ranges.indexOf(range));
+  }
+
+  void upsert(String id, ObjectNode source) {
+    findIndex(id).upsert(schema, id, RoutingHash.compute(id), sequence++, 1, Json.toBytes(source));
+  }
+
+  void delete(String id) {
+    findIndex(id).delete(id);
+  }
+
+  void refresh() {
+    readers.forEach(SearchReader::release);
+    readers.clear();
+    indices.forEach(index -> readers.add(index.refresh()));
+  }
+
+  List<HashRange> getRanges() {
+    return ranges;
+  }
+
+  List<SearchTarget> getTargets() {
+    return readers.stream()
+        .map(reader -> new SearchTarget(reader.getLuceneReader(), null))
+        .toList();
+  }
+
+  QueryResult search(SearchRequest request, List<SearchTarget> targets) {
+    return LuceneExecutor.execute(request, schema, targets, () -> false);
+  }
+
+  QueryResult search(String body) {
+    return search(SearchRequest.parse(TestSchemas.parseJson(body), NOW_MILLIS), getTargets());
+  }
+
+  @Override
+  public void close() {
+    readers.forEach(SearchReader::release);
+    indices.forEach(SearchIndex::close);
+  }
+}

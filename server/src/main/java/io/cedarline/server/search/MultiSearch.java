@@ -1,0 +1,122 @@
+package io.cedarline.server.search;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.cedarline.cluster.search.SearchResponse;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.runtime.Clock;
+import io.cedarline.http.ErrorResponses;
+import io.cedarline.http.RestRequest;
+import io.cedarline.http.RestResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+
+/**
+ * Runs the searches of one {@code _msearch}, a few at a time. A search that fails does so alone.
+ * The request's executor owns the state.
+ */
+final class MultiSearch {
+  private static final int MAX_CONCURRENCY = 16;
+  private static final long MAX_RESPONSE_BYTES = 128 << 20;
+
+  /** Runs one search and renders its response. */
+  @FunctionalInterface
+  interface SearchRunner {
+    CompletableFuture<RestResponse> runSearch(
+        SearchCall call, Function<SearchResponse, RestResponse> renderer);
+  }
+
+  private final Clock clock;
+  private final SearchRunner runner;
+  private final Executor executor;
+  private final ResponseFormat format;
+  private final int concurrency;
+  private final List<SearchCall> calls;
+  private final RestResponse[] responses;
+  private final long startNanos;
+  private final CompletableFuture<RestResponse> result = new CompletableFuture<>();
+  private int startedCount;
+  private int finishedCount;
+  private long responseByteCount;
+
+  MultiSearch(RestRequest request, Clock clock, SearchRunner runner) {
+    this.clock = clock;
+    this.runner = runner;
+    executor = request.getExecutor();
+    format = ResponseFormat.parse(request.getParameters());
+    int requested =
+        request
+            .getParameters()
+            .getInt("max_concurrent_searches", MAX_CONCURRENCY, 1, Integer.MAX_VALUE);
+    concurrency = Math.min(requested, MAX_CONCURRENCY);
+    calls = MultiSearchParser.parse(request, format, clock.getEpochMillis());
+    responses = new RestResponse[calls.size()];
+    startNanos = clock.getNanoTime();
+  }
+
+  CompletableFuture<RestResponse> start() {
+    while (startedCount < Math.min(concurrency, calls.size())) {
+      startNextSearch();
+    }
+    return result;
+  }
+
+  private void startNextSearch() {
+    int index = startedCount++;
+    CompletableFuture.completedFuture(calls.get(index))
+        .thenCompose(call -> runner.runSearch(call, response -> renderItem(call, response)))
+        .exceptionally(ErrorResponses::createResponse)
+        .thenAcceptAsync(response -> finishSearch(index, response), executor)
+        .exceptionally(
+            failure -> {
+              result.completeExceptionally(failure);
+              return null;
+            });
+  }
+
+  private RestResponse renderItem(SearchCall call, SearchResponse response) {
+    return RestResponse.generateJson(
+        200,
+        json -> {
+          json.writeStartObject();
+          SearchJson.writeSearchFields(json, call.request(), response, format);
+          json.writeNumberField("status", 200);
+          json.writeEndObject();
+        });
+  }
+
+  private void finishSearch(int index, RestResponse response) {
+    responseByteCount += response.body().length;
+    if (responseByteCount > MAX_RESPONSE_BYTES) {
+      throw new CedarlineException(
+          ErrorType.ILLEGAL_ARGUMENT,
+          "the responses of [_msearch] exceed " + MAX_RESPONSE_BYTES + " bytes");
+    }
+    responses[index] = response;
+    if (++finishedCount == calls.size()) {
+      result.complete(renderResponse());
+    } else if (startedCount < calls.size()) {
+      startNextSearch();
+    }
+  }
+
+  private RestResponse renderResponse() {
+    return RestResponse.generateJson(
+        200,
+        json -> {
+          json.writeStartObject();
+          json.writeNumberField(
+              "took", Duration.ofNanos(clock.getNanoTime() - startNanos).toMillis());
+          json.writeArrayFieldStart("responses");
+          for (RestResponse response : responses) {
+            json.writeRawValue(new String(response.body(), UTF_8));
+          }
+          json.writeEndArray();
+          json.writeEndObject();
+        });
+  }
+}

@@ -1,0 +1,113 @@
+package io.cedarline.server.search;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.cedarline.cluster.search.SearchResponse;
+import io.cedarline.http.ErrorResponses;
+import io.cedarline.search.request.SearchRequest;
+import io.cedarline.shard.Document;
+import io.cedarline.shard.mutation.Precondition;
+import java.io.IOException;
+
+/** Writes search responses in the shape of the OpenSearch API. */
+final class SearchJson {
+  private SearchJson() {}
+
+  /** Writes into an object that the caller has started. */
+  static void writeSearchFields(
+      JsonGenerator json, SearchRequest request, SearchResponse response, ResponseFormat format)
+      throws IOException {
+    json.writeNumberField("took", response.tookMillis());
+    json.writeBooleanField("timed_out", response.timedOut());
+    writeShards(json, response);
+    json.writeObjectFieldStart("hits");
+    writeTotal(json, request.totalHitsLimit(), response.matchCount(), format);
+    writeScore(json, "max_score", response.maxScore());
+    json.writeArrayFieldStart("hits");
+    for (SearchResponse.FetchedHit hit : response.hits()) {
+      writeHit(json, request, hit);
+    }
+    json.writeEndArray();
+    json.writeEndObject();
+  }
+
+  static void writeCount(JsonGenerator json, SearchResponse response) throws IOException {
+    json.writeStartObject();
+    json.writeNumberField("count", response.matchCount());
+    if (response.timedOut()) {
+      json.writeBooleanField("timed_out", true);
+    }
+    writeShards(json, response);
+    json.writeEndObject();
+  }
+
+  private static void writeShards(JsonGenerator json, SearchResponse response) throws IOException {
+    json.writeObjectFieldStart("_shards");
+    json.writeNumberField("total", response.shardCount());
+    json.writeNumberField("successful", response.shardCount() - response.failures().size());
+    json.writeNumberField("skipped", 0);
+    json.writeNumberField("failed", response.failures().size());
+    if (!response.failures().isEmpty()) {
+      json.writeArrayFieldStart("failures");
+      for (SearchResponse.Failure failure : response.failures()) {
+        json.writeStartObject();
+        // Clients require a shard number. A range has none, and -1 is OpenSearch's "unknown".
+        json.writeNumberField("shard", -1);
+        json.writeStringField("index", failure.indexName());
+        json.writeStringField("hash_range", failure.range().toString());
+        json.writeObjectField("reason", ErrorResponses.renderCause(failure.cause()));
+        json.writeEndObject();
+      }
+      json.writeEndArray();
+    }
+    json.writeEndObject();
+  }
+
+  private static void writeTotal(JsonGenerator json, int limit, long count, ResponseFormat format)
+      throws IOException {
+    boolean tracked = limit != SearchRequest.NO_TOTAL_HITS;
+    if (format.totalAsNumber()) {
+      json.writeNumberField("total", tracked ? count : -1);
+    } else if (tracked) {
+      boolean exact = limit == SearchRequest.EXACT_TOTAL_HITS || count <= limit;
+      json.writeObjectFieldStart("total");
+      json.writeNumberField("value", exact ? count : limit);
+      json.writeStringField("relation", exact ? "eq" : "gte");
+      json.writeEndObject();
+    }
+  }
+
+  private static void writeHit(
+      JsonGenerator json, SearchRequest request, SearchResponse.FetchedHit fetched)
+      throws IOException {
+    Document document = fetched.document();
+    json.writeStartObject();
+    json.writeStringField("_index", fetched.indexName());
+    json.writeStringField("_id", fetched.hit().id());
+    if (document != null && request.includeVersion()) {
+      json.writeNumberField("_version", document.version());
+    }
+    if (document != null && request.includeSequence()) {
+      json.writeNumberField("_seq_no", document.sequence());
+      json.writeNumberField("_primary_term", Precondition.PRIMARY_TERM);
+    }
+    writeScore(json, "_score", fetched.hit().score());
+    if (document != null && request.source().enabled()) {
+      json.writeFieldName("_source");
+      json.writeRawValue(new String(document.source(), UTF_8));
+    }
+    if (!request.isSortedByRelevance()) {
+      json.writeObjectField("sort", fetched.hit().sortValues());
+    }
+    json.writeEndObject();
+  }
+
+  private static void writeScore(JsonGenerator json, String name, float score) throws IOException {
+    if (Float.isNaN(score)) {
+      json.writeNullField(name);
+    } else {
+      json.writeNumberField(name, score);
+    }
+  }
+}

@@ -1,0 +1,94 @@
+package io.cedarline.server.search;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.cluster.search.SearchOptions;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.http.QueryParameters;
+import io.cedarline.http.RestRequest;
+import io.cedarline.search.fetch.SourceFilter;
+import io.cedarline.search.request.SearchRequest;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The URL parameters of searches. Those that a body can also hold override the body's. */
+final class SearchParameters {
+  private static final List<String> VALUES = List.of("from", "size", "timeout", "min_score");
+  private static final List<String> FLAGS =
+      List.of("track_total_hits", "track_scores", "version", "seq_no_primary_term");
+
+  static final List<String> BODY_OVERRIDES =
+      Stream.of(VALUES, FLAGS, List.of("sort", "_source", "_source_includes", "_source_excludes"))
+          .flatMap(List::stream)
+          .toList();
+
+  static final List<String> EXECUTION = List.of("search_type", "request_cache");
+
+  private SearchParameters() {}
+
+  static SearchOptions parseOptions(QueryParameters parameters) {
+    parameters.getChoice("search_type", "query_then_fetch");
+    // Results are never cached, which both values allow.
+    parameters.getBoolean("request_cache", false);
+    return new SearchOptions(
+        parameters.findString("preference"),
+        parameters.getBoolean("allow_partial_search_results", false));
+  }
+
+  static void checkBodySize(RestRequest request) {
+    if (request.getBody().length > SearchRequest.MAX_BODY_BYTES) {
+      throw new CedarlineException(
+          ErrorType.CONTENT_TOO_LONG,
+          "the body of a search may have at most " + SearchRequest.MAX_BODY_BYTES + " bytes");
+    }
+  }
+
+  static ObjectNode parseBody(RestRequest request) {
+    checkBodySize(request);
+    ObjectNode body = request.parseJsonBody();
+    applyOverrides(request.getParameters(), body);
+    return body;
+  }
+
+  static void applyOverrides(QueryParameters parameters, ObjectNode body) {
+    parameters
+        .values()
+        .forEach(
+            (name, value) -> {
+              if (VALUES.contains(name) || FLAGS.contains(name)) {
+                body.put(name, value.isEmpty() && FLAGS.contains(name) ? "true" : value);
+              }
+            });
+    if (parameters.contains("sort")) {
+      appendSort(parameters.getList("sort"), body);
+    }
+    SourceFilter source =
+        SourceFilter.parseParameters(
+            parameters.findString("_source"),
+            parameters.findString("_source_includes"),
+            parameters.findString("_source_excludes"));
+    if (source != null) {
+      body.set("_source", source.toJson());
+    }
+  }
+
+  /** Each of {@code keys} is {@code field} or {@code field:order}, and follows the body's keys. */
+  private static void appendSort(List<String> keys, ObjectNode body) {
+    ArrayNode sort = body.arrayNode();
+    if (body.get("sort") instanceof ArrayNode existing) {
+      sort.addAll(existing);
+    } else if (body.hasNonNull("sort")) {
+      sort.add(body.get("sort"));
+    }
+    for (String key : keys) {
+      int colon = key.lastIndexOf(':');
+      if (colon < 0) {
+        sort.add(key);
+      } else {
+        sort.addObject().put(key.substring(0, colon), key.substring(colon + 1));
+      }
+    }
+    body.set("sort", sort);
+  }
+}

@@ -1,0 +1,104 @@
+package io.cedarline.server.search;
+
+import static io.cedarline.http.Method.GET;
+import static io.cedarline.http.Method.POST;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.cluster.search.SearchResponse;
+import io.cedarline.cluster.search.SearchService;
+import io.cedarline.common.json.Json;
+import io.cedarline.common.runtime.Clock;
+import io.cedarline.http.RestRequest;
+import io.cedarline.http.RestResponse;
+import io.cedarline.http.Route;
+import io.cedarline.http.Router;
+import io.cedarline.search.parse.JsonOptions;
+import io.cedarline.search.request.SearchRequest;
+import io.cedarline.server.index.IndexSelection;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** {@code _search}, {@code _count} and {@code _msearch}. */
+public final class SearchRoutes {
+  private final SearchService searches;
+  private final Clock clock;
+
+  public SearchRoutes(SearchService searches, Clock clock) {
+    this.searches = searches;
+    this.clock = clock;
+  }
+
+  public void register(Router router) {
+    router.add(
+        startRoute("_search")
+            .withParameters(SearchParameters.BODY_OVERRIDES)
+            .withParameters(SearchParameters.EXECUTION)
+            .withParameters(ResponseFormat.PARAMETERS)
+            .handledBy(this::handleSearch));
+    router.add(
+        startRoute("_count").withParameters("min_score", "timeout").handledBy(this::handleCount));
+    router.add(
+        startRoute("_msearch")
+            .withParameters(SearchParameters.EXECUTION)
+            .withParameters(ResponseFormat.PARAMETERS)
+            .withParameters("max_concurrent_searches")
+            .handledBy(this::handleMultiSearch));
+  }
+
+  private static Route.Builder startRoute(String endpoint) {
+    return Route.of(GET, POST)
+        .at("/" + endpoint, "/{index}/" + endpoint)
+        .withParameters(IndexSelection.PARAMETERS)
+        .withParameters("preference", "allow_partial_search_results")
+        .withBody();
+  }
+
+  private CompletableFuture<RestResponse> handleSearch(RestRequest request) {
+    ResponseFormat format = ResponseFormat.parse(request.getParameters());
+    ObjectNode body = SearchParameters.parseBody(request);
+    SearchRequest search = SearchRequest.parse(format.adaptBody(body), clock.getEpochMillis());
+    return execute(
+        request,
+        new SearchCall(
+            IndexSelection.parse(request),
+            search,
+            SearchParameters.parseOptions(request.getParameters())),
+        response ->
+            RestResponse.generateJson(
+                200,
+                json -> {
+                  json.writeStartObject();
+                  SearchJson.writeSearchFields(json, search, response, format);
+                  json.writeEndObject();
+                }));
+  }
+
+  private CompletableFuture<RestResponse> handleCount(RestRequest request) {
+    SearchParameters.checkBodySize(request);
+    JsonOptions countBody = new JsonOptions("_count", request.parseJsonBody());
+    ObjectNode body = Json.MAPPER.createObjectNode().put("size", 0).put("track_total_hits", true);
+    body.set("query", countBody.find("query"));
+    countBody.rejectUnreadKeys();
+    SearchParameters.applyOverrides(request.getParameters(), body);
+    return execute(
+        request,
+        new SearchCall(
+            IndexSelection.parse(request),
+            SearchRequest.parse(body, clock.getEpochMillis()),
+            SearchParameters.parseOptions(request.getParameters())),
+        response -> RestResponse.generateJson(200, json -> SearchJson.writeCount(json, response)));
+  }
+
+  private CompletableFuture<RestResponse> handleMultiSearch(RestRequest request) {
+    return new MultiSearch(request, clock, (call, renderer) -> execute(request, call, renderer))
+        .start();
+  }
+
+  /** Reducing aggregations can take long, so it stays off the threads that serve connections. */
+  private CompletableFuture<RestResponse> execute(
+      RestRequest request, SearchCall call, Function<SearchResponse, RestResponse> renderer) {
+    CompletableFuture<SearchResponse> result =
+        searches.search(call.indices()::resolve, call.request(), call.options());
+    return result.thenApplyAsync(renderer, request.getExecutor());
+  }
+}
