@@ -12,7 +12,12 @@ import java.nio.file.Path;
  * java.io.UncheckedIOException}.
  */
 public interface DocumentStore extends StoreReader, AutoCloseable {
-  /** Applies {@code batch} atomically, without waiting for the disk. */
+  /**
+   * Applies {@code batch} atomically, without waiting for the disk.
+   *
+   * @throws io.cedarline.storage.disk.DiskFullException if a flush has just found the disk full.
+   *     The batch has no effect, and {@link #isOverloaded} becomes true until there is space.
+   */
   void write(StoreBatch batch);
 
   StoreSnapshot openSnapshot();

@@ -1,6 +1,7 @@
 package io.cedarline.storage.document;
 
 import io.cedarline.common.codec.CorruptDataException;
+import io.cedarline.storage.disk.DiskFullException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.locks.StampedLock;
@@ -31,7 +32,15 @@ final class NativeGuard {
     this.name = name;
   }
 
+  static boolean isDiskFull(RocksDBException failure) {
+    Status status = failure.getStatus();
+    return status != null && status.getSubCode() == Status.SubCode.NoSpace;
+  }
+
   static RuntimeException translateException(RocksDBException failure) {
+    if (isDiskFull(failure)) {
+      return new DiskFullException("the document store", new IOException(failure));
+    }
     String message = "the document store failed: " + failure.getMessage();
     Status status = failure.getStatus();
     return status != null && status.getCode() == Status.Code.Corruption

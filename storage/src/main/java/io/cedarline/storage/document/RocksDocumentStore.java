@@ -155,9 +155,24 @@ public final class RocksDocumentStore extends EncodedReader implements DocumentS
     long now = System.nanoTime();
     if (now - nextLoadCheckNanos >= 0) {
       nextLoadCheckNanos = now + LOAD_CHECK_INTERVAL_NANOS;
-      guard.run(() -> overloaded = RocksConfiguration.isNearStall(database));
+      guard.run(() -> overloaded = RocksConfiguration.isNearStall(database) || isOutOfSpace());
     }
     return overloaded;
+  }
+
+  /**
+   * After a flush finds the disk full, RocksDB refuses writes until it sees free space. No property
+   * shows that state, so an empty write probes for it.
+   */
+  private boolean isOutOfSpace() {
+    try (WriteOptions options = new WriteOptions().setDisableWAL(true).setNoSlowdown(true);
+        WriteBatch emptyBatch = new WriteBatch()) {
+      database.write(options, emptyBatch);
+      return false;
+    } catch (RocksDBException e) {
+      // The next real write reports any other failure.
+      return NativeGuard.isDiskFull(e);
+    }
   }
 
   @Override

@@ -39,9 +39,6 @@ final class LogBenchmark {
       try (LogStore store = DurableLogStore.open(runtime, DISK, directory, marker, options)) {
         System.out.printf("restart %.0f ms; ", (System.nanoTime() - start) / 1e6);
         measureReads(store.getGroups().firstEntry().getValue(), values[1]);
-        System.gc();
-        long heapBytes = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
-        System.out.printf("heap after restart %d MiB%n", heapBytes >> 20);
       }
     }
     DISK.delete(marker.path());
@@ -107,6 +104,6 @@ final class LogBenchmark {
         }
       }
     }
-    System.out.printf("read %.0f entries/s; ", (index - 1) * 1e9 / (System.nanoTime() - start));
+    System.out.printf("read %.0f entries/s%n", (index - 1) * 1e9 / (System.nanoTime() - start));
   }
 }

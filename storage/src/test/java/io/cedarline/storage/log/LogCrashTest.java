@@ -1,11 +1,17 @@
 package io.cedarline.storage.log;
 
+import static io.cedarline.storage.log.LogFixture.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cedarline.common.runtime.ThreadedRuntime;
+import io.cedarline.raft.HardState;
+import io.cedarline.storage.disk.DiskFile;
 import io.cedarline.storage.disk.SimulatedCrashError;
 import io.cedarline.storage.disk.SimulatedDisk;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
@@ -140,6 +146,61 @@ final class LogCrashTest {
     } catch (RuntimeException e) {
       // The fsync belonged to an export, which fails alone.
       assertThat(e).hasCauseInstanceOf(UncheckedIOException.class).hasMessageContaining("export");
+    }
+  }
+
+  /** Recovery must not act on a manifest that the killed process renamed but did not sync. */
+  @Test
+  void powerLossDuringRecoveryFromAKilledCheckpointLosesNoSegment() {
+    for (int trial = 0; trial < 1000; trial++) {
+      LogFixture fixture = new LogFixture(trial);
+      fixture.openStore();
+      GroupLog log = fixture.createGroup(SHARD);
+      fixture.appendEntries(log, 15);
+      fixture.scheduler.runFor(Duration.ofMillis(10));
+      // This entry is too large for a frame, so only a checkpoint makes the deletion durable.
+      LogFixture.submitEntry(log, 40_000);
+      fixture.store.deleteGroup(SHARD);
+      fixture.disk.crashAfterOperations(trial % 8);
+      runUntilCrash(fixture::runBackgroundWork);
+      fixture.killProcess();
+      fixture.disk.crashAfterOperations(trial / 8 % 8);
+      runUntilCrash(fixture::openStore);
+      fixture.disk.losePower();
+
+      assertThat(GroupModel.readAll(fixture.restartProcess()).values())
+          .allSatisfy(group -> assertThat(group.entries()).hasSize(15));
+    }
+  }
+
+  private static void runUntilCrash(Runnable action) {
+    assertThatThrownBy(action::run).isInstanceOf(SimulatedCrashError.class);
+  }
+
+  @Test
+  void installationSyncsFilesThatTheReceiverOnlyWrote() {
+    for (long seed = 0; seed < 10; seed++) {
+      LogFixture fixture = new LogFixture(seed);
+      fixture.openStore();
+      GroupLog log = fixture.createGroup(SHARD);
+      fixture.appendEntries(log, 50);
+      GroupModel expected = GroupModel.read(log);
+      Path exported = Path.of("/data/export");
+      Path received = Path.of("/data/received");
+      fixture.scheduler.awaitResult(log.export(50, exported));
+      fixture.disk.createDirectories(received);
+      for (Path path : fixture.disk.list(exported)) {
+        try (DiskFile source = fixture.disk.open(path);
+            DiskFile target = fixture.disk.create(received.resolve(path.getFileName()))) {
+          target.write(0, ByteBuffer.wrap(source.read(0, (int) source.getSize())));
+        }
+      }
+
+      fixture.scheduler.awaitResult(
+          fixture.store.installGroup(SHARD, LogFixture.REPLICA, HardState.INITIAL, received));
+      fixture.disk.losePower();
+
+      assertThat(GroupModel.readAll(fixture.restartProcess()).get(SHARD)).isEqualTo(expected);
     }
   }
 
