@@ -2,7 +2,7 @@ package io.cedarline.search.analysis;
 
 import io.cedarline.search.analysis.AnalysisChain.Effect;
 import io.cedarline.search.analysis.AnalysisChain.Filter;
-import io.cedarline.search.parameter.Parameters;
+import io.cedarline.search.parse.JsonOptions;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -27,7 +27,7 @@ final class BuiltInAnalyzers {
     return GENERAL_TYPES.contains(type) || Languages.isSupported(type);
   }
 
-  static Analyzer create(String type, Parameters parameters) {
+  static Analyzer create(String type, JsonOptions parameters) {
     return switch (type) {
       case "standard" -> createChain(Tokenizers.createStandard(parameters), true, parameters);
       case "simple" -> new SimpleAnalyzer();
@@ -44,7 +44,7 @@ final class BuiltInAnalyzers {
   }
 
   private static Analyzer createChain(
-      Supplier<Tokenizer> tokenizer, boolean lowercases, Parameters parameters) {
+      Supplier<Tokenizer> tokenizer, boolean lowercases, JsonOptions parameters) {
     CharArraySet stopWords = Languages.readStopWords(parameters, "_none_");
     Filter lowercase = new Filter(Effect.NORMALIZING, LowerCaseFilter::new);
     Filter stop =

@@ -1,6 +1,6 @@
 package io.cedarline.search.analysis;
 
-import io.cedarline.search.parameter.Parameters;
+import io.cedarline.search.parse.JsonOptions;
 import java.io.Reader;
 import java.util.Set;
 import java.util.function.UnaryOperator;
@@ -14,7 +14,7 @@ import org.apache.lucene.analysis.pattern.PatternReplaceCharFilter;
 final class CharFilters {
   private CharFilters() {}
 
-  static UnaryOperator<Reader> create(String type, Parameters parameters) {
+  static UnaryOperator<Reader> create(String type, JsonOptions parameters) {
     return switch (type) {
       case "html_strip" -> {
         Set<String> escapedTags = Set.copyOf(parameters.getStrings("escaped_tags"));

@@ -7,7 +7,7 @@ import io.cedarline.common.index.IndexSettings;
 import io.cedarline.common.json.Json;
 import io.cedarline.search.analysis.AnalysisChain.Effect;
 import io.cedarline.search.analysis.AnalysisChain.Filter;
-import io.cedarline.search.parameter.Parameters;
+import io.cedarline.search.parse.JsonOptions;
 import java.io.IOException;
 import java.io.Reader;
 import java.util.ArrayList;
@@ -27,7 +27,7 @@ final class ComponentResolver {
   private static final int MAX_FILTER_COUNT = 64;
 
   private interface Factory<T> {
-    T create(String type, Parameters parameters) throws IOException;
+    T create(String type, JsonOptions parameters) throws IOException;
   }
 
   private final IndexSettings settings;
@@ -39,7 +39,7 @@ final class ComponentResolver {
   }
 
   /** Builds each defined component, so that an invalid one is refused even if it is unused. */
-  void validateDefinitions(Parameters sections) {
+  void validateDefinitions(JsonOptions sections) {
     sections
         .getEntries("char_filter")
         .forEach(entry -> createCharFilter(TextNode.valueOf(entry.getKey())));
@@ -55,7 +55,7 @@ final class ComponentResolver {
 
   Analyzer createAnalyzer(String name, JsonNode definition) {
     return build(
-        "analyzer [" + name + "]",
+        "analyzer " + name,
         definition,
         "custom",
         (type, parameters) ->
@@ -66,7 +66,7 @@ final class ComponentResolver {
 
   Analyzer createNormalizer(String name, JsonNode definition) {
     return build(
-        "normalizer [" + name + "]",
+        "normalizer " + name,
         definition,
         "custom",
         (type, parameters) -> {
@@ -78,7 +78,7 @@ final class ComponentResolver {
   }
 
   private Analyzer createChain(
-      Parameters parameters, Supplier<Tokenizer> tokenizer, boolean isNormalizer) {
+      JsonOptions parameters, Supplier<Tokenizer> tokenizer, boolean isNormalizer) {
     List<JsonNode> charFilterReferences = parameters.getList("char_filter");
     List<JsonNode> filterReferences = parameters.getList("filter");
     if (charFilterReferences.size() + filterReferences.size() > MAX_FILTER_COUNT) {
@@ -125,7 +125,7 @@ final class ComponentResolver {
     String name = reference.asText();
     JsonNode definition = analysis.path(section).path(name);
     return build(
-        section + " [" + name + "]",
+        section + " " + name,
         definition.isMissingNode() ? Json.MAPPER.createObjectNode() : definition,
         name,
         factory);
@@ -133,10 +133,10 @@ final class ComponentResolver {
 
   private static <T> T build(
       String subject, JsonNode definition, String defaultType, Factory<T> factory) {
-    Parameters parameters = new Parameters(definition, ErrorType.ILLEGAL_ARGUMENT, subject);
+    JsonOptions parameters = new JsonOptions(subject, definition, ErrorType.ILLEGAL_ARGUMENT);
     try {
       T component = factory.create(parameters.getString("type", defaultType), parameters);
-      parameters.rejectUnread();
+      parameters.rejectUnreadKeys();
       return component;
     } catch (IllegalArgumentException | IOException e) {
       throw parameters.createError(String.valueOf(e.getMessage()));

@@ -8,7 +8,7 @@ import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.index.IndexSettings;
 import io.cedarline.common.json.Json;
-import io.cedarline.search.parameter.Parameters;
+import io.cedarline.search.parse.JsonOptions;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.lucene.analysis.Analyzer;
@@ -30,11 +30,11 @@ public final class IndexAnalyzers {
     if (analysis.isMissingNode()) {
       return;
     }
-    Parameters sections = new Parameters(analysis, ErrorType.ILLEGAL_ARGUMENT, "[index.analysis]");
+    JsonOptions sections = new JsonOptions("index.analysis", analysis, ErrorType.ILLEGAL_ARGUMENT);
     components.validateDefinitions(sections);
     sections.getEntries("analyzer").forEach(entry -> getAnalyzer(entry.getKey()));
     sections.getEntries("normalizer").forEach(entry -> getNormalizer(entry.getKey()));
-    sections.rejectUnread();
+    sections.rejectUnreadKeys();
   }
 
   /** Builds every component in {@code settings}; an invalid one raises a 400 that names it. */

@@ -1,6 +1,6 @@
 package io.cedarline.search.analysis;
 
-import io.cedarline.search.parameter.Parameters;
+import io.cedarline.search.parse.JsonOptions;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
@@ -48,7 +48,7 @@ import org.apache.lucene.analysis.tr.TurkishAnalyzer;
 /** The language analyzers and their stop words. */
 final class Languages {
   private record Language(
-      Supplier<CharArraySet> stopWords, BiFunction<CharArraySet, Parameters, Analyzer> factory) {}
+      Supplier<CharArraySet> stopWords, BiFunction<CharArraySet, JsonOptions, Analyzer> factory) {}
 
   private static final Map<String, Language> LANGUAGES =
       Map.ofEntries(
@@ -113,7 +113,7 @@ final class Languages {
     return LANGUAGES.containsKey(name);
   }
 
-  static Analyzer createAnalyzer(String name, Parameters parameters) {
+  static Analyzer createAnalyzer(String name, JsonOptions parameters) {
     Language language = LANGUAGES.get(name);
     if (language == null) {
       throw parameters.createError("unsupported type [" + name + "]");
@@ -122,7 +122,7 @@ final class Languages {
   }
 
   /** Reads {@code stopwords}: words, lists such as {@code _english_}, or {@code _none_}. */
-  static CharArraySet readStopWords(Parameters parameters, String defaultList) {
+  static CharArraySet readStopWords(JsonOptions parameters, String defaultList) {
     List<String> entries =
         parameters.find("stopwords") == null
             ? List.of(defaultList)

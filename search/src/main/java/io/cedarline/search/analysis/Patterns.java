@@ -1,6 +1,6 @@
 package io.cedarline.search.analysis;
 
-import io.cedarline.search.parameter.Parameters;
+import io.cedarline.search.parse.JsonOptions;
 import java.util.Map;
 import java.util.regex.Pattern;
 
@@ -20,7 +20,7 @@ final class Patterns {
 
   private Patterns() {}
 
-  static Pattern compile(String expression, Parameters parameters) {
+  static Pattern compile(String expression, JsonOptions parameters) {
     int flags = 0;
     for (String name : parameters.getString("flags", "").split("\\|", -1)) {
       Integer flag = FLAGS.get(name.strip());
@@ -33,7 +33,7 @@ final class Patterns {
   }
 
   /** Returns the replacement, after checking that {@code pattern} has every group that it names. */
-  static String readReplacement(Pattern pattern, Parameters parameters) {
+  static String readReplacement(Pattern pattern, JsonOptions parameters) {
     String replacement = parameters.getString("replacement", "");
     if (replacement.isEmpty()) {
       return replacement;

@@ -1,6 +1,6 @@
 package io.cedarline.search.analysis;
 
-import io.cedarline.search.parameter.Parameters;
+import io.cedarline.search.parse.JsonOptions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -10,7 +10,7 @@ import java.util.regex.Pattern;
 record Rule(String source, String target) {
   private static final Pattern ESCAPE = Pattern.compile("\\\\(u\\p{XDigit}{4}|.)");
 
-  static List<Rule> readAll(Parameters parameters, String key) {
+  static List<Rule> readAll(JsonOptions parameters, String key) {
     List<Rule> rules = new ArrayList<>();
     for (String text : parameters.getStrings(key)) {
       int separator = text.lastIndexOf("=>");

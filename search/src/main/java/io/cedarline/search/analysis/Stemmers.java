@@ -2,7 +2,7 @@ package io.cedarline.search.analysis;
 
 import static java.util.Map.entry;
 
-import io.cedarline.search.parameter.Parameters;
+import io.cedarline.search.parse.JsonOptions;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -130,12 +130,12 @@ final class Stemmers {
 
   private Stemmers() {}
 
-  static UnaryOperator<TokenStream> createStemmer(Parameters parameters) {
+  static UnaryOperator<TokenStream> createStemmer(JsonOptions parameters) {
     UnaryOperator<TokenStream> stemmer = LUCENE_STEMMERS.get(readLanguage(parameters));
     return stemmer == null ? createSnowball(parameters) : stemmer;
   }
 
-  static UnaryOperator<TokenStream> createSnowball(Parameters parameters) {
+  static UnaryOperator<TokenStream> createSnowball(JsonOptions parameters) {
     String language = readLanguage(parameters);
     Supplier<SnowballStemmer> stemmer = SNOWBALL_STEMMERS.get(language);
     if (stemmer == null) {
@@ -144,7 +144,7 @@ final class Stemmers {
     return input -> new SnowballFilter(input, stemmer.get());
   }
 
-  private static String readLanguage(Parameters parameters) {
+  private static String readLanguage(JsonOptions parameters) {
     return parameters
         .getString("language", parameters.getString("name", "english"))
         .toLowerCase(Locale.ROOT);

@@ -1,6 +1,6 @@
 package io.cedarline.search.analysis;
 
-import io.cedarline.search.parameter.Parameters;
+import io.cedarline.search.parse.JsonOptions;
 import java.io.IOException;
 import java.io.StringReader;
 import java.text.ParseException;
@@ -17,7 +17,7 @@ final class Synonyms {
   private Synonyms() {}
 
   static UnaryOperator<TokenStream> create(
-      Parameters parameters, Analyzer ruleAnalyzer, boolean keepsGraph) throws IOException {
+      JsonOptions parameters, Analyzer ruleAnalyzer, boolean keepsGraph) throws IOException {
     boolean expands = parameters.getBoolean("expand", true);
     boolean lenient = parameters.getBoolean("lenient", false);
     SolrSynonymParser parser = new SolrSynonymParser(true, expands, ruleAnalyzer);

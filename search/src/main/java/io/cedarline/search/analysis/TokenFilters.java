@@ -6,7 +6,7 @@ import static io.cedarline.search.analysis.AnalysisChain.Effect.REWRITING;
 
 import io.cedarline.common.index.IndexSettings;
 import io.cedarline.search.analysis.AnalysisChain.Filter;
-import io.cedarline.search.parameter.Parameters;
+import io.cedarline.search.parse.JsonOptions;
 import java.io.IOException;
 import java.util.Map;
 import java.util.function.UnaryOperator;
@@ -67,7 +67,7 @@ final class TokenFilters {
 
   /** {@code ruleAnalyzer} is the chain before this filter, which analyses synonym rules. */
   static Filter create(
-      String type, Parameters parameters, IndexSettings settings, Analyzer ruleAnalyzer)
+      String type, JsonOptions parameters, IndexSettings settings, Analyzer ruleAnalyzer)
       throws IOException {
     return switch (type) {
       case "lowercase" ->
@@ -126,16 +126,16 @@ final class TokenFilters {
                   ? RemoveDuplicatesTokenFilter::new
                   : UniqueTokenFilter::new);
       case "length" -> {
-        int minimum = parameters.getInteger("min", 0, 0, Integer.MAX_VALUE);
-        int maximum = parameters.getInteger("max", Integer.MAX_VALUE, minimum, Integer.MAX_VALUE);
+        int minimum = parameters.getInt("min", 0, 0, Integer.MAX_VALUE);
+        int maximum = parameters.getInt("max", Integer.MAX_VALUE, minimum, Integer.MAX_VALUE);
         yield new Filter(REWRITING, input -> new LengthFilter(input, minimum, maximum));
       }
       case "truncate" -> {
-        int length = parameters.getInteger("length", 10, 1, Integer.MAX_VALUE);
+        int length = parameters.getInt("length", 10, 1, Integer.MAX_VALUE);
         yield new Filter(REWRITING, input -> TruncateTokenFilter.truncateAfterChars(input, length));
       }
       case "limit" -> {
-        int count = parameters.getInteger("max_token_count", 1, 1, Integer.MAX_VALUE);
+        int count = parameters.getInt("max_token_count", 1, 1, Integer.MAX_VALUE);
         yield new Filter(REWRITING, input -> new LimitTokenCountFilter(input, count, true));
       }
       case "pattern_replace" -> {
@@ -163,12 +163,12 @@ final class TokenFilters {
     };
   }
 
-  private static CharArraySet readWords(Parameters parameters, String key, String ignoreCaseKey) {
+  private static CharArraySet readWords(JsonOptions parameters, String key, String ignoreCaseKey) {
     return new CharArraySet(
         parameters.getStrings(key), parameters.getBoolean(ignoreCaseKey, false));
   }
 
-  private static Filter createStemmerOverride(Parameters parameters) throws IOException {
+  private static Filter createStemmerOverride(JsonOptions parameters) throws IOException {
     StemmerOverrideFilter.Builder builder = new StemmerOverrideFilter.Builder(false);
     for (Rule rule : Rule.readAll(parameters, "rules")) {
       for (String word : rule.source().split(",", -1)) {
@@ -179,7 +179,7 @@ final class TokenFilters {
     return new Filter(REWRITING, input -> new StemmerOverrideFilter(input, overrides));
   }
 
-  private static Filter createNgram(Parameters parameters, int maxDifference) {
+  private static Filter createNgram(JsonOptions parameters, int maxDifference) {
     GramSizes sizes = GramSizes.read(parameters, maxDifference);
     boolean keepsOriginal = parameters.getBoolean("preserve_original", false);
     return new Filter(
@@ -187,7 +187,7 @@ final class TokenFilters {
         input -> new NGramTokenFilter(input, sizes.minimum(), sizes.maximum(), keepsOriginal));
   }
 
-  private static Filter createEdgeNgram(Parameters parameters) {
+  private static Filter createEdgeNgram(JsonOptions parameters) {
     GramSizes sizes = GramSizes.read(parameters, GramSizes.MAX_SIZE);
     boolean keepsOriginal = parameters.getBoolean("preserve_original", false);
     return new Filter(
@@ -195,9 +195,12 @@ final class TokenFilters {
         input -> new EdgeNGramTokenFilter(input, sizes.minimum(), sizes.maximum(), keepsOriginal));
   }
 
-  private static Filter createShingle(Parameters parameters, int maxDifference) {
-    int minimum = parameters.getInteger("min_shingle_size", 2, 2, 64);
-    int maximum = parameters.getInteger("max_shingle_size", 2, minimum, 64);
+  private static Filter createShingle(JsonOptions parameters, int maxDifference) {
+    int minimum = parameters.getInt("min_shingle_size", 2, 2, 64);
+    int maximum = parameters.getInt("max_shingle_size", 2, 2, 64);
+    if (minimum > maximum) {
+      throw parameters.createError("[min_shingle_size] exceeds [max_shingle_size]");
+    }
     boolean outputsUnigrams = parameters.getBoolean("output_unigrams", true);
     boolean outputsUnigramsIfNone = parameters.getBoolean("output_unigrams_if_no_shingles", false);
     String separator = parameters.getString("token_separator", " ");
@@ -220,7 +223,7 @@ final class TokenFilters {
         });
   }
 
-  private static Filter createCjkBigram(Parameters parameters) {
+  private static Filter createCjkBigram(JsonOptions parameters) {
     int scripts =
         CJKBigramFilter.HAN
             | CJKBigramFilter.HIRAGANA

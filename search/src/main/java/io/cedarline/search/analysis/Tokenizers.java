@@ -1,7 +1,7 @@
 package io.cedarline.search.analysis;
 
 import io.cedarline.common.index.IndexSettings;
-import io.cedarline.search.parameter.Parameters;
+import io.cedarline.search.parse.JsonOptions;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
@@ -26,7 +26,7 @@ import org.apache.lucene.analysis.util.CharTokenizer;
 final class Tokenizers {
   private Tokenizers() {}
 
-  static Supplier<Tokenizer> create(String type, Parameters parameters, IndexSettings settings) {
+  static Supplier<Tokenizer> create(String type, JsonOptions parameters, IndexSettings settings) {
     return switch (type) {
       case "standard" -> createStandard(parameters);
       case "keyword" -> KeywordTokenizer::new;
@@ -57,11 +57,11 @@ final class Tokenizers {
     };
   }
 
-  private static int readMaxTokenLength(Parameters parameters) {
-    return parameters.getInteger("max_token_length", 255, 1, 1 << 20);
+  private static int readMaxTokenLength(JsonOptions parameters) {
+    return parameters.getInt("max_token_length", 255, 1, 1 << 20);
   }
 
-  static Supplier<Tokenizer> createStandard(Parameters parameters) {
+  static Supplier<Tokenizer> createStandard(JsonOptions parameters) {
     int maxLength = readMaxTokenLength(parameters);
     return () -> {
       StandardTokenizer tokenizer = new StandardTokenizer();
@@ -70,13 +70,13 @@ final class Tokenizers {
     };
   }
 
-  static Supplier<Tokenizer> createPattern(Parameters parameters) {
+  static Supplier<Tokenizer> createPattern(JsonOptions parameters) {
     Pattern pattern = Patterns.compile(parameters.getString("pattern", "\\W+"), parameters);
-    int group = parameters.getInteger("group", -1, -1, pattern.matcher("").groupCount());
+    int group = parameters.getInt("group", -1, -1, pattern.matcher("").groupCount());
     return () -> new PatternTokenizer(pattern, group);
   }
 
-  private static Supplier<Tokenizer> createNgram(Parameters parameters, int maxDifference) {
+  private static Supplier<Tokenizer> createNgram(JsonOptions parameters, int maxDifference) {
     GramSizes sizes = GramSizes.read(parameters, maxDifference);
     IntPredicate isTokenCharacter = readTokenCharacters(parameters);
     return () ->
@@ -88,7 +88,7 @@ final class Tokenizers {
         };
   }
 
-  private static Supplier<Tokenizer> createEdgeNgram(Parameters parameters) {
+  private static Supplier<Tokenizer> createEdgeNgram(JsonOptions parameters) {
     GramSizes sizes = GramSizes.read(parameters, GramSizes.MAX_SIZE);
     IntPredicate isTokenCharacter = readTokenCharacters(parameters);
     return () ->
@@ -100,16 +100,16 @@ final class Tokenizers {
         };
   }
 
-  private static Supplier<Tokenizer> createPathHierarchy(Parameters parameters) {
+  private static Supplier<Tokenizer> createPathHierarchy(JsonOptions parameters) {
     char delimiter = readCharacter(parameters, "delimiter", '/');
     char replacement = readCharacter(parameters, "replacement", delimiter);
-    int skipCount = parameters.getInteger("skip", 0, 0, 1024);
+    int skipCount = parameters.getInt("skip", 0, 0, 1024);
     return parameters.getBoolean("reverse", false)
         ? () -> new ReversePathHierarchyTokenizer(delimiter, replacement, skipCount)
         : () -> new PathHierarchyTokenizer(delimiter, replacement, skipCount);
   }
 
-  private static char readCharacter(Parameters parameters, String key, char defaultValue) {
+  private static char readCharacter(JsonOptions parameters, String key, char defaultValue) {
     String text = parameters.getString(key, String.valueOf(defaultValue));
     if (text.length() != 1) {
       throw parameters.createValueError(key, "one character");
@@ -117,13 +117,13 @@ final class Tokenizers {
     return text.charAt(0);
   }
 
-  private static IntPredicate readTokenCharacters(Parameters parameters) {
+  private static IntPredicate readTokenCharacters(JsonOptions parameters) {
     return parameters.getStrings("token_chars").isEmpty()
         ? _ -> true
         : readCharacterClasses(parameters, "token_chars");
   }
 
-  private static IntPredicate readCharacterClasses(Parameters parameters, String key) {
+  private static IntPredicate readCharacterClasses(JsonOptions parameters, String key) {
     List<IntPredicate> classes =
         parameters.getStrings(key).stream()
             .map(name -> parseCharacterClass(name, parameters))
@@ -138,7 +138,7 @@ final class Tokenizers {
     };
   }
 
-  private static IntPredicate parseCharacterClass(String name, Parameters parameters) {
+  private static IntPredicate parseCharacterClass(String name, JsonOptions parameters) {
     return switch (name) {
       case "letter" -> Character::isLetter;
       case "digit" -> Character::isDigit;

@@ -11,7 +11,7 @@ import static org.apache.lucene.analysis.miscellaneous.WordDelimiterGraphFilter.
 import static org.apache.lucene.analysis.miscellaneous.WordDelimiterGraphFilter.SPLIT_ON_NUMERICS;
 import static org.apache.lucene.analysis.miscellaneous.WordDelimiterGraphFilter.STEM_ENGLISH_POSSESSIVE;
 
-import io.cedarline.search.parameter.Parameters;
+import io.cedarline.search.parse.JsonOptions;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.apache.lucene.analysis.CharArraySet;
@@ -39,7 +39,7 @@ final class WordDelimiters {
 
   private WordDelimiters() {}
 
-  static UnaryOperator<TokenStream> create(Parameters parameters, boolean keepsGraph) {
+  static UnaryOperator<TokenStream> create(JsonOptions parameters, boolean keepsGraph) {
     int flags =
         FLAGS.stream()
             .filter(flag -> parameters.getBoolean(flag.key(), flag.defaultValue()))

@@ -2,7 +2,7 @@ package io.cedarline.search.mapping;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.LongNode;
-import io.cedarline.search.parameter.Parameters;
+import io.cedarline.search.parse.JsonOptions;
 import java.util.Arrays;
 import java.util.stream.LongStream;
 import org.apache.lucene.document.Field;
@@ -17,7 +17,7 @@ import org.apache.lucene.util.BytesRef;
 
 /** A boolean, encoded as 0 or 1. It is indexed as a term, since postings skip and points do not. */
 public final class BooleanFieldType extends NumericFieldType {
-  BooleanFieldType(String name, Parameters parameters) {
+  BooleanFieldType(String name, JsonOptions parameters) {
     super(name, parameters);
   }
 

@@ -3,7 +3,7 @@ package io.cedarline.search.mapping;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.LongNode;
 import io.cedarline.search.date.DateFormat;
-import io.cedarline.search.parameter.Parameters;
+import io.cedarline.search.parse.JsonOptions;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.Objects;
@@ -12,7 +12,7 @@ import java.util.Objects;
 public final class DateFieldType extends NumericFieldType {
   private final DateFormat format;
 
-  DateFieldType(String name, Parameters parameters) {
+  DateFieldType(String name, JsonOptions parameters) {
     super(name, parameters);
     String pattern = parameters.findString("format");
     format = pattern == null ? DateFormat.DEFAULT : DateFormat.of(pattern);

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.common.json.Json;
 import io.cedarline.search.date.DateFormat;
-import io.cedarline.search.parameter.Parameters;
+import io.cedarline.search.parse.JsonOptions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +27,7 @@ final class DynamicRules {
   private final boolean detectsDates;
   private final boolean detectsNumbers;
 
-  DynamicRules(Parameters root) {
+  DynamicRules(JsonOptions root) {
     detectsDates = root.getBoolean("date_detection", true);
     detectsNumbers = root.getBoolean("numeric_detection", false);
     dateFormats =

@@ -7,7 +7,7 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.json.Json;
 import io.cedarline.common.text.Wildcards;
-import io.cedarline.search.parameter.Parameters;
+import io.cedarline.search.parse.JsonOptions;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -27,8 +27,8 @@ record DynamicTemplate(
       Set.of(ANY_TYPE, "object", "string", "long", "double", "boolean", "date");
 
   static DynamicTemplate parse(String name, JsonNode definition) {
-    Parameters parameters =
-        new Parameters(definition, ErrorType.MAPPER_PARSING, "dynamic template [" + name + "]");
+    JsonOptions parameters =
+        new JsonOptions("dynamic template " + name, definition, ErrorType.MAPPER_PARSING);
     String matchedType = parameters.getString("match_mapping_type", ANY_TYPE);
     if (!DETECTED_TYPES.contains(matchedType)) {
       throw parameters.createError("unknown [match_mapping_type] [" + matchedType + "]");
@@ -43,18 +43,18 @@ record DynamicTemplate(
             readFilter(parameters, "match", "unmatch"),
             readFilter(parameters, "path_match", "path_unmatch"),
             mapping);
-    parameters.rejectUnread();
+    parameters.rejectUnreadKeys();
     return template;
   }
 
   private static Predicate<String> readFilter(
-      Parameters parameters, String includeKey, String excludeKey) {
+      JsonOptions parameters, String includeKey, String excludeKey) {
     return readPattern(parameters, includeKey, true)
         .and(readPattern(parameters, excludeKey, false).negate());
   }
 
   private static Predicate<String> readPattern(
-      Parameters parameters, String key, boolean defaultResult) {
+      JsonOptions parameters, String key, boolean defaultResult) {
     boolean isRegex =
         parameters.getChoice("match_pattern", "simple", Map.of("simple", false, "regex", true));
     String pattern = parameters.findString(key);

@@ -3,7 +3,7 @@ package io.cedarline.search.mapping;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
-import io.cedarline.search.parameter.Parameters;
+import io.cedarline.search.parse.JsonOptions;
 import java.util.List;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.ConstantScoreQuery;
@@ -23,7 +23,7 @@ public abstract sealed class FieldType
   private final boolean indexed;
   private final boolean hasDocValues;
 
-  FieldType(String name, Parameters parameters, boolean supportsDocValues) {
+  FieldType(String name, JsonOptions parameters, boolean supportsDocValues) {
     this.name = name;
     typeName = parameters.requireString("type");
     indexed = parameters.getBoolean("index", true);

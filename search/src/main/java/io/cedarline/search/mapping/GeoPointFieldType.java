@@ -2,7 +2,7 @@ package io.cedarline.search.mapping;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.common.error.CedarlineException;
-import io.cedarline.search.parameter.Parameters;
+import io.cedarline.search.parse.JsonOptions;
 import java.util.List;
 import java.util.function.Supplier;
 import org.apache.lucene.document.LatLonDocValuesField;
@@ -16,7 +16,7 @@ public final class GeoPointFieldType extends FieldType {
   private final @Nullable JsonNode nullValue;
   private final boolean ignoresMalformed;
 
-  GeoPointFieldType(String name, Parameters parameters) {
+  GeoPointFieldType(String name, JsonOptions parameters) {
     super(name, parameters, true);
     nullValue = parameters.find("null_value");
     ignoresMalformed = parameters.getBoolean("ignore_malformed", false);

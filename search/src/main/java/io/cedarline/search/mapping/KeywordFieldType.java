@@ -2,7 +2,7 @@ package io.cedarline.search.mapping;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.search.analysis.IndexAnalyzers;
-import io.cedarline.search.parameter.Parameters;
+import io.cedarline.search.parse.JsonOptions;
 import java.util.Map;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.core.KeywordAnalyzer;
@@ -25,12 +25,12 @@ public final class KeywordFieldType extends StringFieldType {
   private final int ignoreAbove;
   private final IndexableFieldType luceneType;
 
-  KeywordFieldType(String name, Parameters parameters, IndexAnalyzers analyzers) {
+  KeywordFieldType(String name, JsonOptions parameters, IndexAnalyzers analyzers) {
     super(name, parameters, true);
     String normalizerName = parameters.findString("normalizer");
     normalizer = normalizerName == null ? null : analyzers.getNormalizer(normalizerName);
     nullValue = parameters.findScalar("null_value");
-    ignoreAbove = parameters.getInteger("ignore_above", Integer.MAX_VALUE, 0, Integer.MAX_VALUE);
+    ignoreAbove = parameters.getInt("ignore_above", Integer.MAX_VALUE, 0, Integer.MAX_VALUE);
     luceneType =
         createLuceneType(
             parameters.getChoice("index_options", "docs", INDEX_OPTIONS),

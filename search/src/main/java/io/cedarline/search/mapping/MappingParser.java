@@ -7,7 +7,7 @@ import io.cedarline.search.analysis.IndexAnalyzers;
 import io.cedarline.search.mapping.MappingNode.DynamicMode;
 import io.cedarline.search.mapping.MappingNode.FieldMapping;
 import io.cedarline.search.mapping.MappingNode.ObjectMapping;
-import io.cedarline.search.parameter.Parameters;
+import io.cedarline.search.parse.JsonOptions;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,20 +26,20 @@ final class MappingParser {
   }
 
   MappingNode parseNode(String path, JsonNode definition) {
-    Parameters parameters = createParameters(path, definition);
+    JsonOptions parameters = createParameters(path, definition);
     MappingNode node =
         parameters.getString("type", "object").equals("object")
             ? parseObject(path + ".", parameters)
             : parseField(path, parameters);
-    parameters.rejectUnread();
+    parameters.rejectUnreadKeys();
     return node;
   }
 
-  private static Parameters createParameters(String path, JsonNode definition) {
-    return new Parameters(definition, ErrorType.MAPPER_PARSING, "mapping of field [" + path + "]");
+  private static JsonOptions createParameters(String path, JsonNode definition) {
+    return new JsonOptions("field " + path, definition, ErrorType.MAPPER_PARSING);
   }
 
-  ObjectMapping parseObject(String prefix, Parameters parameters) {
+  ObjectMapping parseObject(String prefix, JsonOptions parameters) {
     Map<String, MappingNode> children = new LinkedHashMap<>();
     for (Map.Entry<String, JsonNode> property : parameters.getEntries("properties")) {
       children.put(property.getKey(), parseNode(prefix + property.getKey(), property.getValue()));
@@ -51,14 +51,14 @@ final class MappingParser {
     return new ObjectMapping(prefix, parameters.getBoolean("enabled", true), dynamicMode, children);
   }
 
-  private FieldMapping parseField(String path, Parameters parameters) {
+  private FieldMapping parseField(String path, JsonOptions parameters) {
     FieldType type = parseType(path, parameters);
     List<FieldType> multiFields = new ArrayList<>();
     for (Map.Entry<String, JsonNode> entry : parameters.getEntries("fields")) {
       String multiFieldPath = path + "." + entry.getKey();
-      Parameters multiFieldParameters = createParameters(multiFieldPath, entry.getValue());
+      JsonOptions multiFieldParameters = createParameters(multiFieldPath, entry.getValue());
       multiFields.add(parseType(multiFieldPath, multiFieldParameters));
-      multiFieldParameters.rejectUnread();
+      multiFieldParameters.rejectUnreadKeys();
     }
     List<String> copyTargets = parameters.getStrings("copy_to");
     if (copyTargets.size() > MAX_COPY_TARGETS) {
@@ -67,7 +67,7 @@ final class MappingParser {
     return new FieldMapping(type, List.copyOf(multiFields), copyTargets);
   }
 
-  private FieldType parseType(String path, Parameters parameters) {
+  private FieldType parseType(String path, JsonOptions parameters) {
     String typeName = parameters.requireString("type");
     FieldType type =
         switch (typeName) {
@@ -88,7 +88,7 @@ final class MappingParser {
     return type;
   }
 
-  private static void validateNullValue(FieldType type, Parameters parameters) {
+  private static void validateNullValue(FieldType type, JsonOptions parameters) {
     JsonNode nullValue = type.getNullValue();
     if (nullValue == null) {
       return;

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.search.mapping.NumberEncoding.FloatingPoint;
 import io.cedarline.search.mapping.NumberEncoding.Integral;
 import io.cedarline.search.mapping.NumberEncoding.Scaled;
-import io.cedarline.search.parameter.Parameters;
+import io.cedarline.search.parse.JsonOptions;
 import java.math.BigDecimal;
 import org.jspecify.annotations.Nullable;
 
@@ -16,14 +16,14 @@ public final class NumberFieldType extends NumericFieldType {
   private final NumberEncoding encoding;
   private final boolean coerces;
 
-  private NumberFieldType(String name, Parameters parameters, NumberEncoding encoding) {
+  private NumberFieldType(String name, JsonOptions parameters, NumberEncoding encoding) {
     super(name, parameters);
     this.encoding = encoding;
     coerces = parameters.getBoolean("coerce", true);
   }
 
   /** Returns null if {@code type} is not a number type. */
-  static @Nullable NumberFieldType create(String name, String type, Parameters parameters) {
+  static @Nullable NumberFieldType create(String name, String type, JsonOptions parameters) {
     NumberEncoding encoding =
         switch (type) {
           case "long" -> Integral.LONG;
@@ -39,7 +39,7 @@ public final class NumberFieldType extends NumericFieldType {
     return encoding == null ? null : new NumberFieldType(name, parameters, encoding);
   }
 
-  private static BigDecimal readScalingFactor(Parameters parameters) {
+  private static BigDecimal readScalingFactor(JsonOptions parameters) {
     double factor = parameters.getDouble("scaling_factor", 0);
     if (factor <= 0) {
       throw parameters.createValueError("scaling_factor", "a positive number");

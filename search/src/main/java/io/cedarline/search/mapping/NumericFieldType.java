@@ -2,7 +2,7 @@ package io.cedarline.search.mapping;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.common.error.CedarlineException;
-import io.cedarline.search.parameter.Parameters;
+import io.cedarline.search.parse.JsonOptions;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.apache.lucene.document.LongPoint;
@@ -25,7 +25,7 @@ public abstract sealed class NumericFieldType extends FieldType
   private final @Nullable JsonNode nullValue;
   private final boolean ignoresMalformed;
 
-  NumericFieldType(String name, Parameters parameters) {
+  NumericFieldType(String name, JsonOptions parameters) {
     super(name, parameters, true);
     nullValue = parameters.findScalar("null_value");
     ignoresMalformed = parameters.getBoolean("ignore_malformed", false);

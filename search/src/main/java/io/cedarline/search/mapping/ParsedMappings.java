@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.search.mapping.MappingNode.FieldMapping;
 import io.cedarline.search.mapping.MappingNode.ObjectMapping;
-import io.cedarline.search.parameter.Parameters;
+import io.cedarline.search.parse.JsonOptions;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
@@ -17,8 +17,8 @@ record ParsedMappings(
     ObjectMapping root, DynamicRules dynamicRules, NavigableMap<String, FieldType> fields) {
 
   static ParsedMappings parse(JsonNode canonicalMappings, MappingParser parser) {
-    Parameters parameters =
-        new Parameters(canonicalMappings, ErrorType.MAPPER_PARSING, "[mappings]");
+    JsonOptions parameters =
+        new JsonOptions("mappings", canonicalMappings, ErrorType.MAPPER_PARSING);
     ObjectMapping root = parser.parseObject("", parameters);
     DynamicRules dynamicRules = new DynamicRules(parameters);
     // The contents of _meta are the user's; they are only stored.
@@ -28,7 +28,7 @@ record ParsedMappings(
         throw parameters.createError("[_source] supports only {\"enabled\": true}");
       }
     }
-    parameters.rejectUnread();
+    parameters.rejectUnreadKeys();
     NavigableMap<String, FieldType> fields = new TreeMap<>();
     addFields(root, fields);
     return new ParsedMappings(root, dynamicRules, fields);

@@ -1,7 +1,7 @@
 package io.cedarline.search.mapping;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.cedarline.search.parameter.Parameters;
+import io.cedarline.search.parse.JsonOptions;
 import java.util.List;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.document.SortedSetDocValuesField;
@@ -21,7 +21,7 @@ public abstract sealed class StringFieldType extends FieldType
   /** Bounds the automaton of a range query, which has a state for each byte of a bound. */
   private static final int MAX_BOUND_BYTES = 1000;
 
-  StringFieldType(String name, Parameters parameters, boolean supportsDocValues) {
+  StringFieldType(String name, JsonOptions parameters, boolean supportsDocValues) {
     super(name, parameters, supportsDocValues);
   }
 

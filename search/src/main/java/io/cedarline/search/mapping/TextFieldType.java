@@ -2,7 +2,7 @@ package io.cedarline.search.mapping;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.search.analysis.IndexAnalyzers;
-import io.cedarline.search.parameter.Parameters;
+import io.cedarline.search.parse.JsonOptions;
 import java.util.Map;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.index.IndexOptions;
@@ -26,7 +26,7 @@ public final class TextFieldType extends StringFieldType {
   private final int positionGap;
   private final IndexableFieldType luceneType;
 
-  TextFieldType(String name, Parameters parameters, IndexAnalyzers analyzers) {
+  TextFieldType(String name, JsonOptions parameters, IndexAnalyzers analyzers) {
     super(name, parameters, false);
     String defaultSearchName = analyzers.isDefined("default_search") ? "default_search" : "default";
     String searchName =
@@ -36,7 +36,7 @@ public final class TextFieldType extends StringFieldType {
     searchAnalyzer = analyzers.getAnalyzer(searchName);
     searchQuoteAnalyzer =
         analyzers.getAnalyzer(parameters.getString("search_quote_analyzer", searchName));
-    positionGap = parameters.getInteger("position_increment_gap", 100, 0, 1_000_000);
+    positionGap = parameters.getInt("position_increment_gap", 100, 0, 1_000_000);
     luceneType =
         createLuceneType(
             parameters.getChoice("index_options", "positions", INDEX_OPTIONS),

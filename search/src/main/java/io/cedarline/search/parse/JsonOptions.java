@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -93,6 +94,20 @@ public final class JsonOptions {
     return text == null ? null : parser.apply(text);
   }
 
+  public String getString(String key, String defaultValue) {
+    String text = findString(key);
+    return text == null ? defaultValue : text;
+  }
+
+  /** Returns the entry of {@code choices} that the value of {@code key} names. */
+  public <T> T getChoice(String key, String defaultName, Map<String, T> choices) {
+    T choice = choices.get(getString(key, defaultName));
+    if (choice == null) {
+      throw createValueError(key, "one of " + new TreeSet<>(choices.keySet()));
+    }
+    return choice;
+  }
+
   public String requireString(String key) {
     return requireScalar(key).asText();
   }
@@ -106,6 +121,27 @@ public final class JsonOptions {
     return value.isArray()
         ? value.valueStream().map(parser).toList()
         : List.of(parser.apply(value));
+  }
+
+  public List<JsonNode> getList(String key) {
+    return getList(key, Function.identity());
+  }
+
+  public List<String> getStrings(String key) {
+    List<JsonNode> elements = getList(key);
+    if (elements.stream().anyMatch(element -> element.isContainerNode() || element.isNull())) {
+      throw createValueError(key, "a list of strings");
+    }
+    return elements.stream().map(JsonNode::asText).toList();
+  }
+
+  /** Returns the entries of the object under {@code key}, in order; none if it is absent. */
+  public Set<Map.Entry<String, JsonNode>> getEntries(String key) {
+    JsonNode value = find(key);
+    if (value != null && !value.isObject()) {
+      throw createValueError(key, "an object");
+    }
+    return value == null ? Set.of() : value.properties();
   }
 
   public boolean getBoolean(String key, boolean defaultValue) {
@@ -151,13 +187,17 @@ public final class JsonOptions {
 
   /** Returns an integer of at least {@code minimum}. A fraction is truncated. */
   public int getInt(String key, int defaultValue, int minimum) {
+    return getInt(key, defaultValue, minimum, Integer.MAX_VALUE);
+  }
+
+  public int getInt(String key, int defaultValue, int minimum, int maximum) {
     Double value = findDouble(key);
     if (value == null) {
       return defaultValue;
     }
-    if (value < minimum || value > Integer.MAX_VALUE) {
+    if (value < minimum || value > maximum) {
       throw createInvalidValueError(
-          key, "an integer from " + minimum + " to " + Integer.MAX_VALUE, requireString(key));
+          key, "an integer from " + minimum + " to " + maximum, requireString(key));
     }
     return value.intValue();
   }
@@ -209,6 +249,14 @@ public final class JsonOptions {
         .map(Map.Entry::getKey)
         .filter(k -> !readKeys.contains(k))
         .toList();
+  }
+
+  /** Returns an error of this object's type that quotes the value of {@code key}. */
+  public CedarlineException createValueError(String key, String expected) {
+    JsonNode value = object.path(key);
+    return createError(
+        "[%s] must be %s, found [%.256s]"
+            .formatted(key, expected, value.isTextual() ? value.asText() : value));
   }
 
   /** Returns an {@code illegal_argument_exception} for a well-formed value that is not allowed. */
