@@ -154,7 +154,7 @@
       <dependency>
         <groupId>com.dynatrace.hash4j</groupId>
         <artifactId>hash4j</artifactId>
-        <version>0.25.0</version>
+        <version>0.31.0</version>
       </dependency>
       <dependency>
         <groupId>info.picocli</groupId>

@@ -1,0 +1,33 @@
+package io.cedarline.search.aggregation;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+
+/** One parsed aggregation. Immutable. */
+sealed interface Aggregation
+    permits MetricAggregation,
+        CardinalityAggregation,
+        TermsAggregation,
+        RangeAggregation,
+        HistogramAggregation,
+        FilterAggregation,
+        FiltersAggregation {
+  Aggregator createAggregator(CollectionContext context);
+
+  /** Returns the prefix that {@code typed_keys} puts before the name. */
+  String getTypeName(RenderContext context);
+
+  /** Merges {@code partials} into {@code output}. With no partials it renders an empty result. */
+  void render(List<Partial> partials, RenderContext context, ObjectNode output);
+
+  /**
+   * Returns the number by which a parent orders its buckets, or null if there is none.
+   *
+   * @param path the rest of the order path, such as {@code ""}, {@code ".avg"} or {@code ">price"}
+   */
+  default @Nullable ToDoubleFunction<List<Partial>> findOrderValue(String path) {
+    return null;
+  }
+}

@@ -1,0 +1,47 @@
+package io.cedarline.search.aggregation;
+
+import java.io.IOException;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.search.Collector;
+import org.apache.lucene.search.LeafCollector;
+import org.apache.lucene.search.Scorable;
+import org.apache.lucene.search.ScoreMode;
+
+/**
+ * Aggregates the documents of any number of segments, one segment after another, within a memory
+ * limit. One thread owns an instance.
+ */
+public final class AggregationCollector implements Collector {
+  private final CollectionContext context;
+  private final AggregatorGroup aggregators;
+
+  AggregationCollector(AggregationGroup group, CollectionContext context) {
+    this.context = context;
+    aggregators = group.createAggregators(context);
+  }
+
+  @Override
+  public ScoreMode scoreMode() {
+    return ScoreMode.COMPLETE_NO_SCORES;
+  }
+
+  @Override
+  public LeafCollector getLeafCollector(LeafReaderContext leaf) throws IOException {
+    Aggregator.Leaf collector = aggregators.openLeaf(leaf);
+    return new LeafCollector() {
+      @Override
+      public void setScorer(Scorable scorer) {}
+
+      @Override
+      public void collect(int doc) throws IOException {
+        collector.collect(doc, 0);
+      }
+    };
+  }
+
+  /** Returns the partial result, for {@link Aggregations#render}. */
+  public byte[] finish() {
+    return NodeResult.CODEC.encode(
+        new NodeResult(context.getFields(), aggregators.buildPartials(0)));
+  }
+}

@@ -1,0 +1,55 @@
+package io.cedarline.search.aggregation;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Sibling aggregations, in request order. */
+record AggregationGroup(List<Member> members) {
+  static final AggregationGroup EMPTY = new AggregationGroup(List.of());
+
+  record Member(String name, @Nullable JsonNode meta, Aggregation aggregation) {}
+
+  AggregatorGroup createAggregators(CollectionContext context) {
+    return new AggregatorGroup(
+        members.stream().map(member -> member.aggregation().createAggregator(context)).toList());
+  }
+
+  /** Each of {@code results} holds one partial for each member. */
+  void render(List<List<Partial>> results, RenderContext context, ObjectNode output) {
+    for (int i = 0; i < members.size(); i++) {
+      Member member = members.get(i);
+      context.countObject();
+      String prefix =
+          context.usesTypedKeys() ? member.aggregation().getTypeName(context) + "#" : "";
+      ObjectNode memberOutput = output.putObject(prefix + member.name());
+      if (member.meta() != null) {
+        memberOutput.set("meta", member.meta());
+      }
+      member.aggregation().render(selectMember(results, i), context, memberOutput);
+    }
+  }
+
+  static List<Partial> selectMember(List<List<Partial>> results, int memberIndex) {
+    return results.stream().map(result -> result.get(memberIndex)).toList();
+  }
+
+  /** Resolves an order path that starts with a member's name, or returns null. */
+  @Nullable ToDoubleFunction<IntFunction<List<Partial>>> findOrderValue(String path) {
+    for (int i = 0; i < members.size(); i++) {
+      Member member = members.get(i);
+      ToDoubleFunction<List<Partial>> value =
+          path.startsWith(member.name())
+              ? member.aggregation().findOrderValue(path.substring(member.name().length()))
+              : null;
+      if (value != null) {
+        int memberIndex = i;
+        return partialsByMember -> value.applyAsDouble(partialsByMember.apply(memberIndex));
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,85 @@
+package io.cedarline.search.aggregation;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cedarline.search.aggregation.AggregationGroup.Member;
+import io.cedarline.search.parse.JsonOptions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Parses one request's aggregations. One thread owns an instance. */
+final class AggregationParser {
+  private static final Set<String> COMMON_KEYS = Set.of("aggs", "aggregations", "meta");
+
+  private int aggregationCount;
+
+  AggregationGroup parseGroup(JsonNode definitions) {
+    JsonOptions group = new JsonOptions("aggregations", definitions);
+    List<Member> members = new ArrayList<>();
+    for (Map.Entry<String, JsonNode> entry : definitions.properties()) {
+      if (!entry.getKey().matches("[^\\[\\]>]{1,255}")) {
+        throw group.createError(
+            "name [%.256s] must have 1 to 255 characters, none of them '[', ']' or '>'"
+                .formatted(entry.getKey()));
+      }
+      if (++aggregationCount > AggregationLimits.MAX_AGGREGATIONS) {
+        throw group.createError("exceed the limit of " + AggregationLimits.MAX_AGGREGATIONS);
+      }
+      members.add(parseMember(entry.getKey(), entry.getValue()));
+    }
+    return new AggregationGroup(List.copyOf(members));
+  }
+
+  private Member parseMember(String name, JsonNode definition) {
+    JsonOptions options = new JsonOptions("aggregation " + name, definition);
+    List<String> types =
+        definition
+            .propertyStream()
+            .map(Map.Entry::getKey)
+            .filter(key -> !COMMON_KEYS.contains(key))
+            .toList();
+    if (types.size() != 1) {
+      throw options.createError("requires exactly one aggregation type, found " + types);
+    }
+    String type = types.getFirst();
+    JsonNode childDefinitions = options.find(definition.has("aggs") ? "aggs" : "aggregations");
+    AggregationGroup children =
+        childDefinitions == null ? AggregationGroup.EMPTY : parseGroup(childDefinitions);
+    Aggregation aggregation =
+        type.equals("filter")
+            ? new FilterAggregation(type, options.require(type), children)
+            : parseBody(name, type, options.require(type), children);
+    boolean isMetric =
+        aggregation instanceof MetricAggregation || aggregation instanceof CardinalityAggregation;
+    if (isMetric && !children.members().isEmpty()) {
+      throw options.createError("of type [" + type + "] cannot have sub-aggregations");
+    }
+    JsonNode meta = options.getEntries("meta").isEmpty() ? null : options.require("meta");
+    options.rejectUnreadKeys();
+    return new Member(name, meta, aggregation);
+  }
+
+  private static Aggregation parseBody(
+      String name, String type, JsonNode body, AggregationGroup children) {
+    JsonOptions options = new JsonOptions(type + " aggregation " + name, body);
+    // A script replaces the field, so without this check the error would name only [field].
+    if (body.has("script")) {
+      throw options.createError("does not support [script]");
+    }
+    Aggregation aggregation =
+        switch (type) {
+          case "terms" -> TermsAggregation.parse(options, children);
+          case "range", "date_range" -> RangeAggregation.parse(type, options, children);
+          case "histogram", "date_histogram" -> HistogramAggregation.parse(type, options, children);
+          case "filters" -> FiltersAggregation.parse(options, children);
+          case "missing" -> FilterAggregation.parseMissing(options, children);
+          case "stats", "min", "max", "sum", "avg", "value_count" ->
+              new MetricAggregation(type, ValueOptions.parse(type, options));
+          case "cardinality" -> CardinalityAggregation.parse(options);
+          default -> throw options.createError("has the unsupported type [" + type + "]");
+        };
+    options.rejectUnreadKeys();
+    return aggregation;
+  }
+}

@@ -1,0 +1,73 @@
+package io.cedarline.search.aggregation;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.search.aggregation.Partial.DistinctValues;
+import io.cedarline.search.parse.JsonOptions;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.ToDoubleFunction;
+import org.apache.lucene.index.LeafReaderContext;
+import org.jspecify.annotations.Nullable;
+
+/** {@code cardinality}: the number of distinct values, exact up to {@code threshold}. */
+record CardinalityAggregation(ValueOptions values, int threshold) implements Aggregation {
+  private static final int MAX_THRESHOLD = 40_000;
+  private static final int BYTES_PER_COUNTER = 160;
+  private static final Hasher64 HASHER = Hashing.komihash5_0();
+
+  static CardinalityAggregation parse(JsonOptions options) {
+    int threshold = Math.min(options.getInt("precision_threshold", 3000, 0), MAX_THRESHOLD);
+    return new CardinalityAggregation(ValueOptions.parse("cardinality", options), threshold);
+  }
+
+  @Override
+  public Aggregator createAggregator(CollectionContext context) {
+    ValueSource source = new ValueSource(values, context);
+    OwnerStates<DistinctCounter> counters =
+        new OwnerStates<>(
+            context,
+            BYTES_PER_COUNTER,
+            () -> new DistinctCounter(threshold, context::reserveBytes));
+    return new Aggregator() {
+      @Override
+      public Leaf openLeaf(LeafReaderContext leaf) throws IOException {
+        ValueSource.Values codes =
+            source.openCodes(
+                leaf, term -> HASHER.hashBytesToLong(term.bytes, term.offset, term.length));
+        return (doc, owner) -> {
+          for (int i = codes.advance(doc); i > 0; i--) {
+            counters.getOrCreate(owner).add(HASHER.hashLongToLong(codes.nextCode()));
+          }
+        };
+      }
+
+      @Override
+      public Partial buildPartial(int owner) {
+        return counters.getOrCreate(owner).toPartial();
+      }
+    };
+  }
+
+  @Override
+  public String getTypeName(RenderContext context) {
+    return "cardinality";
+  }
+
+  @Override
+  public void render(List<Partial> partials, RenderContext context, ObjectNode output) {
+    output.put("value", countDistinct(partials));
+  }
+
+  private long countDistinct(List<Partial> partials) {
+    DistinctCounter counter = new DistinctCounter(threshold, _ -> {});
+    Partial.castAll(partials, DistinctValues.class).forEach(counter::addAll);
+    return counter.getCount();
+  }
+
+  @Override
+  public @Nullable ToDoubleFunction<List<Partial>> findOrderValue(String path) {
+    return path.matches("(\\.value)?") ? partials -> (double) countDistinct(partials) : null;
+  }
+}

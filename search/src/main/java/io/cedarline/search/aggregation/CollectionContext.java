@@ -1,0 +1,57 @@
+package io.cedarline.search.aggregation;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cedarline.search.mapping.FieldType;
+import io.cedarline.search.mapping.IndexSchema;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.apache.lucene.search.Query;
+import org.jspecify.annotations.Nullable;
+
+/** What the aggregators of one collector share. The collecting thread owns it. */
+final class CollectionContext {
+  private final IndexSchema schema;
+  private final long nowMillis;
+  private final Function<JsonNode, Query> queryParser;
+  private final Map<String, FieldSummary> fields = new TreeMap<>();
+  private long reservedBytes;
+
+  CollectionContext(IndexSchema schema, long nowMillis, Function<JsonNode, Query> queryParser) {
+    this.schema = schema;
+    this.nowMillis = nowMillis;
+    this.queryParser = queryParser;
+  }
+
+  /** Returns a field with doc values, or null if it is unmapped, and records it for the result. */
+  @Nullable FieldType resolveField(String name) {
+    FieldType type = schema.findField(name);
+    if (type != null) {
+      type.requireDocValues();
+      fields.put(name, FieldSummary.of(type));
+    }
+    return type;
+  }
+
+  List<FieldSummary> getFields() {
+    return List.copyOf(fields.values());
+  }
+
+  long getNowMillis() {
+    return nowMillis;
+  }
+
+  Query parseQuery(JsonNode query) {
+    return queryParser.apply(query);
+  }
+
+  /** Accounts for memory before it is allocated, and throws at the limit. */
+  void reserveBytes(long byteCount) {
+    reservedBytes += byteCount;
+    if (reservedBytes > AggregationLimits.MAX_COLLECTOR_BYTES) {
+      throw AggregationLimits.createError(
+          AggregationLimits.MAX_COLLECTOR_BYTES, "bytes of memory on one node");
+    }
+  }
+}

@@ -1,0 +1,38 @@
+package io.cedarline.search.aggregation;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.search.parse.JsonOptions;
+import org.apache.lucene.util.NumericUtils;
+
+/** Buckets of equal width. A code is the sortable form of the bucket's index, as a double. */
+record NumberRounding(double interval, double offset) implements Rounding {
+  static NumberRounding parse(JsonOptions options) {
+    double interval = options.getDouble("interval", 0);
+    if (interval <= 0) {
+      throw options.createInvalidValueError("interval", "a positive number", interval);
+    }
+    return new NumberRounding(interval, options.getDouble("offset", 0));
+  }
+
+  @Override
+  public long findBucket(double value) {
+    return NumericUtils.doubleToSortableLong(Math.floor((value - offset) / interval) + 0.0);
+  }
+
+  @Override
+  public long getNextBucket(long code) {
+    // Beyond 2^53, adding one does not change a double; the next code is then the next index.
+    long next = NumericUtils.doubleToSortableLong(NumericUtils.sortableLongToDouble(code) + 1);
+    return Math.max(next, code + 1);
+  }
+
+  @Override
+  public double getStart(long code) {
+    return NumericUtils.sortableLongToDouble(code) * interval + offset;
+  }
+
+  @Override
+  public void putKey(long code, ObjectNode output) {
+    output.put("key", getStart(code));
+  }
+}

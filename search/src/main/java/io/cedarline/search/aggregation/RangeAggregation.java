@@ -1,0 +1,131 @@
+package io.cedarline.search.aggregation;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ContainerNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.search.parse.JsonOptions;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.lucene.index.LeafReaderContext;
+import org.jspecify.annotations.Nullable;
+
+/** The range and date_range aggregations. A range includes {@code from} and excludes {@code to}. */
+record RangeAggregation(
+    String type, ValueOptions values, List<Range> ranges, boolean keyed, AggregationGroup children)
+    implements Aggregation {
+
+  record Range(@Nullable String key, @Nullable JsonNode from, @Nullable JsonNode to) {
+    static Range parse(JsonNode definition) {
+      JsonOptions options = new JsonOptions("ranges", definition);
+      Range range =
+          new Range(
+              options.findString("key"), options.findScalar("from"), options.findScalar("to"));
+      options.rejectUnreadKeys();
+      return range;
+    }
+  }
+
+  /** The bounds of the range at {@code index} in the request; an open bound is infinite. */
+  private record Bounds(int index, double from, double to) {}
+
+  static RangeAggregation parse(String type, JsonOptions options, AggregationGroup children) {
+    List<Range> ranges = options.getList("ranges", Range::parse);
+    if (ranges.isEmpty() || ranges.size() > AggregationLimits.MAX_RANGES_OR_FILTERS) {
+      throw options.createError(
+          "requires 1 to " + AggregationLimits.MAX_RANGES_OR_FILTERS + " [ranges]");
+    }
+    return new RangeAggregation(
+        type,
+        ValueOptions.parse(type, options),
+        ranges,
+        options.getBoolean("keyed", false),
+        children);
+  }
+
+  private List<Bounds> resolveBounds(ValueFormat format) {
+    return IntStream.range(0, ranges.size())
+        .mapToObj(
+            i ->
+                new Bounds(
+                    i,
+                    parseBound(ranges.get(i).from(), Double.NEGATIVE_INFINITY, format),
+                    parseBound(ranges.get(i).to(), Double.POSITIVE_INFINITY, format)))
+        .sorted(Comparator.comparingDouble(Bounds::from).thenComparingDouble(Bounds::to))
+        .toList();
+  }
+
+  private double parseBound(@Nullable JsonNode bound, double openBound, ValueFormat format) {
+    if (bound == null) {
+      return openBound;
+    }
+    return type.equals("date_range") ? format.parseValue(bound) : format.parseBound(bound);
+  }
+
+  @Override
+  public Aggregator createAggregator(CollectionContext context) {
+    ValueSource source = new ValueSource(values, context);
+    BucketTable buckets = new BucketTable(context, children);
+    Bounds[] sortedBounds = resolveBounds(source.getFormat()).toArray(Bounds[]::new);
+    return new Aggregator() {
+      @Override
+      public Leaf openLeaf(LeafReaderContext leaf) throws IOException {
+        ValueSource.Values numbers = source.openNumbers(leaf);
+        BucketTable.Leaf collector = buckets.openLeaf(leaf);
+        return (doc, owner) -> {
+          // Values ascend, so a range can match only the first value at or above its start.
+          int next = 0;
+          for (int i = numbers.advance(doc); i > 0; i--) {
+            double value = numbers.nextDouble();
+            for (; next < sortedBounds.length && sortedBounds[next].from() <= value; next++) {
+              if (value < sortedBounds[next].to()) {
+                collector.collect(doc, owner, sortedBounds[next].index());
+              }
+            }
+          }
+        };
+      }
+
+      @Override
+      public Partial buildPartial(int owner) {
+        return buckets.buildAllBuckets(owner);
+      }
+    };
+  }
+
+  @Override
+  public String getTypeName(RenderContext context) {
+    return type;
+  }
+
+  @Override
+  public void render(List<Partial> partials, RenderContext context, ObjectNode output) {
+    ValueFormat format = context.getFormat(values);
+    List<MergedBucket> merged = MergedBucket.mergeByIndex(partials, ranges.size());
+    ContainerNode<?> buckets = MergedBucket.putBuckets(output, keyed);
+    for (Bounds bounds : resolveBounds(format)) {
+      String key = ranges.get(bounds.index()).key();
+      if (key == null) {
+        key = formatBound(bounds.from(), format) + "-" + formatBound(bounds.to(), format);
+      }
+      ObjectNode bucketOutput = MergedBucket.addOutput(buckets, key);
+      if (!keyed) {
+        bucketOutput.put("key", key);
+      }
+      putBound(bucketOutput, "from", bounds.from(), format);
+      putBound(bucketOutput, "to", bounds.to(), format);
+      merged.get(bounds.index()).render(children, context, bucketOutput);
+    }
+  }
+
+  private static String formatBound(double bound, ValueFormat format) {
+    return Double.isInfinite(bound) ? "*" : format.formatLabel(bound);
+  }
+
+  private static void putBound(ObjectNode output, String name, double bound, ValueFormat format) {
+    if (Double.isFinite(bound)) {
+      format.putFormattedValue(output.put(name, bound), name, bound);
+    }
+  }
+}

@@ -1,0 +1,155 @@
+package io.cedarline.search.aggregation;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.search.aggregation.BucketKey.DoubleKey;
+import io.cedarline.search.aggregation.BucketKey.LongKey;
+import io.cedarline.search.aggregation.BucketKey.TermKey;
+import io.cedarline.search.date.DateFormat;
+import java.text.DecimalFormat;
+import java.text.DecimalFormatSymbols;
+import java.time.ZoneId;
+import java.util.Locale;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+
+/** Parses and prints the values of one aggregation. One thread owns an instance. */
+final class ValueFormat {
+  private final ValueKind kind;
+  private final ZoneId timeZone;
+  private final long nowMillis;
+  private final @Nullable DateFormat dateFormat;
+  private final @Nullable DecimalFormat decimalFormat;
+
+  /** {@code field} is null if it is unmapped. */
+  ValueFormat(ValueOptions options, @Nullable FieldSummary field, long nowMillis) {
+    kind = field == null ? options.getUnmappedKind() : field.kind();
+    timeZone = options.timeZone();
+    this.nowMillis = nowMillis;
+    if (!options.accepts(kind)) {
+      throw createError(
+          "field [%s] of type [%s] is not supported for aggregation [%s]"
+              .formatted(
+                  options.field(),
+                  kind.name().toLowerCase(Locale.ROOT),
+                  options.aggregationType()));
+    }
+    String pattern =
+        options.format() == null && field != null ? field.datePattern() : options.format();
+    // A date aggregation reads a number field as epoch milliseconds.
+    boolean isDate = kind == ValueKind.DATE || options.getUnmappedKind() == ValueKind.DATE;
+    boolean isNumber = !isDate && (kind == ValueKind.LONG || kind == ValueKind.DOUBLE);
+    if (pattern != null && field != null && !isDate && !isNumber) {
+      throw createError("field [" + options.field() + "] does not support [format]");
+    }
+    dateFormat = isDate ? createDateFormat(pattern) : null;
+    decimalFormat = isNumber && pattern != null ? createDecimalFormat(pattern) : null;
+  }
+
+  private static DateFormat createDateFormat(@Nullable String pattern) {
+    return pattern == null || pattern.equals(DateFormat.DEFAULT.getPattern())
+        ? DateFormat.DEFAULT
+        : DateFormat.of(pattern);
+  }
+
+  private static DecimalFormat createDecimalFormat(String pattern) {
+    if (pattern.length() > 255) {
+      throw createError("[format] is longer than 255 characters");
+    }
+    try {
+      return new DecimalFormat(pattern, DecimalFormatSymbols.getInstance(Locale.ROOT));
+    } catch (IllegalArgumentException _) {
+      throw createError("invalid number [format] [" + pattern + "]");
+    }
+  }
+
+  ValueKind getKind() {
+    return kind;
+  }
+
+  /** Parses a value as a document spells it. A date may use date math. */
+  double parseValue(JsonNode value) {
+    String text = value.asText();
+    if (dateFormat != null) {
+      return (double) dateFormat.parseMath(text, nowMillis, timeZone, false);
+    }
+    if (kind == ValueKind.BOOLEAN && (text.equals("true") || text.equals("false"))) {
+      return text.equals("true") ? 1 : 0;
+    }
+    try {
+      double number = Double.parseDouble(text);
+      if (Double.isFinite(number)) {
+        return number + 0.0;
+      }
+    } catch (NumberFormatException _) {
+      // Reported below, like a number that is not finite.
+    }
+    throw createError("value [%.256s] is not a finite number".formatted(text));
+  }
+
+  /** Like {@link #parseValue}, except that a JSON number is never read with the date format. */
+  double parseBound(JsonNode bound) {
+    return bound.isNumber() && Double.isFinite(bound.doubleValue())
+        ? bound.doubleValue()
+        : parseValue(bound);
+  }
+
+  BucketKey parseKey(JsonNode value) {
+    if (kind == ValueKind.KEYWORD) {
+      return new TermKey(new BytesRef(value.asText()));
+    }
+    if (kind == ValueKind.DOUBLE) {
+      return new DoubleKey(parseValue(value));
+    }
+    if (kind == ValueKind.LONG && value.isIntegralNumber() && value.canConvertToLong()) {
+      return new LongKey(value.longValue());
+    }
+    double number = parseValue(value);
+    if (number != Math.rint(number)) {
+      throw createError("value [" + number + "] is not a whole number");
+    }
+    return new LongKey((long) number);
+  }
+
+  /** Converts the key of a node on which the field has another number type, or is unmapped. */
+  BucketKey convertKey(BucketKey key) {
+    return switch (key) {
+      case TermKey(BytesRef term) when kind != ValueKind.KEYWORD ->
+          parseKey(TextNode.valueOf(term.utf8ToString()));
+      case LongKey(long value) when kind == ValueKind.DOUBLE -> new DoubleKey((double) value);
+      default -> key;
+    };
+  }
+
+  /** Returns the text of an {@code _as_string} key, or null if a number is not formatted. */
+  @Nullable String formatValue(double value) {
+    if (dateFormat != null) {
+      return dateFormat.format((long) value, timeZone);
+    }
+    if (decimalFormat != null) {
+      return decimalFormat.format(value);
+    }
+    return kind == ValueKind.BOOLEAN ? Boolean.toString(value != 0) : null;
+  }
+
+  /** Returns the formatted value, or else the number's own text. */
+  String formatLabel(double value) {
+    String text = formatValue(value);
+    return text == null ? Double.toString(value) : text;
+  }
+
+  /** Adds {@code name + "_as_string"} if the value is formatted. */
+  void putFormattedValue(ObjectNode output, String name, double value) {
+    String text = formatValue(value);
+    if (text != null) {
+      output.put(name + "_as_string", text);
+    }
+  }
+
+  private static CedarlineException createError(String reason) {
+    return new CedarlineException(ErrorType.ILLEGAL_ARGUMENT, reason);
+  }
+}

@@ -1,0 +1,178 @@
+package io.cedarline.search.aggregation;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cedarline.search.mapping.FieldType;
+import io.cedarline.search.mapping.NumericFieldType;
+import java.io.IOException;
+import java.util.function.ToLongFunction;
+import org.apache.lucene.index.DocValues;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.SortedNumericDocValues;
+import org.apache.lucene.index.SortedSetDocValues;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.NumericUtils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the values of one aggregation from doc values, with the {@code missing} value applied. The
+ * collecting thread owns an instance.
+ */
+final class ValueSource {
+  /** Looking up a term decompresses a block, so each segment caches the codes of its ordinals. */
+  private static final int MAX_CACHED_ORDINALS = 1 << 16;
+
+  /** The values of one segment. After {@link #advance}, one of the two methods reads each value. */
+  interface Values {
+    /** Returns the number of values of {@code doc}, which ascend and may repeat. */
+    int advance(int doc) throws IOException;
+
+    /**
+     * Returns a long that identifies the value in all segments: a whole number itself, the sortable
+     * bits of a double, or the code of a term.
+     */
+    long nextCode() throws IOException;
+
+    /** Returns the number; unavailable for keywords. */
+    double nextDouble() throws IOException;
+  }
+
+  private final ValueOptions options;
+  private final CollectionContext context;
+  private final @Nullable FieldType field;
+  private final ValueFormat format;
+  private final double missingNumber;
+  private int reservedCacheSize;
+
+  ValueSource(ValueOptions options, CollectionContext context) {
+    this.options = options;
+    this.context = context;
+    field = context.resolveField(options.field());
+    FieldSummary summary = field == null ? null : FieldSummary.of(field);
+    format = new ValueFormat(options, summary, context.getNowMillis());
+    JsonNode missing = options.missing();
+    missingNumber =
+        missing == null || format.getKind() == ValueKind.KEYWORD ? 0 : format.parseValue(missing);
+  }
+
+  ValueFormat getFormat() {
+    return format;
+  }
+
+  /** Opens a segment for {@link Values#nextDouble}, or only to count values. */
+  Values openNumbers(LeafReaderContext leaf) throws IOException {
+    return format.getKind() == ValueKind.KEYWORD
+        ? new TermValues(leaf, _ -> 0)
+        : new NumberValues(leaf, 0);
+  }
+
+  /**
+   * Opens a segment for {@link Values#nextCode}; {@code termEncoder} assigns the codes of terms.
+   */
+  Values openCodes(LeafReaderContext leaf, ToLongFunction<BytesRef> termEncoder)
+      throws IOException {
+    if (format.getKind() == ValueKind.KEYWORD) {
+      return new TermValues(leaf, termEncoder);
+    }
+    long missingCode = NumericUtils.doubleToSortableLong(missingNumber);
+    if (options.missing() != null
+        && format.parseKey(options.missing()) instanceof BucketKey.LongKey key) {
+      missingCode = key.value();
+    }
+    return new NumberValues(leaf, missingCode);
+  }
+
+  private int getMissingCount() {
+    return options.missing() == null ? 0 : 1;
+  }
+
+  private final class NumberValues implements Values {
+    private final SortedNumericDocValues values;
+    private final long missingCode;
+    private boolean isMissing;
+
+    NumberValues(LeafReaderContext leaf, long missingCode) throws IOException {
+      values =
+          field == null
+              ? DocValues.emptySortedNumeric()
+              : DocValues.getSortedNumeric(leaf.reader(), field.getName());
+      this.missingCode = missingCode;
+    }
+
+    @Override
+    public int advance(int doc) throws IOException {
+      isMissing = !values.advanceExact(doc);
+      return isMissing ? getMissingCount() : values.docValueCount();
+    }
+
+    @Override
+    public long nextCode() throws IOException {
+      if (isMissing) {
+        return missingCode;
+      }
+      return format.getKind() == ValueKind.DOUBLE
+          ? NumericUtils.doubleToSortableLong(nextDouble())
+          : values.nextValue();
+    }
+
+    @Override
+    public double nextDouble() throws IOException {
+      return !isMissing && field instanceof NumericFieldType type
+          ? type.decode(values.nextValue())
+          : missingNumber;
+    }
+  }
+
+  private final class TermValues implements Values {
+    private final SortedSetDocValues values;
+    private final ToLongFunction<BytesRef> termEncoder;
+    private final long missingCode;
+
+    /** A direct-mapped cache. A slot holds its ordinal plus one, so that zero is empty. */
+    private final long[] cachedOrdinals;
+
+    private final long[] cachedCodes;
+    private boolean isMissing;
+
+    TermValues(LeafReaderContext leaf, ToLongFunction<BytesRef> termEncoder) throws IOException {
+      values =
+          field == null
+              ? DocValues.emptySortedSet()
+              : DocValues.getSortedSet(leaf.reader(), field.getName());
+      this.termEncoder = termEncoder;
+      JsonNode missing = options.missing();
+      missingCode = missing == null ? 0 : termEncoder.applyAsLong(new BytesRef(missing.asText()));
+      int cacheSize = (int) Math.min(values.getValueCount(), MAX_CACHED_ORDINALS);
+      if (cacheSize > reservedCacheSize) {
+        context.reserveBytes(2L * Long.BYTES * (cacheSize - reservedCacheSize));
+        reservedCacheSize = cacheSize;
+      }
+      cachedOrdinals = new long[cacheSize];
+      cachedCodes = new long[cacheSize];
+    }
+
+    @Override
+    public int advance(int doc) throws IOException {
+      isMissing = !values.advanceExact(doc);
+      return isMissing ? getMissingCount() : values.docValueCount();
+    }
+
+    @Override
+    public long nextCode() throws IOException {
+      if (isMissing) {
+        return missingCode;
+      }
+      long ordinal = values.nextOrd();
+      int slot = (int) (ordinal & (MAX_CACHED_ORDINALS - 1));
+      if (cachedOrdinals[slot] != ordinal + 1) {
+        cachedCodes[slot] = termEncoder.applyAsLong(values.lookupOrd(ordinal));
+        cachedOrdinals[slot] = ordinal + 1;
+      }
+      return cachedCodes[slot];
+    }
+
+    @Override
+    public double nextDouble() {
+      throw new IllegalStateException("keyword field [" + options.field() + "] has no numbers");
+    }
+  }
+}
