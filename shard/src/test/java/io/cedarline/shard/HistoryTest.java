@@ -1,0 +1,97 @@
+package io.cedarline.shard;
+
+import static io.cedarline.shard.Mutations.index;
+import static io.cedarline.shard.ShardCluster.CONSUMER_UUID;
+import static io.cedarline.shard.ShardCluster.ROOT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cedarline.common.id.HashRange;
+import io.cedarline.common.id.RangePositions;
+import io.cedarline.shard.command.ShardCommand;
+import io.cedarline.shard.event.EventPage;
+import io.cedarline.shard.event.HistoryTrimmedException;
+import io.cedarline.shard.event.Origin;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class HistoryTest {
+  private final ShardCluster cluster = new ShardCluster(1, "{'index.feed.retention_bytes':'0b'}");
+
+  private void acknowledge(HashRange range, long position) {
+    cluster.execute(
+        ROOT, new ShardCommand.Acknowledge(CONSUMER_UUID, RangePositions.of(range, position)));
+  }
+
+  private long getFloorAfterTrimming() {
+    cluster.nodes.runFor(ShardCluster.CHECKPOINT_INTERVAL.multipliedBy(3));
+    return cluster.getLeader(ROOT).getFeedState().floorSequence();
+  }
+
+  @Test
+  void everyStartingPointIsFoundAcrossTermsAndControlEntries() {
+    cluster.addConsumer(Origin.CLIENT);
+    cluster.loadDocuments(45, "{}");
+    cluster.restartAll();
+    cluster.nodes.runFor(Duration.ofSeconds(20));
+    cluster.write(index("last", "k", "{}"));
+    for (long start : new long[] {44, 3, 45, 20, 0, 31, 30, 29, 9, 10}) {
+      EventPage page = cluster.nodes.awaitResult(cluster.getLeader(ROOT).readEvents(start, 12, 1 << 20));
+      long end = Math.min(start + 12, 46);
+      assertThat(page.nextSequence()).isEqualTo(end);
+      assertThat(page.events())
+          .extracting(event -> event.id().sequence())
+          .isEqualTo(LongStream.range(start, end).boxed().toList());
+    }
+  }
+
+  @Test
+  void theSlowestSliceOfAConsumerHoldsTheFloor() {
+    cluster.addConsumer(Origin.CLIENT);
+    cluster.loadDocuments(100, "{}");
+    List<HashRange> halves = HashRange.ALL.divide(2);
+    acknowledge(halves.getFirst(), 100);
+    assertThat(getFloorAfterTrimming()).isZero();
+
+    acknowledge(halves.getLast(), 55);
+    acknowledge(halves.getLast(), 10);
+    assertThat(getFloorAfterTrimming()).isEqualTo(50);
+    cluster.restartAll();
+    assertThat(cluster.readEvents(ROOT, 55)).hasSize(45);
+    CompletableFuture<?> trimmed = cluster.getLeader(ROOT).readEvents(49, 1, 1);
+    cluster.nodes.runUntil(trimmed::isDone);
+    assertThatThrownBy(trimmed::join).hasCauseInstanceOf(HistoryTrimmedException.class);
+
+    cluster.execute(ROOT, new ShardCommand.SetConsumers(2, List.of()));
+    assertThat(getFloorAfterTrimming()).isEqualTo(100);
+  }
+
+  @Test
+  void delayedConsumerSetDoesNotBringBackADeletedConsumer() {
+    cluster.execute(ROOT, new ShardCommand.SetConsumers(2, List.of()));
+    cluster.addConsumer(Origin.CLIENT);
+    assertThat(cluster.getLeader(ROOT).getFeedState().consumers()).isEmpty();
+  }
+
+  @Test
+  void acknowledgementBeyondTheLogIsRefused() {
+    cluster.addConsumer(Origin.CLIENT);
+    cluster.loadDocuments(3, "{}");
+    assertThatThrownBy(() -> acknowledge(HashRange.ALL, 4)).hasMessageContaining("ends at 3");
+  }
+
+  @Test
+  void replicaThatMissedTrimmedEntriesCatchesUpByCopy() {
+    var follower = cluster.getFollowerNode(ROOT);
+    follower.kill();
+    List<String> ids = cluster.loadDocuments(500, "{'price':1}");
+    assertThat(getFloorAfterTrimming()).isEqualTo(500);
+    cluster.nodes.startAll();
+    cluster.awaitSearchableIds(1, ids);
+    assertThat(cluster.getSource(follower.getFactory().getReplicas().getFirst(), "d7"))
+        .hasValue("{'price':1}");
+  }
+}

@@ -1,0 +1,148 @@
+package io.cedarline.shard;
+
+import static io.cedarline.shard.Mutations.describe;
+import static io.cedarline.shard.Mutations.index;
+import static io.cedarline.shard.Mutations.toBytes;
+import static io.cedarline.shard.Mutations.update;
+import static io.cedarline.shard.ShardCluster.INDEX_UUID;
+import static io.cedarline.shard.ShardCluster.ROOT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.cedarline.common.id.NodeId;
+import io.cedarline.common.id.ReplicaId;
+import io.cedarline.common.id.RoutingHash;
+import io.cedarline.replication.testing.TestNode;
+import io.cedarline.search.index.SearchIndex;
+import io.cedarline.search.index.SearchIndexId;
+import io.cedarline.search.mapping.IndexSchema;
+import io.cedarline.shard.command.ShardCommand;
+import io.cedarline.shard.event.Event;
+import io.cedarline.shard.event.EventType;
+import io.cedarline.shard.event.Origin;
+import io.cedarline.shard.host.ShardHost;
+import io.cedarline.shard.mutation.IdempotencyKey;
+import io.cedarline.shard.store.StoreChange;
+import io.cedarline.shard.store.StoredValue;
+import io.cedarline.shard.store.TableKey;
+import io.cedarline.storage.document.StoreBatch;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RepairTest {
+  private static final String SOURCE = "{'price':1}";
+
+  private final ShardCluster cluster = new ShardCluster();
+  private final List<String> ids = loadCheckpointedDocuments(cluster);
+
+  private static List<String> loadCheckpointedDocuments(ShardCluster cluster) {
+    List<String> ids = cluster.loadDocuments(50, SOURCE);
+    cluster.nodes.runFor(ShardCluster.CHECKPOINT_INTERVAL.multipliedBy(3));
+    return ids;
+  }
+
+  private void overwrite(TestNode<ShardHost> node, TableKey key, StoredValue value) {
+    StoreBatch batch = new StoreBatch();
+    new StoreChange(key, value).addTo(batch);
+    cluster.getStore(node).write(batch);
+  }
+
+  private void overwrite(TestNode<ShardHost> node, String id, String source) {
+    StoredValue value =
+        source == null ? null : new StoredValue.Live(new Document(1, 0, toBytes(source)));
+    overwrite(node, TableKey.ofDocument(INDEX_UUID, id), value);
+  }
+
+  private ShardStatus.Repair runRound(long round) {
+    cluster.execute(ROOT, new ShardCommand.StartRepair(round));
+    cluster.waitUntil(() -> cluster.getLeader(ROOT).getStatus().repair().completed());
+    return cluster.getLeader(ROOT).getStatus().repair();
+  }
+
+  @Test
+  void healthyShardLogsNoEvent() {
+    assertThat(runRound(1)).isEqualTo(new ShardStatus.Repair(1, 1, true, 0, 0));
+    assertThat(cluster.readEvents(ROOT, 50)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void changedMissingAndExtraValuesInOneStoreAreRestored(boolean damagesLeader) {
+    TestNode<ShardHost> node =
+        damagesLeader ? cluster.nodes.awaitLeader(ROOT) : cluster.getFollowerNode(ROOT);
+    overwrite(node, "d1", "{'price':666}");
+    overwrite(node, "d2", null);
+    overwrite(node, "extra", SOURCE);
+    IdempotencyKey key = new IdempotencyKey("load", 0, false);
+    overwrite(node, TableKey.ofDocument(INDEX_UUID, "d3").toOutcomeKey(key), null);
+
+    assertThat(runRound(1).repairedCount()).isEqualTo(4);
+    assertThat(cluster.readEvents(ROOT, 50))
+        .allMatch(event -> event.origin() == Origin.REPAIR)
+        .extracting(Event::documentId, Event::type)
+        .containsExactlyInAnyOrder(
+            tuple("d1", EventType.COPY), tuple("d2", EventType.COPY), tuple("extra", EventType.DELETE));
+    ShardReplica replica = node.getFactory().getReplicas().getFirst();
+    assertThat(cluster.getSource(replica, "d1")).hasValue(SOURCE);
+    assertThat(cluster.getSource(replica, "d2")).hasValue(SOURCE);
+    assertThat(cluster.getSource(replica, "extra")).isEmpty();
+    assertThat(describe(cluster.write(index("d3", "load", SOURCE)))).isEqualTo("CREATE v1 #3");
+    assertThat(runRound(2).repairedCount()).isZero();
+  }
+
+  @Test
+  void changedMissingAndExtraDocumentsInOneSearchIndexAreRestored() {
+    TestNode<ShardHost> node = cluster.getFollowerNode(ROOT);
+    node.kill();
+    cluster.getSearchStore(node).crash();
+    IndexSchema schema = IndexSchema.of(cluster.getDefinition(1));
+    try (SearchIndex index = cluster.getSearchStore(node).open(new SearchIndexId(ROOT, 1))) {
+      index.upsert(schema, "d1", RoutingHash.compute("d1"), 1, 1, toBytes("{'price':666}"));
+      index.delete("d2");
+      index.upsert(schema, "extra", RoutingHash.compute("extra"), 1, 1, toBytes(SOURCE));
+      index.commit(index.getCommittedLogIndex(), index.getCommittedUserData());
+    }
+    cluster.nodes.startAll();
+
+    assertThat(runRound(1).repairedCount()).isEqualTo(3);
+    cluster.awaitSearchableIds(1, ids);
+    assertThat(runRound(2).repairedCount()).isZero();
+  }
+
+  @Test
+  void withoutAMajorityValueRepairOnlyReports() {
+    overwrite(cluster.nodes.getNode(0), "d1", "{'price':2}");
+    overwrite(cluster.nodes.getNode(1), "d1", "{'price':3}");
+    assertThat(runRound(1)).isEqualTo(new ShardStatus.Repair(1, 1, true, 0, 1));
+    assertThat(cluster.readEvents(ROOT, 50)).isEmpty();
+  }
+
+  @Test
+  void repairNeverRevertsAConcurrentClientWrite() {
+    TestNode<ShardHost> follower = cluster.getFollowerNode(ROOT);
+    cluster.execute(ROOT, new ShardCommand.StartRepair(1));
+    int writeCount = 0;
+    while (!cluster.getLeader(ROOT).getStatus().repair().completed()) {
+      String id = ids.get(writeCount % ids.size());
+      overwrite(follower, ids.get((writeCount + 5) % ids.size()), "{'price':-1}");
+      writeCount++;
+      assertThat(describe(cluster.write(update(id, "k" + writeCount, "{'price':2}"))))
+          .startsWith("UPDATE v" + (2 + (writeCount - 1) / ids.size()) + " ");
+      cluster.nodes.runFor(Duration.ofMillis(1));
+    }
+    assertThat(writeCount).isGreaterThan(ids.size());
+  }
+
+  @Test
+  void rebuildMarkerIsLoggedOncePerReplica() {
+    ShardCommand rebuild = new ShardCommand.RecordRebuild(new ReplicaId(new NodeId("n2"), 9));
+    cluster.execute(ROOT, rebuild);
+    cluster.execute(ROOT, rebuild);
+    assertThat(cluster.readEvents(ROOT, 50))
+        .extracting(Event::origin, Event::type)
+        .containsExactly(tuple(Origin.REPAIR, EventType.MARKER));
+  }
+}

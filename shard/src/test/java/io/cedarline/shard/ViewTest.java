@@ -1,0 +1,87 @@
+package io.cedarline.shard;
+
+import static io.cedarline.shard.Mutations.index;
+import static io.cedarline.shard.Mutations.toBytes;
+import static io.cedarline.shard.ShardCluster.INDEX_UUID;
+import static io.cedarline.shard.ShardCluster.ROOT;
+import static io.cedarline.shard.ShardCluster.findSearchableIds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cedarline.common.id.HashRange;
+import io.cedarline.replication.testing.TestNode;
+import io.cedarline.search.index.SearchIndexId;
+import io.cedarline.shard.command.ShardCommand;
+import io.cedarline.shard.host.ShardHost;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ViewTest {
+  @Test
+  void writeIsSearchableOnEveryReplicaWithinTheRefreshInterval() {
+    ShardCluster cluster = new ShardCluster();
+    cluster.write(index("a", "k", "{}"));
+    cluster.nodes.runFor(Duration.ofMillis(1500));
+    for (TestNode<ShardHost> node : cluster.nodes.getNodes()) {
+      assertThat(findSearchableIds(node, 1)).hasValue(List.of("a"));
+    }
+  }
+
+  @Test
+  void viewReturnsTheSourceThatItIndexed() {
+    ShardCluster cluster = new ShardCluster();
+    cluster.write(index("a", "1", "{'price':1}"));
+    cluster.awaitSearchableIds(1, List.of("a"));
+    ShardHost host = cluster.nodes.getNode(0).getFactory();
+    try (ShardView view = host.acquireViews(INDEX_UUID, 1, HashRange.ALL).getFirst()) {
+      cluster.write(index("a", "2", "{'price':2}"));
+      cluster.nodes.runFor(Duration.ofSeconds(3));
+      assertThat(view.findDocument("a").orElseThrow().source()).isEqualTo(toBytes("{'price':1}"));
+    }
+  }
+
+  @Test
+  void isolatedReplicaStopsServingWithinTheStalenessBound() {
+    ShardCluster cluster = new ShardCluster();
+    cluster.awaitSearchableIds(1, List.of());
+    TestNode<ShardHost> leader = cluster.nodes.awaitLeader(ROOT);
+    cluster.nodes.getNetwork().isolate(leader.getId());
+    cluster.nodes.runFor(Duration.ofSeconds(5));
+    assertThat(findSearchableIds(leader, 1)).isEmpty();
+    cluster.write(index("a", "k", "{}"));
+    cluster.nodes.getNetwork().heal();
+    cluster.waitUntil(() -> findSearchableIds(leader, 1).isPresent());
+    assertThat(findSearchableIds(leader, 1)).hasValue(List.of("a"));
+  }
+
+  @Test
+  void loggedRefreshReachesAReplicaThatMissedItEvenWithoutPeriodicRefresh() {
+    ShardCluster cluster = new ShardCluster(1, "{'index.refresh_interval':'-1'}");
+    cluster.awaitSearchableIds(1, List.of());
+    cluster.write(index("a", "k", "{}"));
+    cluster.nodes.runFor(Duration.ofSeconds(60));
+    TestNode<ShardHost> follower = cluster.getFollowerNode(ROOT);
+    assertThat(findSearchableIds(follower, 1)).hasValue(List.of());
+
+    cluster.nodes.getNetwork().isolate(follower.getId());
+    cluster.execute(ROOT, new ShardCommand.Refresh());
+    cluster.nodes.runFor(Duration.ofSeconds(5));
+    cluster.nodes.getNetwork().heal();
+    cluster.nodes.runUntil(() -> findSearchableIds(follower, 1).isPresent());
+    assertThat(findSearchableIds(follower, 1)).hasValue(List.of("a"));
+  }
+
+  @Test
+  void lostSearchIndexIsRebuiltFromTheStore() {
+    ShardCluster cluster = new ShardCluster(1, "{'index.feed.retention_bytes':'0b'}");
+    List<String> ids = cluster.loadDocuments(300, "{}");
+    cluster.nodes.runFor(Duration.ofSeconds(20));
+    TestNode<ShardHost> node = cluster.getFollowerNode(ROOT);
+    node.kill();
+    cluster.getSearchStore(node).crash();
+    cluster.getSearchStore(node).delete(new SearchIndexId(ROOT, 1));
+    cluster.nodes.startAll();
+    cluster.awaitSearchableIds(1, ids);
+    assertThat(cluster.getSearchStore(node).list()).containsExactly(new SearchIndexId(ROOT, 1));
+  }
+}

@@ -1,0 +1,103 @@
+package io.cedarline.shard.log;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cedarline.common.codec.CorruptDataException;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.id.HashRange;
+import io.cedarline.common.id.RangePositions;
+import io.cedarline.common.id.ShardId;
+import io.cedarline.common.index.IndexDefinition;
+import io.cedarline.shard.Document;
+import io.cedarline.shard.command.ShardCommand;
+import io.cedarline.shard.consumer.ConsumerRegistration;
+import io.cedarline.shard.event.EventType;
+import io.cedarline.shard.event.Origin;
+import io.cedarline.shard.log.LogRecord.DocumentEvent;
+import io.cedarline.shard.mutation.Fingerprint;
+import io.cedarline.shard.mutation.IdempotencyKey;
+import io.cedarline.shard.mutation.WriteOutcome;
+import io.cedarline.shard.store.StoreChange;
+import io.cedarline.shard.store.StoredValue;
+import io.cedarline.shard.store.TableKey;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+class ShardEntryTest {
+  private static final UUID UUID_VALUE = new UUID(3, 4);
+  private static final ShardId SHARD = new ShardId(UUID_VALUE, HashRange.ALL);
+  private static final byte[] SOURCE = "{}".getBytes(UTF_8);
+  private static final RequestKey REQUEST =
+      new RequestKey(new IdempotencyKey("key", 1, false), new Fingerprint(5, 6));
+
+  private static byte[] encode(LogRecord... records) {
+    return ShardEntry.CODEC.encode(new ShardEntry(SHARD, 7, 8, 9, List.of(records)));
+  }
+
+  private static byte[] encodeEveryRecordType() {
+    ConsumerRegistration consumer =
+        new ConsumerRegistration(UUID_VALUE, "audit", List.of(Origin.EXPIRY), true);
+    return encode(
+        new DocumentEvent(Origin.CLIENT, EventType.UPDATE, "a", 2, REQUEST, true, SOURCE, SOURCE),
+        DocumentEvent.ofCopy(Origin.RESHARD, "b", new Document(1, 1, SOURCE)),
+        new LogRecord.Marker(Origin.ROLLOVER, SOURCE),
+        new LogRecord.KeyOutcome("c", REQUEST, new WriteOutcome.Failed(ErrorType.PARSING, "bad")),
+        new LogRecord.Command(new ShardCommand.SetConsumers(3, List.of(consumer))),
+        new LogRecord.Command(
+            new ShardCommand.Acknowledge(UUID_VALUE, RangePositions.of(HashRange.ALL, 4))),
+        new LogRecord.Command(
+            new ShardCommand.BeginRollover(new IndexDefinition("i", UUID_VALUE, 1, 2, "{}", "{}"))),
+        new LogRecord.Trim(1, 2),
+        new LogRecord.AdvanceTime(5),
+        new LogRecord.CopyProgress(1, 2),
+        new LogRecord.RolloverProgress(2, 3, "failure"),
+        new LogRecord.CaptureSlice(new HashRange(1, 2)),
+        new LogRecord.Restore(
+            new StoreChange(TableKey.ofDocument(UUID_VALUE, "d"), new StoredValue.Tombstone(1, 2))),
+        new LogRecord.RepairProgress(1, 2, 3));
+  }
+
+  @Test
+  void everyRecordTypeSurvivesARoundTrip() {
+    byte[] encoded = encodeEveryRecordType();
+    ShardEntry decoded = ShardEntry.CODEC.decode(encoded);
+    assertThat(decoded.records()).hasSize(14);
+    assertThat(ShardEntry.CODEC.encode(decoded)).isEqualTo(encoded);
+  }
+
+  @Test
+  void housekeepingRecordWithAnyOtherOriginByteIsCorruptOrStillNotAClientEvent() {
+    byte[] encoded = encode(DocumentEvent.ofDelete(Origin.EXPIRY, "a", 2, SOURCE));
+    int originOffset = encode().length + 1;
+    assertThat(encoded[originOffset]).isEqualTo((byte) Origin.EXPIRY.getCode());
+    for (int code : new int[] {0, Origin.CLIENT.getCode(), Origin.RESHARD.getCode(), 6, 255}) {
+      encoded[originOffset] = (byte) code;
+      assertThatThrownBy(() -> ShardEntry.CODEC.decode(encoded))
+          .isInstanceOf(CorruptDataException.class);
+    }
+  }
+
+  @Test
+  void damagedEntryDecodesOrRaisesCorruptDataException() {
+    byte[] encoded = encodeEveryRecordType();
+    SplittableRandom random = new SplittableRandom(1);
+    int rejectedCount = 0;
+    for (int i = 0; i < 50_000; i++) {
+      byte[] damaged = Arrays.copyOf(encoded, encoded.length - (i % 4 == 0 ? random.nextInt(99) : 0));
+      for (int flip = random.nextInt(1, 4); flip > 0; flip--) {
+        damaged[random.nextInt(damaged.length)] = (byte) random.nextInt();
+      }
+      try {
+        ShardEntry.CODEC.decode(damaged).getEvents();
+      } catch (CorruptDataException e) {
+        rejectedCount++;
+      }
+    }
+    assertThat(rejectedCount).isBetween(10_000, 49_000);
+  }
+}
