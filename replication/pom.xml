@@ -15,5 +15,19 @@
       <groupId>io.cedarline</groupId>
       <artifactId>cedarline-storage</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.cedarline</groupId>
+      <artifactId>cedarline-common</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.cedarline</groupId>
+      <artifactId>cedarline-storage</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -37,6 +37,12 @@ public record ReplicaStatus(
         shardId, replicaId, state, 0, null, 0, 0, null, false, List.of(), List.of());
   }
 
+  /** Returns whether {@code member} is this replica, or a follower that keeps up with it. */
+  public boolean isCurrent(ReplicaId member) {
+    return member.equals(replicaId)
+        || followers.stream().anyMatch(follower -> follower.current() && follower.replicaId().equals(member));
+  }
+
   public static ReplicaStatus read(BinaryReader input) {
     return new ReplicaStatus(
         ShardId.read(input),

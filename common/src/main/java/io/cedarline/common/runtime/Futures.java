@@ -1,5 +1,6 @@
 package io.cedarline.common.runtime;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -23,6 +24,13 @@ public final class Futures {
   public static <T> CompletableFuture<List<T>> collectAll(List<CompletableFuture<T>> futures) {
     return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
         .thenApply(_ -> futures.stream().map(CompletableFuture::join).toList());
+  }
+
+  /** Completes on {@code loop} after {@code duration}. */
+  public static CompletableFuture<Void> delay(EventLoop loop, Duration duration) {
+    CompletableFuture<Void> elapsed = new CompletableFuture<>();
+    loop.schedule(duration, () -> elapsed.complete(null));
+    return elapsed;
   }
 
   /** Completes {@code target} with the result or the unwrapped failure of {@code source}. */

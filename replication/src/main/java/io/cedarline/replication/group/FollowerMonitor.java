@@ -1,0 +1,77 @@
+package io.cedarline.replication.group;
+
+import io.cedarline.common.id.ReplicaId;
+import io.cedarline.raft.RaftNode;
+import io.cedarline.replication.FollowerStatus;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/** Derives what a leader needs to know about its followers, once per tick. The loop owns it. */
+final class FollowerMonitor {
+  /** A follower is current if it holds what was committed one to two such intervals ago. */
+  private static final int INTERVAL_TICKS = 10;
+
+  private final Replica replica;
+  private final RaftNode raft;
+  private final ReplicaListener listener;
+  private long tickCount;
+  private long commitIndexAtIntervalStart;
+  private long requiredIndex;
+  private long lowestUsableDiskBytes = Long.MAX_VALUE;
+
+  FollowerMonitor(Replica replica, RaftNode raft, ReplicaListener listener) {
+    this.replica = replica;
+    this.raft = raft;
+    this.listener = listener;
+  }
+
+  void tick() {
+    boolean isIntervalStart = tickCount++ % INTERVAL_TICKS == 0;
+    if (isIntervalStart) {
+      requiredIndex = commitIndexAtIntervalStart;
+      commitIndexAtIntervalStart = raft.getCommitIndex();
+    }
+    lowestUsableDiskBytes = Long.MAX_VALUE;
+    for (var follower : raft.getFollowerStatuses()) {
+      if (follower.active() && replica.getMembership().isVoter(follower.replica())) {
+        long usableBytes = listener.getUsableDiskBytes(follower.replica().node());
+        lowestUsableDiskBytes = Math.min(lowestUsableDiskBytes, usableBytes);
+      }
+      if (isIntervalStart && follower.active() && follower.needsCopy()) {
+        listener.offerCopy(replica, follower.replica());
+      }
+    }
+  }
+
+  long getLowestUsableDiskBytes() {
+    return lowestUsableDiskBytes;
+  }
+
+  List<FollowerStatus> getStatuses() {
+    return raft.getFollowerStatuses().stream()
+        .map(
+            follower ->
+                new FollowerStatus(
+                    follower.replica(),
+                    follower.matchIndex(),
+                    follower.active()
+                        && !follower.suspect()
+                        && !follower.needsCopy()
+                        && follower.matchIndex() >= Math.max(requiredIndex, raft.getTermStartIndex())))
+        .toList();
+  }
+
+  /** Returns whether {@code member} is this replica or a current follower. */
+  boolean isCurrent(ReplicaId member) {
+    return member.equals(replica.getReplicaId())
+        || getStatuses().stream().anyMatch(status -> status.current() && status.replicaId().equals(member));
+  }
+
+  Optional<ReplicaId> findSuccessor() {
+    return getStatuses().stream()
+        .filter(status -> status.current() && replica.getMembership().isVoter(status.replicaId()))
+        .max(Comparator.comparingLong(FollowerStatus::matchIndex))
+        .map(FollowerStatus::replicaId);
+  }
+}

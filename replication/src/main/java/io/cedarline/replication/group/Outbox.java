@@ -1,0 +1,50 @@
+package io.cedarline.replication.group;
+
+import io.cedarline.common.id.NodeId;
+import io.cedarline.raft.LogEntry;
+import io.cedarline.raft.RaftMessage;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Collects the messages of one loop turn into one batch per node. The loop owns it. */
+final class Outbox {
+  private static final int MAX_BATCH_BYTES = 1 << 20;
+
+  private static final class Batch {
+    final List<Envelope> envelopes = new ArrayList<>();
+    long entryByteCount;
+  }
+
+  private final NodeContext context;
+  private final Map<NodeId, Batch> batches = new LinkedHashMap<>();
+
+  Outbox(NodeContext context) {
+    this.context = context;
+  }
+
+  void add(NodeId target, Envelope envelope) {
+    Batch batch = batches.computeIfAbsent(target, _ -> new Batch());
+    batch.envelopes.add(envelope);
+    if (envelope.message() instanceof RaftMessage.Append append) {
+      for (LogEntry entry : append.entries()) {
+        batch.entryByteCount += entry.estimateByteCount();
+      }
+    }
+    if (batch.entryByteCount >= MAX_BATCH_BYTES) {
+      batches.remove(target);
+      sendBatch(target, batch);
+    }
+  }
+
+  void flush() {
+    batches.forEach(this::sendBatch);
+    batches.clear();
+  }
+
+  private void sendBatch(NodeId target, Batch batch) {
+    long usableBytes = context.logStore().getUsableBytes();
+    context.transport().send(target, MessageBatch.RPC, new MessageBatch(usableBytes, batch.envelopes));
+  }
+}

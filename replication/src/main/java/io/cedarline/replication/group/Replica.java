@@ -1,0 +1,446 @@
+package io.cedarline.replication.group;
+
+import io.cedarline.common.codec.CorruptDataException;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.id.NodeId;
+import io.cedarline.common.id.ReplicaId;
+import io.cedarline.common.id.ShardId;
+import io.cedarline.common.runtime.EventLoop;
+import io.cedarline.common.runtime.Futures;
+import io.cedarline.common.runtime.WorkerPool;
+import io.cedarline.raft.HardState;
+import io.cedarline.raft.LogEntry;
+import io.cedarline.raft.LogPosition;
+import io.cedarline.raft.Membership;
+import io.cedarline.raft.RaftMessage;
+import io.cedarline.raft.RaftNode;
+import io.cedarline.raft.RoleType;
+import io.cedarline.replication.LogUnavailableException;
+import io.cedarline.replication.NotLeaderException;
+import io.cedarline.replication.ReplicaState;
+import io.cedarline.replication.ReplicaStatus;
+import io.cedarline.replication.ReplicatedGroup;
+import io.cedarline.replication.StateMachine;
+import io.cedarline.replication.StateMachineFactory;
+import io.cedarline.storage.log.GroupLog;
+import io.cedarline.storage.log.LogTrimmedException;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One running replica. It takes part in Raft from {@link #start} on, even while its state machine
+ * opens. Its loop owns all state, except the published status.
+ */
+public final class Replica implements ReplicatedGroup {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
+
+  private final NodeContext context;
+  private final ReplicationLoop loop;
+  private final GroupLog groupLog;
+  private final ReplicaListener listener;
+  private final EntryLoader loader;
+  private final BufferedRaftLog log;
+  private final RaftNode raft;
+  private final PendingReads reads;
+  private final LogRetention retention;
+  private final FollowerMonitor followers;
+  private final MembershipChanger membershipChanger;
+  private final ReplicaHandle handle;
+
+  /** Completes, with null after a failure, when the attempt to open the state machine ends. */
+  private final CompletableFuture<@Nullable StateMachine> opened = new CompletableFuture<>();
+
+  private final CompletableFuture<Void> closed = new CompletableFuture<>();
+  private @Nullable StateMachineRunner runner;
+  private volatile boolean stopped;
+  private volatile ReplicaStatus status;
+
+  /** Everything in {@code groupLog} must be durable. */
+  public Replica(NodeContext context, ReplicationLoop loop, GroupLog groupLog, ReplicaListener listener) {
+    this.context = context;
+    this.loop = loop;
+    this.groupLog = groupLog;
+    this.listener = listener;
+    loader = new EntryLoader(groupLog, context.runtime().getExecutor(WorkerPool.READ), this::executeIfRunning, this::fail);
+    log = new BufferedRaftLog(groupLog, loader, this::executeIfRunning);
+    raft =
+        new RaftNode(
+            groupLog.getReplicaId(),
+            context.settings().raft(),
+            log,
+            groupLog.getHardState(),
+            groupLog.getLastSplitIndex(),
+            this::sendMessage,
+            context.runtime().createRandom());
+    reads = new PendingReads(raft, this::createNotLeaderException);
+    retention = new LogRetention(raft, log);
+    followers = new FollowerMonitor(this, raft, listener);
+    membershipChanger = new MembershipChanger(this, raft, log, followers);
+    handle = new ReplicaHandle(this, raft, log, membershipChanger, new ReplicaExporter(this, raft, groupLog, retention));
+    status = ReplicaStatus.ofInactive(groupLog.getShardId(), groupLog.getReplicaId(), ReplicaState.OPENING);
+  }
+
+  /**
+   * Any thread. Opens the state machine after {@code precondition}. The future completes when that
+   * has succeeded or failed.
+   */
+  public CompletableFuture<Void> start(StateMachineFactory factory, CompletableFuture<Void> precondition) {
+    executeIfRunning(() -> loop.addReplica(this));
+    return precondition
+        .thenComposeAsync(_ -> factory.open(this), getLoop())
+        .handleAsync(
+            (stateMachine, failure) -> {
+              opened.complete(stateMachine);
+              if (failure == null) {
+                runGuarded(() -> attachStateMachine(stateMachine));
+              } else {
+                fail(Futures.unwrap(failure));
+              }
+              return null;
+            },
+            getLoop());
+  }
+
+  private void attachStateMachine(StateMachine stateMachine) {
+    long appliedIndex = stateMachine.getAppliedIndex();
+    if (appliedIndex < log.getFirstIndex() - 1 || appliedIndex > log.getLastIndex()) {
+      throw new CorruptDataException(
+          "the applied index %d is outside the log, which holds %d to %d"
+              .formatted(appliedIndex, log.getFirstIndex(), log.getLastIndex()));
+    }
+    raft.commitIfPresent(new LogPosition(log.getTerm(appliedIndex), appliedIndex));
+    runner = new StateMachineRunner(stateMachine, appliedIndex, raft, loader, membershipChanger);
+    publishStatus();
+    requestFlush();
+  }
+
+  /** Any thread. The future completes once the state machine is closed and the log is durable. */
+  public CompletableFuture<Void> stop() {
+    getLoop().execute(this::stopNow);
+    return closed;
+  }
+
+  private void stopNow() {
+    if (stopped) {
+      return;
+    }
+    stopped = true;
+    loop.removeReplica(this);
+    CompletableFuture<Void> durable = new CompletableFuture<>();
+    groupLog.append(null, List.of(), () -> durable.complete(null));
+    opened
+        .thenComposeAsync(this::closeStateMachine, getLoop())
+        .exceptionally(
+            failure -> {
+              LOGGER.error("could not close replica {} of [{}]", getReplicaId(), getShardId(), failure);
+              return null;
+            })
+        .runAfterBoth(durable, () -> closed.complete(null));
+  }
+
+  private CompletableFuture<Void> closeStateMachine(@Nullable StateMachine stateMachine) {
+    reads.failAll();
+    if (runner != null) {
+      runner.stopLeading();
+    }
+    return stateMachine == null ? CompletableFuture.completedFuture(null) : stateMachine.close();
+  }
+
+  private void fail(Throwable cause) {
+    if (!stopped) {
+      LOGGER.error("replica {} of [{}] has failed and stops", getReplicaId(), getShardId(), cause);
+      stopNow();
+      status = ReplicaStatus.ofInactive(getShardId(), getReplicaId(), ReplicaState.FAILED);
+      listener.onStatusChange();
+    }
+  }
+
+  /** Confines a failure to this replica, so that the other groups of the node carry on. */
+  private void runGuarded(Runnable task) {
+    if (!stopped) {
+      try {
+        task.run();
+      } catch (RuntimeException e) {
+        fail(e);
+      }
+    }
+  }
+
+  /** Any thread. Runs {@code task} on the loop, followed by a flush. */
+  void executeIfRunning(Runnable task) {
+    getLoop()
+        .execute(
+            () -> {
+              runGuarded(task);
+              requestFlush();
+            });
+  }
+
+  void requestFlush() {
+    loop.requestFlush(this);
+  }
+
+  void requireRunning() {
+    if (stopped) {
+      throw new CedarlineException(ErrorType.REJECTED, "the replica of [" + getShardId() + "] has stopped");
+    }
+  }
+
+  StateMachine requireStateMachine() {
+    if (runner == null) {
+      throw new CedarlineException(ErrorType.REJECTED, "the replica of [" + getShardId() + "] is opening");
+    }
+    return runner.getStateMachine();
+  }
+
+  /** Any thread. */
+  public ReplicaHandle getHandle() {
+    return handle;
+  }
+
+  /** Any thread. */
+  public ReplicationLoop getReplicationLoop() {
+    return loop;
+  }
+
+  /** Any thread. */
+  public GroupLog getGroupLog() {
+    return groupLog;
+  }
+
+  /** Handles a message that is addressed to this replica, on its loop. */
+  public void receiveMessage(NodeId sender, Envelope envelope) {
+    runGuarded(() -> raft.step(new ReplicaId(sender, envelope.senderNumber()), envelope.message()));
+    requestFlush();
+  }
+
+  private void sendMessage(ReplicaId target, RaftMessage message) {
+    loop.send(target.node(), new Envelope(getShardId(), getReplicaId().number(), target.number(), message));
+  }
+
+  void tick() {
+    runGuarded(
+        () -> {
+          // A replica whose state machine is still opening must not seek the leadership.
+          if (runner != null || raft.getRole() != RoleType.FOLLOWER) {
+            raft.tick();
+          }
+          loader.tick();
+          followers.tick();
+          retention.trimLog(getAppliedIndex());
+          publishStatus();
+          reads.tick();
+          requestFlush();
+        });
+  }
+
+  void flush() {
+    runGuarded(
+        () -> {
+          reads.markSent();
+          raft.flush();
+          log.writePending();
+        });
+  }
+
+  /** Applies one batch and acts on the new state. Returns the size of the batch, or 0. */
+  long applyBatch() {
+    StateMachineRunner current = runner;
+    if (stopped || current == null) {
+      return 0;
+    }
+    try {
+      long byteCount = current.applyBatch();
+      if (stopped) {
+        return 0;
+      }
+      log.clearSuspectIfApplied(current.getAppliedIndex());
+      current.startLeadingIfReady();
+      if (hasStatusChanged()) {
+        publishStatus();
+      }
+      membershipChanger.completeIfApplied(current.getAppliedIndex());
+      reads.completeReads(current.getAppliedIndex());
+      return byteCount;
+    } catch (RuntimeException e) {
+      fail(e);
+      return 0;
+    }
+  }
+
+  private long getAppliedIndex() {
+    return runner == null ? 0 : runner.getAppliedIndex();
+  }
+
+  private ReplicaState getState() {
+    return isLeader() ? ReplicaState.LEADER : ReplicaState.FOLLOWER;
+  }
+
+  private boolean hasStatusChanged() {
+    ReplicaStatus published = status;
+    return published.state() != getState()
+        || published.suspect() != raft.isSuspect()
+        || !Objects.equals(published.leader(), raft.getLeader())
+        || !log.getMembershipAt(getAppliedIndex()).equals(published.membership());
+  }
+
+  private void publishStatus() {
+    if (runner == null) {
+      return;
+    }
+    boolean hasChanged = hasStatusChanged();
+    status =
+        new ReplicaStatus(
+            getShardId(),
+            getReplicaId(),
+            getState(),
+            raft.getTerm(),
+            raft.getLeader(),
+            raft.getCommitIndex(),
+            getAppliedIndex(),
+            log.getMembershipAt(getAppliedIndex()),
+            raft.isSuspect(),
+            raft.isSuspect() ? raft.getAwaitedVoters() : List.of(),
+            followers.getStatuses());
+    if (hasChanged) {
+      listener.onStatusChange();
+    }
+  }
+
+  private NotLeaderException createNotLeaderException() {
+    return new NotLeaderException(getShardId(), getLeaderHint());
+  }
+
+  @Override
+  public ShardId getShardId() {
+    return groupLog.getShardId();
+  }
+
+  @Override
+  public ReplicaId getReplicaId() {
+    return groupLog.getReplicaId();
+  }
+
+  @Override
+  public EventLoop getLoop() {
+    return loop.getEventLoop();
+  }
+
+  @Override
+  public ReplicaStatus getStatus() {
+    return status;
+  }
+
+  @Override
+  public boolean isLeader() {
+    return !stopped && runner != null && runner.isLeading();
+  }
+
+  @Override
+  public boolean canPropose() {
+    return isLeader() && raft.canPropose();
+  }
+
+  @Override
+  public long getTerm() {
+    return raft.getTerm();
+  }
+
+  @Override
+  public @Nullable NodeId getLeaderHint() {
+    ReplicaId leader = status.leader();
+    return leader == null ? null : leader.node();
+  }
+
+  @Override
+  public long propose(byte[] command) {
+    if (!canPropose()) {
+      throw createNotLeaderException();
+    }
+    requestFlush();
+    return raft.propose(command);
+  }
+
+  @Override
+  public CompletableFuture<Long> readIndex() {
+    if (stopped) {
+      return CompletableFuture.failedFuture(createNotLeaderException());
+    }
+    requestFlush();
+    return reads.addRead();
+  }
+
+  @Override
+  public Membership getMembership() {
+    return log.getMembership();
+  }
+
+  @Override
+  public boolean isMembershipChangePending() {
+    return log.getMembershipIndex() > getAppliedIndex();
+  }
+
+  @Override
+  public void blockMembershipChanges() {
+    membershipChanger.blockChanges();
+  }
+
+  @Override
+  public void transferLeadership() {
+    followers.findSuccessor().ifPresent(handle::transferLeadership);
+  }
+
+  @Override
+  public long getLowestUsableDiskBytes() {
+    return Math.min(context.logStore().getUsableBytes(), followers.getLowestUsableDiskBytes());
+  }
+
+  @Override
+  public long getFirstIndex() {
+    return groupLog.getFirstIndex();
+  }
+
+  @Override
+  public List<LogEntry> readCommittedEntries(long fromIndex, long toIndex, int maxBytes) {
+    try {
+      return groupLog.readEntries(fromIndex, toIndex, maxBytes);
+    } catch (RuntimeException e) {
+      if (!(e instanceof LogTrimmedException)) {
+        reportCorruption(e);
+      }
+      throw new LogUnavailableException("cannot read index " + fromIndex + " of [" + getShardId() + "]", e);
+    }
+  }
+
+  @Override
+  public long getRetainedByteCount(long fromIndex) {
+    return groupLog.getByteCount(fromIndex);
+  }
+
+  @Override
+  public void trimPrefix(long index) {
+    retention.allowTrim(index);
+  }
+
+  @Override
+  public void resumeApply() {
+    getLoop().execute(this::requestFlush);
+  }
+
+  @Override
+  public void fork(long splitIndex) {
+    HardState childHardState = new HardState(log.getTerm(splitIndex), null, log.isSuspectOnDisk());
+    stopNow();
+    listener.onSplit(this, splitIndex, childHardState, raft.getRole() == RoleType.LEADER);
+  }
+
+  @Override
+  public void reportCorruption(Throwable cause) {
+    getLoop().execute(() -> fail(cause));
+  }
+}

@@ -1,0 +1,97 @@
+package io.cedarline.replication.group;
+
+import io.cedarline.common.id.NodeId;
+import io.cedarline.common.id.ReplicaId;
+import io.cedarline.raft.LogEntry;
+import io.cedarline.raft.LogPosition;
+import io.cedarline.raft.Membership;
+import io.cedarline.raft.RaftNode;
+import io.cedarline.replication.copy.ReplicaExport;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * The operations that a host performs on a replica. Thread-safe: each runs on the replica's loop,
+ * and fails if the replica has stopped.
+ */
+public final class ReplicaHandle {
+  private final Replica replica;
+  private final RaftNode raft;
+  private final BufferedRaftLog log;
+  private final MembershipChanger membershipChanger;
+  private final ReplicaExporter exporter;
+
+  ReplicaHandle(Replica replica, RaftNode raft, BufferedRaftLog log, MembershipChanger membershipChanger, ReplicaExporter exporter) {
+    this.replica = replica;
+    this.raft = raft;
+    this.log = log;
+    this.membershipChanger = membershipChanger;
+    this.exporter = exporter;
+  }
+
+  public void campaign() {
+    replica.executeIfRunning(raft::campaign);
+  }
+
+  public void transferLeadership(ReplicaId target) {
+    replica.executeIfRunning(() -> raft.transferLeadership(target));
+  }
+
+  public CompletableFuture<ReplicaId> addLearner(NodeId node) {
+    return composeOnLoop(() -> membershipChanger.addLearner(node));
+  }
+
+  public CompletableFuture<Void> changeMembership(Membership expected, Membership updated) {
+    return composeOnLoop(() -> membershipChanger.changeMembership(expected, updated));
+  }
+
+  public CompletableFuture<ReplicaExport> exportReplica(Path directory) {
+    return composeOnLoop(() -> exporter.exportReplica(replica.requireStateMachine(), directory));
+  }
+
+  /** Clears the suspect flag, and yields whether it was set. */
+  public CompletableFuture<Boolean> trustDisk() {
+    return supplyOnLoop(
+        () -> {
+          boolean wasSuspect = log.isSuspectOnDisk();
+          raft.trustDisk();
+          log.clearSuspectIfApplied(Long.MAX_VALUE);
+          return wasSuspect;
+        });
+  }
+
+  public CompletableFuture<Long> getCommitIndex() {
+    return supplyOnLoop(raft::getCommitIndex);
+  }
+
+  /**
+   * Commits up to {@code previous} and appends the {@code entries} after it, all of which another
+   * replica knows to be committed. Yields false if this log lacks {@code previous}.
+   */
+  public CompletableFuture<Boolean> appendCommitted(LogPosition previous, List<LogEntry> entries) {
+    return supplyOnLoop(
+        () -> {
+          boolean isPresent = raft.commitIfPresent(previous);
+          if (isPresent) {
+            raft.appendCommitted(entries);
+          }
+          return isPresent;
+        });
+  }
+
+  private <T> CompletableFuture<T> composeOnLoop(Supplier<CompletableFuture<T>> operation) {
+    return supplyOnLoop(operation).thenCompose(future -> future);
+  }
+
+  private <T> CompletableFuture<T> supplyOnLoop(Supplier<T> operation) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          replica.requireRunning();
+          replica.requestFlush();
+          return operation.get();
+        },
+        replica.getLoop());
+  }
+}

@@ -1,0 +1,97 @@
+package io.cedarline.replication.group;
+
+import io.cedarline.common.id.NodeId;
+import io.cedarline.common.runtime.EventLoop;
+import io.cedarline.raft.RaftConfig;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+
+/**
+ * Runs the replicas of one event loop in turns. A turn follows all inputs that were queued before
+ * it: it writes their entries, sends their messages, and then applies a bounded number of committed
+ * entries. The event loop owns all state.
+ */
+public final class ReplicationLoop {
+  /** Bounds the time between two turns, so that a long replay cannot delay heartbeats. */
+  private static final int MAX_APPLY_BYTES_PER_TURN = 512 << 10;
+
+  private final EventLoop eventLoop;
+  private final Outbox outbox;
+  private final SequencedSet<Replica> replicas = new LinkedHashSet<>();
+  private final SequencedSet<Replica> flushQueue = new LinkedHashSet<>();
+  private final SequencedSet<Replica> applyQueue = new LinkedHashSet<>();
+  private boolean turnScheduled;
+  private boolean tickScheduled;
+
+  public ReplicationLoop(NodeContext context, String name) {
+    eventLoop = context.runtime().createEventLoop(name);
+    outbox = new Outbox(context);
+  }
+
+  public EventLoop getEventLoop() {
+    return eventLoop;
+  }
+
+  void addReplica(Replica replica) {
+    replicas.add(replica);
+    scheduleTick();
+    requestFlush(replica);
+  }
+
+  void removeReplica(Replica replica) {
+    replicas.remove(replica);
+  }
+
+  void send(NodeId target, Envelope envelope) {
+    outbox.add(target, envelope);
+  }
+
+  void requestFlush(Replica replica) {
+    flushQueue.add(replica);
+    scheduleTurn();
+  }
+
+  private void scheduleTurn() {
+    if (!turnScheduled) {
+      turnScheduled = true;
+      eventLoop.execute(this::runTurn);
+    }
+  }
+
+  /** Each tick schedules the next, so a paused process does not make up the ticks that it missed. */
+  private void scheduleTick() {
+    if (!tickScheduled && !replicas.isEmpty()) {
+      tickScheduled = true;
+      eventLoop.schedule(RaftConfig.TICK_INTERVAL, this::runTick);
+    }
+  }
+
+  private void runTick() {
+    tickScheduled = false;
+    scheduleTick();
+    List.copyOf(replicas).forEach(Replica::tick);
+  }
+
+  private void runTurn() {
+    turnScheduled = false;
+    List<Replica> flushed = List.copyOf(flushQueue);
+    flushQueue.clear();
+    flushed.forEach(Replica::flush);
+    outbox.flush();
+
+    applyQueue.addAll(flushed);
+    long appliedByteCount = 0;
+    while (appliedByteCount < MAX_APPLY_BYTES_PER_TURN && !applyQueue.isEmpty()) {
+      Replica replica = applyQueue.removeFirst();
+      long byteCount = replica.applyBatch();
+      if (byteCount > 0) {
+        appliedByteCount += byteCount;
+        applyQueue.add(replica);
+      }
+    }
+    if (!applyQueue.isEmpty()) {
+      scheduleTurn();
+    }
+  }
+}

@@ -1,0 +1,172 @@
+package io.cedarline.replication.host;
+
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.id.NodeId;
+import io.cedarline.common.id.ReplicaId;
+import io.cedarline.common.id.ShardId;
+import io.cedarline.common.runtime.EventLoop;
+import io.cedarline.common.runtime.Futures;
+import io.cedarline.common.runtime.WorkerPool;
+import io.cedarline.raft.HardState;
+import io.cedarline.raft.LogPosition;
+import io.cedarline.replication.ReplicaState;
+import io.cedarline.replication.StateMachineFactory;
+import io.cedarline.replication.copy.CopyClient;
+import io.cedarline.replication.copy.StagedCopy;
+import io.cedarline.replication.group.NodeContext;
+import io.cedarline.storage.log.GroupLog;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Creates learners and replaces outdated replicas, by copy. The control loop owns all state. */
+final class CopyInstaller {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CopyInstaller.class);
+  private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+  private final NodeContext context;
+  private final EventLoop controlLoop;
+  private final ReplicaTable table;
+  private final ReplicaRegistry registry;
+  private final ReplicaLifecycle lifecycle;
+  private final CopyClient client;
+  private final Function<ShardId, StateMachineFactory> factories;
+  private final Set<ShardId> recentlyFailed = new TreeSet<>();
+
+  CopyInstaller(
+      NodeContext context,
+      EventLoop controlLoop,
+      ReplicaTable table,
+      ReplicaRegistry registry,
+      ReplicaLifecycle lifecycle,
+      CopyClient client,
+      Function<ShardId, StateMachineFactory> factories) {
+    this.context = context;
+    this.controlLoop = controlLoop;
+    this.table = table;
+    this.registry = registry;
+    this.lifecycle = lifecycle;
+    this.client = client;
+    this.factories = factories;
+  }
+
+  /**
+   * Until the copy is installed, the new identity exists on this node only in memory. No restart
+   * and no repeated message can therefore create it a second time.
+   */
+  CompletableFuture<Void> joinGroup(ShardId shardId, NodeId leader) {
+    requireJoinable(shardId);
+    return context
+        .transport()
+        .request(leader, HostProtocol.JOIN, shardId, JOIN_TIMEOUT)
+        .thenComposeAsync(
+            replicaId -> {
+              requireJoinable(shardId);
+              ReplicaSlot slot = ReplicaSlot.ofInactive(shardId, replicaId, ReplicaState.COPYING);
+              table.addSlot(slot);
+              return lifecycle.runOperation(
+                  slot,
+                  () -> client.copyGroup(leader, shardId, copy -> installCopy(shardId, shardId, replicaId, HardState.INITIAL, copy)));
+            },
+            controlLoop);
+  }
+
+  private void requireJoinable(ShardId shardId) {
+    if (!lifecycle.isAvailable(shardId) || !client.canCopy(shardId)) {
+      throw new CedarlineException(
+          ErrorType.REJECTED, "cannot join [" + shardId + "]: its range is in use, or other copies are running");
+    }
+  }
+
+  /**
+   * Replaces the data of {@code member} with a copy of {@code shardId}, which is its group or a
+   * descendant. Does nothing if that is not possible now; the source keeps sending messages.
+   */
+  void startCatchUp(NodeId source, ShardId shardId, ReplicaId member) {
+    if (!client.canCopy(shardId) || recentlyFailed.contains(shardId)) {
+      return;
+    }
+    client
+        .copyGroup(source, shardId, copy -> replaceOwner(shardId, member, copy))
+        .whenCompleteAsync(
+            (_, failure) -> {
+              if (failure != null) {
+                LOGGER.warn("the copy of [{}] from {} failed: {}", shardId, source, Futures.unwrap(failure).toString());
+                recentlyFailed.add(shardId);
+                controlLoop.schedule(RETRY_DELAY, () -> recentlyFailed.remove(shardId));
+              }
+            },
+            controlLoop);
+  }
+
+  private CompletableFuture<Void> replaceOwner(ShardId shardId, ReplicaId member, StagedCopy copy) {
+    ReplicaSlot slot = table.findOwner(shardId);
+    if (slot == null || !slot.replicaId.equals(member) || slot.getStatus().state() == ReplicaState.FAILED) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return lifecycle.runOperation(slot, () -> replaceStoppedOwner(slot, shardId, copy));
+  }
+
+  /**
+   * The old data goes only if it lacks the copy's last entry. That entry is committed, so a
+   * majority without this member holds everything that is dropped here.
+   */
+  private CompletableFuture<Void> replaceStoppedOwner(ReplicaSlot slot, ShardId shardId, StagedCopy copy) {
+    Vacancy vacancy = createVacancy(slot);
+    LogPosition lastPosition = copy.getManifest().lastPosition();
+    if (slot.shardId.equals(shardId) && (lastPosition.index() < vacancy.minimumIndex() || holdsEntry(slot, lastPosition))) {
+      return CompletableFuture.completedFuture(null);
+    }
+    List<Vacancy> vacancies = vacancy.splitTowards(shardId, lastPosition.index());
+    return registry
+        .replaceVacancies(slot.shardId, vacancies)
+        .thenCompose(_ -> installCopy(slot.shardId, shardId, slot.replicaId, vacancies.getLast().hardState(), copy))
+        .thenComposeAsync(_ -> registry.replaceVacancies(shardId, List.of()), controlLoop);
+  }
+
+  private Vacancy createVacancy(ReplicaSlot slot) {
+    if (slot.replica == null) {
+      return registry.getVacancies().stream().filter(vacancy -> vacancy.shardId().equals(slot.shardId)).findFirst().orElseThrow();
+    }
+    GroupLog log = slot.replica.getGroupLog();
+    return new Vacancy(slot.shardId, slot.replicaId, log.getHardState(), log.getFirstIndex());
+  }
+
+  private static boolean holdsEntry(ReplicaSlot slot, LogPosition position) {
+    if (slot.replica == null) {
+      return false;
+    }
+    GroupLog log = slot.replica.getGroupLog();
+    return position.index() <= log.getLastIndex() && log.getTerm(position.index()) == position.term();
+  }
+
+  /** Any thread. The log comes last, because a group exists from the moment that it has one. */
+  private CompletableFuture<Void> installCopy(
+      ShardId oldShardId, ShardId shardId, ReplicaId replicaId, HardState hardState, StagedCopy copy) {
+    return lifecycle
+        .deleteData(oldShardId)
+        .thenRunAsync(
+            () -> installState(oldShardId, shardId, copy), context.runtime().getExecutor(WorkerPool.BACKGROUND))
+        .thenCompose(_ -> context.logStore().installGroup(shardId, replicaId, hardState, copy.getLogDirectory()))
+        .thenRun(
+            () ->
+                LOGGER.info(
+                    "installed replica {} of [{}] at index {}", replicaId, shardId, copy.getManifest().lastPosition().index()))
+        .exceptionallyCompose(failure -> lifecycle.deleteData(shardId).thenCompose(_ -> CompletableFuture.failedFuture(failure)));
+  }
+
+  private void installState(ShardId oldShardId, ShardId shardId, StagedCopy copy) {
+    StateMachineFactory factory = factories.apply(shardId);
+    if (!oldShardId.equals(shardId)) {
+      factory.delete(shardId);
+    }
+    factory.installCopy(shardId, copy.getStateDirectory());
+  }
+}

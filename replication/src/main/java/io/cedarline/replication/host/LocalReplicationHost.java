@@ -1,0 +1,252 @@
+package io.cedarline.replication.host;
+
+import io.cedarline.common.codec.Empty;
+import io.cedarline.common.id.NodeId;
+import io.cedarline.common.id.ReplicaId;
+import io.cedarline.common.id.ShardId;
+import io.cedarline.common.runtime.EventLoop;
+import io.cedarline.common.runtime.Futures;
+import io.cedarline.common.runtime.NodeRuntime;
+import io.cedarline.common.runtime.WorkerPool;
+import io.cedarline.common.transport.Transport;
+import io.cedarline.raft.Membership;
+import io.cedarline.replication.DiskIncarnation;
+import io.cedarline.replication.ReplicaState;
+import io.cedarline.replication.ReplicaStatus;
+import io.cedarline.replication.ReplicationHost;
+import io.cedarline.replication.ReplicationSettings;
+import io.cedarline.replication.StateMachineFactory;
+import io.cedarline.replication.copy.CopyClient;
+import io.cedarline.replication.copy.CopyServer;
+import io.cedarline.replication.group.MessageBatch;
+import io.cedarline.replication.group.NodeContext;
+import io.cedarline.replication.group.Replica;
+import io.cedarline.replication.host.HostProtocol.CopyOffer;
+import io.cedarline.replication.host.ReplicaSlot.InboundMessage;
+import io.cedarline.storage.disk.Disk;
+import io.cedarline.storage.log.DiskStatus;
+import io.cedarline.storage.log.LogStore;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** The replication host of a node. It passes each call to its control loop. */
+public final class LocalReplicationHost implements ReplicationHost {
+  private record Factories(StateMachineFactory metadata, StateMachineFactory shards) {}
+
+  private final NodeContext context;
+  private final Path directory;
+  private final DiskIncarnation incarnation;
+  private final EventLoop controlLoop;
+  private final ReplicaTable table = new ReplicaTable();
+  private final ReplicaRegistry registry;
+  private final MessageRouter router;
+  private final ReplicaLifecycle lifecycle;
+  private final CopyServer copyServer;
+  private final CopyClient copyClient;
+  private final CopyInstaller installer;
+  private final LateSplitter lateSplitter;
+
+  /** Completes once every group on the disk has a slot. */
+  private final CompletableFuture<Void> recovered = new CompletableFuture<>();
+
+  private volatile @Nullable Factories factories;
+
+  /** {@code directory} must be on the file system of the log and the state, for hard links. */
+  public LocalReplicationHost(
+      NodeRuntime runtime, Transport transport, Disk disk, LogStore logStore, Path directory, ReplicationSettings settings) {
+    this.directory = directory;
+    context = new NodeContext(runtime, transport, disk, logStore, settings);
+    RandomGenerator random = runtime.createRandom();
+    incarnation = new DiskIncarnation(logStore.getDiskId(), new UUID(random.nextLong(), random.nextLong()));
+    controlLoop = runtime.createEventLoop("replication-control");
+    registry = new ReplicaRegistry(context, directory.resolve("registry"));
+    router = new MessageRouter(table, controlLoop, this::handleUnroutedMessage);
+    lifecycle = new ReplicaLifecycle(context, controlLoop, table, registry, router, this::getFactory);
+    copyServer =
+        new CopyServer(
+            context,
+            controlLoop,
+            directory.resolve("outgoing"),
+            (shardId, target) -> table.requireReplica(shardId).getHandle().exportReplica(target));
+    copyClient = new CopyClient(context, controlLoop, directory.resolve("incoming"));
+    installer = new CopyInstaller(context, controlLoop, table, registry, lifecycle, copyClient, this::getFactory);
+    lateSplitter = new LateSplitter(context, controlLoop, table, installer);
+  }
+
+  private StateMachineFactory getFactory(ShardId shardId) {
+    Factories current = Objects.requireNonNull(factories);
+    return shardId.equals(ShardId.METADATA) ? current.metadata() : current.shards();
+  }
+
+  @Override
+  public CompletableFuture<Void> start(StateMachineFactory metadataFactory, StateMachineFactory shardFactory) {
+    factories = new Factories(metadataFactory, shardFactory);
+    return CompletableFuture.runAsync(
+            () -> recoverFiles(metadataFactory, shardFactory), context.runtime().getExecutor(WorkerPool.BACKGROUND))
+        .thenComposeAsync(
+            _ -> {
+              CompletableFuture<Void> opened = lifecycle.openAll();
+              registerHandlers();
+              recovered.complete(null);
+              return opened;
+            },
+            controlLoop)
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                recovered.completeExceptionally(failure);
+              }
+            });
+  }
+
+  private void recoverFiles(StateMachineFactory metadataFactory, StateMachineFactory shardFactory) {
+    context.disk().createDirectories(directory);
+    registry.load();
+    copyServer.start();
+    copyClient.start();
+    List<ShardId> shardIds = new ArrayList<>(context.logStore().getGroups().keySet());
+    metadataFactory.recover(shardIds.remove(ShardId.METADATA) ? List.of(ShardId.METADATA) : List.of());
+    shardFactory.recover(List.copyOf(shardIds));
+  }
+
+  private void registerHandlers() {
+    context.transport().register(MessageBatch.RPC, router::receiveBatch);
+    context.transport().register(HostProtocol.FETCH_PREFIX, (_, request) -> lateSplitter.readPrefix(request));
+    context.registerOnLoop(HostProtocol.OFFER_COPY, controlLoop, this::handleCopyOffer);
+    context.registerOnLoop(
+        HostProtocol.JOIN, controlLoop, (sender, shardId) -> table.requireReplica(shardId).getHandle().addLearner(sender));
+  }
+
+  private CompletableFuture<Empty> handleCopyOffer(NodeId sender, CopyOffer offer) {
+    ReplicaStatus status = table.requireReplica(offer.shardId()).getStatus();
+    if (status.replicaId().equals(offer.follower())
+        && status.state() == ReplicaState.FOLLOWER
+        && status.commitIndex() < offer.trimmedIndex()) {
+      installer.startCatchUp(sender, offer.shardId(), offer.follower());
+    }
+    return CompletableFuture.completedFuture(Empty.INSTANCE);
+  }
+
+  private void handleUnroutedMessage(InboundMessage message) {
+    ShardId shardId = message.envelope().shardId();
+    ReplicaSlot slot = table.findOwner(shardId);
+    if (slot == null || slot.replicaId.number() != message.envelope().targetNumber()) {
+      return;
+    }
+    if (slot.replica != null) {
+      lateSplitter.handleDescendantMessage(slot, slot.replica, message);
+    } else if (slot.claimed) {
+      slot.deferMessage(message);
+    } else if (slot.getStatus().state() == ReplicaState.COPYING) {
+      installer.startCatchUp(message.sender(), shardId, slot.replicaId);
+    }
+  }
+
+  private <T> CompletableFuture<T> runOnControlLoop(Supplier<CompletableFuture<T>> operation) {
+    return recovered.thenComposeAsync(_ -> operation.get(), controlLoop);
+  }
+
+  @Override
+  public DiskIncarnation getIncarnation() {
+    return incarnation;
+  }
+
+  @Override
+  public CompletableFuture<Void> createInitialMember(ShardId shardId, List<NodeId> voters, DiskIncarnation assignee) {
+    if (!assignee.diskId().equals(incarnation.diskId())) {
+      return CompletableFuture.completedFuture(null);
+    }
+    // A bootstrap always names the current run, although an old disk may predate an earlier one.
+    boolean mayRepeatBootstrap = shardId.equals(ShardId.METADATA) && context.logStore().getDiskStatus() == DiskStatus.SUSPECT;
+    boolean suspect = mayRepeatBootstrap || !assignee.equals(incarnation);
+    return runOnControlLoop(() -> lifecycle.createInitialMember(shardId, voters, suspect));
+  }
+
+  @Override
+  public CompletableFuture<Void> joinGroup(ShardId shardId, NodeId leader) {
+    return runOnControlLoop(() -> installer.joinGroup(shardId, leader));
+  }
+
+  @Override
+  public CompletableFuture<Void> changeMembership(ShardId shardId, Membership expected, Membership updated) {
+    return runOnControlLoop(() -> table.requireReplica(shardId).getHandle().changeMembership(expected, updated));
+  }
+
+  @Override
+  public void transferLeadership(ShardId shardId, ReplicaId target) {
+    Replica replica = table.getReplica(shardId);
+    if (replica != null) {
+      replica.getHandle().transferLeadership(target);
+    }
+  }
+
+  @Override
+  public CompletableFuture<Void> deleteReplica(ShardId shardId, ReplicaId replicaId) {
+    return runOnControlLoop(
+        () -> {
+          ReplicaSlot slot = table.getSlot(shardId);
+          if (slot == null || !slot.replicaId.equals(replicaId)) {
+            return CompletableFuture.completedFuture(null);
+          }
+          copyClient.cancelCopies(shardId::overlaps);
+          return lifecycle.deleteSlot(slot);
+        });
+  }
+
+  @Override
+  public CompletableFuture<Void> deleteIndex(UUID indexUuid) {
+    return runOnControlLoop(
+        () -> {
+          copyClient.cancelCopies(shardId -> shardId.indexUuid().equals(indexUuid));
+          return lifecycle.deleteIndex(indexUuid);
+        });
+  }
+
+  @Override
+  public CompletableFuture<List<ShardId>> trustDisk() {
+    return runOnControlLoop(
+        () -> {
+          registry.trustVacancies();
+          return Futures.collectAll(table.getSlots().stream().map(LocalReplicationHost::trustSlot).toList())
+              .thenApply(results -> results.stream().flatMap(Optional::stream).toList());
+        });
+  }
+
+  /** Yields the slot's group if its replica was running and suspect. */
+  private static CompletableFuture<Optional<ShardId>> trustSlot(ReplicaSlot slot) {
+    if (slot.replica == null) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    return slot.replica
+        .getHandle()
+        .trustDisk()
+        .handle((wasSuspect, failure) -> failure == null && wasSuspect ? Optional.of(slot.shardId) : Optional.empty());
+  }
+
+  @Override
+  public List<ReplicaStatus> getStatuses() {
+    return table.getSlots().stream().map(ReplicaSlot::getStatus).toList();
+  }
+
+  @Override
+  public void addStatusListener(Runnable listener) {
+    table.addListener(listener);
+  }
+
+  @Override
+  public CompletableFuture<Void> close() {
+    return runOnControlLoop(
+        () -> {
+          copyClient.cancelCopies(_ -> true);
+          return lifecycle.close();
+        });
+  }
+}
