@@ -40,7 +40,8 @@ public record ReplicaStatus(
   /** Returns whether {@code member} is this replica, or a follower that keeps up with it. */
   public boolean isCurrent(ReplicaId member) {
     return member.equals(replicaId)
-        || followers.stream().anyMatch(follower -> follower.current() && follower.replicaId().equals(member));
+        || followers.stream()
+            .anyMatch(follower -> follower.current() && follower.replicaId().equals(member));
   }
 
   public static ReplicaStatus read(BinaryReader input) {

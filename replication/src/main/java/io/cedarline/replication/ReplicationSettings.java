@@ -11,6 +11,7 @@ import io.cedarline.raft.RaftConfig;
 public record ReplicationSettings(int loopCount, RaftConfig raft, long copyBytesPerSecond) {
 
   public static ReplicationSettings createDefault(int processorCount) {
-    return new ReplicationSettings(Math.clamp(processorCount / 2, 1, 8), RaftConfig.DEFAULT, 100L << 20);
+    return new ReplicationSettings(
+        Math.clamp(processorCount / 2, 1, 8), RaftConfig.DEFAULT, 100L << 20);
   }
 }

@@ -24,7 +24,8 @@ class GroupTest extends ListClusterFixture {
   void refusesProposalOnFollowerWithHint() {
     assertThatThrownBy(() -> cluster.awaitResult(submitAppend(n1, LOW_HASH)))
         .cause()
-        .isInstanceOfSatisfying(NotLeaderException.class, e -> assertThat(e.getLeaderHint()).isEqualTo(n0.getId()));
+        .isInstanceOfSatisfying(
+            NotLeaderException.class, e -> assertThat(e.getLeaderHint()).isEqualTo(n0.getId()));
   }
 
   @Test
@@ -61,7 +62,8 @@ class GroupTest extends ListClusterFixture {
   @Test
   void readOnIsolatedLeaderFails() {
     cluster.getNetwork().isolate(n0.getId());
-    assertThatThrownBy(() -> cluster.awaitResult(n0.getFactory().getMachine(SHARD).readValues(LOW_HASH)))
+    assertThatThrownBy(
+            () -> cluster.awaitResult(n0.getFactory().getMachine(SHARD).readValues(LOW_HASH)))
         .hasCauseInstanceOf(NotLeaderException.class);
   }
 
@@ -103,7 +105,8 @@ class GroupTest extends ListClusterFixture {
   void overwrittenProposalIsNeitherAcknowledgedNorApplied() {
     cluster.getNetwork().isolate(n0.getId());
     CompletableFuture<Void> lost = submitAppend(n0, LOW_HASH);
-    cluster.runUntil(() -> cluster.findLeader(SHARD).filter(leader -> !leader.equals(n0)).isPresent());
+    cluster.runUntil(
+        () -> cluster.findLeader(SHARD).filter(leader -> !leader.equals(n0)).isPresent());
     appendValues(SHARD, 2);
     cluster.getNetwork().heal();
     awaitAllValues(n0);

@@ -20,14 +20,17 @@ final class History {
     if (position == values.size()) {
       values.add(value);
     } else if (position > values.size() || values.get(position) != value) {
-      recordViolation("value %d at position %d of hash %d conflicts with %s".formatted(value, position, hash, values));
+      recordViolation(
+          "value %d at position %d of hash %d conflicts with %s"
+              .formatted(value, position, hash, values));
     }
   }
 
   void recordLeader(ShardId shardId, long term, ReplicaId leader) {
     ReplicaId previous = leaders.put(new GroupTerm(shardId, term), leader);
     if (previous != null) {
-      recordViolation("%s and %s both led term %d of %s".formatted(previous, leader, term, shardId));
+      recordViolation(
+          "%s and %s both led term %d of %s".formatted(previous, leader, term, shardId));
     }
   }
 

@@ -23,7 +23,8 @@ abstract class ListClusterFixture {
   static final long HIGH_HASH = HashRange.HASH_COUNT - 1;
 
   final History history = new History();
-  final TestCluster<ListStore> cluster = new TestCluster<>(1, 6, context -> new ListStore(context.disk(), history));
+  final TestCluster<ListStore> cluster =
+      new TestCluster<>(1, 6, context -> new ListStore(context.disk(), history));
   final TestNode<ListStore> n0 = cluster.getNode(0);
   final TestNode<ListStore> n1 = cluster.getNode(1);
   final TestNode<ListStore> n2 = cluster.getNode(2);
@@ -43,7 +44,10 @@ abstract class ListClusterFixture {
   }
 
   CompletableFuture<Void> submitAppend(TestNode<ListStore> node, long hash) {
-    return node.getFactory().findMachine(hash).orElseThrow().execute(new ListCommand.Append(hash, ++lastValue));
+    return node.getFactory()
+        .findMachine(hash)
+        .orElseThrow()
+        .execute(new ListCommand.Append(hash, ++lastValue));
   }
 
   /** Appends {@code count} values to each of the two hashes that {@code shardId} owns. */
@@ -58,7 +62,8 @@ abstract class ListClusterFixture {
   }
 
   void execute(ShardId shardId, ListCommand command) {
-    cluster.awaitResult(cluster.awaitLeader(shardId).getFactory().getMachine(shardId).execute(command));
+    cluster.awaitResult(
+        cluster.awaitLeader(shardId).getFactory().getMachine(shardId).execute(command));
   }
 
   void splitGroup(ShardId shardId) {
@@ -78,7 +83,10 @@ abstract class ListClusterFixture {
   }
 
   private boolean holdsAllValues(TestNode<ListStore> node, long hash) {
-    return node.getFactory().findMachine(hash).map(machine -> machine.getValues(hash)).equals(Optional.of(history.getValues(hash)));
+    return node.getFactory()
+        .findMachine(hash)
+        .map(machine -> machine.getValues(hash))
+        .equals(Optional.of(history.getValues(hash)));
   }
 
   static ReplicaStatus getStatus(TestNode<ListStore> node, ShardId shardId) {

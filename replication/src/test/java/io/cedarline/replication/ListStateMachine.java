@@ -23,7 +23,9 @@ final class ListStateMachine implements StateMachine {
     static final Codec<Snapshot> CODEC = new Codec<>(Snapshot::write, Snapshot::read);
 
     private static Snapshot read(BinaryReader input) {
-      return new Snapshot(input.readVarLong(), input.readList(reader -> (Append) ListCommand.CODEC.decoder().apply(reader)));
+      return new Snapshot(
+          input.readVarLong(),
+          input.readList(reader -> (Append) ListCommand.CODEC.decoder().apply(reader)));
     }
 
     private void write(BinaryWriter output) {
@@ -50,7 +52,8 @@ final class ListStateMachine implements StateMachine {
 
   /** Any thread. Fails with {@link NotLeaderException} only if nothing was appended. */
   CompletableFuture<Void> execute(ListCommand command) {
-    return CompletableFuture.completedFuture(command).thenComposeAsync(this::propose, group.getLoop());
+    return CompletableFuture.completedFuture(command)
+        .thenComposeAsync(this::propose, group.getLoop());
   }
 
   private CompletableFuture<Void> propose(ListCommand command) {
@@ -69,7 +72,9 @@ final class ListStateMachine implements StateMachine {
 
   /** Any thread. Reads linearizably. */
   CompletableFuture<List<Long>> readValues(long hash) {
-    return CompletableFuture.completedFuture(hash).thenComposeAsync(_ -> group.readIndex(), group.getLoop()).thenApply(_ -> getValues(hash));
+    return CompletableFuture.completedFuture(hash)
+        .thenComposeAsync(_ -> group.readIndex(), group.getLoop())
+        .thenApply(_ -> getValues(hash));
   }
 
   List<Long> getValues(long hash) {
@@ -101,7 +106,10 @@ final class ListStateMachine implements StateMachine {
       if (entry.index() != ++appliedIndex) {
         history.recordViolation("applied index " + entry.index() + ", expected " + appliedIndex);
       }
-      ListCommand command = entry.payload() instanceof LogEntry.Command payload ? ListCommand.CODEC.decode(payload.bytes()) : null;
+      ListCommand command =
+          entry.payload() instanceof LogEntry.Command payload
+              ? ListCommand.CODEC.decode(payload.bytes())
+              : null;
       boolean isOwnSplit = new Split(group.getShardId()).equals(command);
       if (isOwnSplit) {
         group.fork(appliedIndex);
@@ -138,7 +146,8 @@ final class ListStateMachine implements StateMachine {
 
   private Snapshot createSnapshot() {
     List<Append> appends = new ArrayList<>();
-    valuesByHash.forEach((hash, values) -> values.forEach(value -> appends.add(new Append(hash, value))));
+    valuesByHash.forEach(
+        (hash, values) -> values.forEach(value -> appends.add(new Append(hash, value))));
     return new Snapshot(appliedIndex, appends);
   }
 
@@ -151,7 +160,12 @@ final class ListStateMachine implements StateMachine {
   public void onLeaderStop() {
     splitPending = false;
     ShardId shardId = group.getShardId();
-    proposals.values().forEach(proposal -> proposal.completeExceptionally(new IllegalStateException("outcome unknown in " + shardId)));
+    proposals
+        .values()
+        .forEach(
+            proposal ->
+                proposal.completeExceptionally(
+                    new IllegalStateException("outcome unknown in " + shardId)));
     proposals.clear();
   }
 

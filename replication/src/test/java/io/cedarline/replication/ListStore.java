@@ -32,7 +32,9 @@ final class ListStore implements StateMachineFactory {
   }
 
   Optional<ListStateMachine> findMachine(long hash) {
-    return openMachines.values().stream().filter(machine -> machine.getGroup().getShardId().range().contains(hash)).findFirst();
+    return openMachines.values().stream()
+        .filter(machine -> machine.getGroup().getShardId().range().contains(hash))
+        .findFirst();
   }
 
   ListStateMachine getMachine(ShardId shardId) {
@@ -68,11 +70,16 @@ final class ListStore implements StateMachineFactory {
   }
 
   Stream<ShardId> listSnapshots() {
-    return disk.list(DIRECTORY).stream().map(path -> path.getFileName().toString()).filter(name -> !name.endsWith(".tmp")).map(ShardId::parse);
+    return disk.list(DIRECTORY).stream()
+        .map(path -> path.getFileName().toString())
+        .filter(name -> !name.endsWith(".tmp"))
+        .map(ShardId::parse);
   }
 
   private void deleteSnapshots(Predicate<ShardId> filter) {
-    listSnapshots().filter(filter).forEach(shardId -> disk.delete(DIRECTORY.resolve(shardId.toString())));
+    listSnapshots()
+        .filter(filter)
+        .forEach(shardId -> disk.delete(DIRECTORY.resolve(shardId.toString())));
     disk.syncDirectory(DIRECTORY);
   }
 

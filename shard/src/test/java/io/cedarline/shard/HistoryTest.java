@@ -39,7 +39,8 @@ class HistoryTest {
     cluster.nodes.runFor(Duration.ofSeconds(20));
     cluster.write(index("last", "k", "{}"));
     for (long start : new long[] {44, 3, 45, 20, 0, 31, 30, 29, 9, 10}) {
-      EventPage page = cluster.nodes.awaitResult(cluster.getLeader(ROOT).readEvents(start, 12, 1 << 20));
+      EventPage page =
+          cluster.nodes.awaitResult(cluster.getLeader(ROOT).readEvents(start, 12, 1 << 20));
       long end = Math.min(start + 12, 46);
       assertThat(page.nextSequence()).isEqualTo(end);
       assertThat(page.events())

@@ -18,18 +18,19 @@ final class Mutations {
   }
 
   static ClientMutation index(String id, String key, String source) {
-    return create(id, key, new Operation.Index(toBytes(source)), source);
+    return createMutation(id, key, new Operation.Index(toBytes(source)), source);
   }
 
   static ClientMutation update(String id, String key, String changes) {
-    return create(id, key, new Operation.Update(toBytes(changes), null, false, false), changes);
+    return createMutation(
+        id, key, new Operation.Update(toBytes(changes), null, false, false), changes);
   }
 
   static ClientMutation delete(String id, String key) {
-    return create(id, key, new Operation.Delete(), "");
+    return createMutation(id, key, new Operation.Delete(), "");
   }
 
-  static ClientMutation create(String id, String key, Operation operation, String body) {
+  static ClientMutation createMutation(String id, String key, Operation operation, String body) {
     Fingerprint fingerprint =
         new Fingerprint(operation.getClass().getName().hashCode(), body.hashCode());
     return new ClientMutation(id, operation, null, new IdempotencyKey(key, 0, false), fingerprint);

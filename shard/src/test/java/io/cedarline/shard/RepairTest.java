@@ -84,7 +84,9 @@ class RepairTest {
         .allMatch(event -> event.origin() == Origin.REPAIR)
         .extracting(Event::documentId, Event::type)
         .containsExactlyInAnyOrder(
-            tuple("d1", EventType.COPY), tuple("d2", EventType.COPY), tuple("extra", EventType.DELETE));
+            tuple("d1", EventType.COPY),
+            tuple("d2", EventType.COPY),
+            tuple("extra", EventType.DELETE));
     ShardReplica replica = node.getFactory().getReplicas().getFirst();
     assertThat(cluster.getSource(replica, "d1")).hasValue(SOURCE);
     assertThat(cluster.getSource(replica, "d2")).hasValue(SOURCE);

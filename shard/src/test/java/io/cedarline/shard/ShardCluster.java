@@ -1,7 +1,5 @@
 package io.cedarline.shard;
 
-import java.util.SplittableRandom;
-import java.util.function.BooleanSupplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cedarline.common.id.HashRange;
@@ -32,9 +30,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
 /** One index on three simulated nodes, with production shards and a stand-in for the metadata. */
@@ -73,7 +73,8 @@ final class ShardCluster {
               stores.put(node, store);
               InMemorySearchIndexStore searchStore =
                   searchStores
-                      .getOrDefault(node, new InMemorySearchIndexStore(new DiskExportFiles(context.disk())))
+                      .getOrDefault(
+                          node, new InMemorySearchIndexStore(new DiskExportFiles(context.disk())))
                       .copy(new DiskExportFiles(context.disk()));
               searchStores.put(node, searchStore);
               return new ShardHost(
@@ -157,7 +158,8 @@ final class ShardCluster {
   /** Writes to whichever of {@code shards} holds the document. */
   WriteOutcome write(List<ShardId> shards, ClientMutation mutation) {
     long hash = RoutingHash.compute(mutation.documentId());
-    ShardId shard = shards.stream().filter(each -> each.range().contains(hash)).findAny().orElseThrow();
+    ShardId shard =
+        shards.stream().filter(each -> each.range().contains(hash)).findAny().orElseThrow();
     return writeAll(shard, List.of(mutation)).getFirst();
   }
 

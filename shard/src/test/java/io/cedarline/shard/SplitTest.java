@@ -42,7 +42,8 @@ class SplitTest {
                 .allMatch(
                     replicas ->
                         replicas.size() == shards.size()
-                            && replicas.stream().noneMatch(each -> each.getStatus().cleanupPending())));
+                            && replicas.stream()
+                                .noneMatch(each -> each.getStatus().cleanupPending())));
   }
 
   @Test
@@ -99,7 +100,7 @@ class SplitTest {
     ShardCluster cluster = new ShardCluster(seed, "{}");
     cluster.addConsumer(Origin.RESHARD);
     List<String> ids = cluster.loadDocuments(600, "{'price':1}");
-    Duration crashDelay = Duration.ofNanos(seed * seed * 200_000L);
+    Duration crashDelay = Duration.ofNanos(200_000L * seed * seed);
 
     cluster.execute(ROOT, new ShardCommand.Split());
     cluster.nodes.runFor(crashDelay);

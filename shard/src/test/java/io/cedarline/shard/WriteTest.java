@@ -1,6 +1,6 @@
 package io.cedarline.shard;
 
-import static io.cedarline.shard.Mutations.create;
+import static io.cedarline.shard.Mutations.createMutation;
 import static io.cedarline.shard.Mutations.delete;
 import static io.cedarline.shard.Mutations.describe;
 import static io.cedarline.shard.Mutations.index;
@@ -71,10 +71,10 @@ class WriteTest {
         new Operation.Update(toBytes("{'price':2}"), toBytes("{'price':1}"), true, false);
     assertThat(
             write(
-                create("a", "1", upsert, ""),
-                create("a", "2", upsert, ""),
-                create("a", "3", upsert, ""),
-                create("a", "4", new Operation.Create(toBytes("{}")), ""),
+                createMutation("a", "1", upsert, ""),
+                createMutation("a", "2", upsert, ""),
+                createMutation("a", "3", upsert, ""),
+                createMutation("a", "4", new Operation.Create(toBytes("{}")), ""),
                 requireSequence(index("a", "5", "{}"), 0),
                 requireSequence(delete("a", "6"), 1),
                 requireSequence(index("a", "7", "{}"), 2)))
@@ -96,8 +96,8 @@ class WriteTest {
             index("a", "1", "{'price':'cheap'}"),
             index("b", "1", "{'price':"),
             index("c", "1", "[1]"),
-            create("d", "1", new Operation.Index("{}".getBytes(UTF_16LE)), ""),
-            create("e", "1", new Operation.Index(invalidUtf8), ""),
+            createMutation("d", "1", new Operation.Index("{}".getBytes(UTF_16LE)), ""),
+            createMutation("e", "1", new Operation.Index(invalidUtf8), ""),
             index("f", "1", "{'price':1}"));
     assertThat(outcomes.subList(0, 5)).containsOnly("400 mapper_parsing_exception");
     assertThat(outcomes.getLast()).isEqualTo("CREATE v1 #0");

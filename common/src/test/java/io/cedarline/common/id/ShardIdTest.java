@@ -14,7 +14,9 @@ class ShardIdTest {
     assertThat(children)
         .extracting(child -> child.range().toString())
         .containsExactly("00000000-2aaaaaa9", "2aaaaaaa-55555554");
-    assertThat(children).allMatch(parent::isAncestorOf).noneMatch(each -> each.isAncestorOf(parent));
+    assertThat(children)
+        .allMatch(parent::isAncestorOf)
+        .noneMatch(each -> each.isAncestorOf(parent));
     assertThat(ShardId.parse(parent.toString())).isEqualTo(parent);
   }
 

@@ -63,15 +63,19 @@ public final class CopyClient {
 
   /** Returns whether {@link #copyGroup} would start. */
   public boolean canCopy(ShardId shardId) {
-    return running.size() < MAX_DOWNLOAD_COUNT && running.keySet().stream().noneMatch(shardId::overlaps);
+    return running.size() < MAX_DOWNLOAD_COUNT
+        && running.keySet().stream().noneMatch(shardId::overlaps);
   }
 
-  /** Downloads a copy, and passes it to {@code installer} on the loop, where the future completes. */
+  /**
+   * Downloads a copy, and passes it to {@code installer} on the loop, where the future completes.
+   */
   public CompletableFuture<Void> copyGroup(
       NodeId source, ShardId shardId, Function<StagedCopy, CompletableFuture<Void>> installer) {
     if (!canCopy(shardId)) {
       return CompletableFuture.failedFuture(
-          new CedarlineException(ErrorType.REJECTED, "other copies delay the copy of [" + shardId + "]"));
+          new CedarlineException(
+              ErrorType.REJECTED, "other copies delay the copy of [" + shardId + "]"));
     }
     AtomicBoolean cancelled = new AtomicBoolean();
     running.put(shardId, cancelled);
@@ -80,7 +84,8 @@ public final class CopyClient {
     if (deletion != null) {
       deletion.cancel();
     }
-    CopyDownload download = new CopyDownload(context, loop, source, shardId, groupDirectory, cancelled::get);
+    CopyDownload download =
+        new CopyDownload(context, loop, source, shardId, groupDirectory, cancelled::get);
     return CompletableFuture.supplyAsync(download::start, cleaner)
         .thenCompose(Function.identity())
         .thenComposeAsync(
@@ -89,7 +94,9 @@ public final class CopyClient {
                     .apply(copy)
                     .whenComplete(
                         (_, _) -> {
-                          context.transport().send(source, CopyProtocol.END, copy.getManifest().sessionId());
+                          context
+                              .transport()
+                              .send(source, CopyProtocol.END, copy.getManifest().sessionId());
                           deleteFiles(groupDirectory);
                         }),
             loop)

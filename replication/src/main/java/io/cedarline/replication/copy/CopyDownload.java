@@ -40,7 +40,12 @@ final class CopyDownload {
   private final CompletableFuture<StagedCopy> result = new CompletableFuture<>();
 
   CopyDownload(
-      NodeContext context, EventLoop timerLoop, NodeId source, ShardId shardId, Path groupDirectory, BooleanSupplier cancelled) {
+      NodeContext context,
+      EventLoop timerLoop,
+      NodeId source,
+      ShardId shardId,
+      Path groupDirectory,
+      BooleanSupplier cancelled) {
     this.context = context;
     this.timerLoop = timerLoop;
     this.source = source;
@@ -59,7 +64,8 @@ final class CopyDownload {
     continueWith(
         sendRequest(CopyProtocol.BEGIN, shardId, 1),
         manifest ->
-            manifest.ifPresentOrElse(this::startFiles, () -> timerLoop.schedule(POLL_INTERVAL, this::pollManifest)));
+            manifest.ifPresentOrElse(
+                this::startFiles, () -> timerLoop.schedule(POLL_INTERVAL, this::pollManifest)));
   }
 
   private void startFiles(CopyManifest manifest) {
@@ -69,14 +75,17 @@ final class CopyDownload {
     if (requiredBytes >= usableBytes) {
       throw new CedarlineException(
           ErrorType.REJECTED,
-          "the copy of [%s] needs %d bytes, but %d are usable".formatted(shardId, requiredBytes, usableBytes));
+          "the copy of [%s] needs %d bytes, but %d are usable"
+              .formatted(shardId, requiredBytes, usableBytes));
     }
     startFile(copy, 0);
   }
 
   /** Continues with the first file from {@code firstFileIndex} on that is incomplete. */
   private void startFile(StagedCopy copy, int firstFileIndex) {
-    for (int fileIndex = firstFileIndex; fileIndex < copy.getManifest().files().size(); fileIndex++) {
+    for (int fileIndex = firstFileIndex;
+        fileIndex < copy.getManifest().files().size();
+        fileIndex++) {
       FileEntry entry = copy.getManifest().files().get(fileIndex);
       long offset = copy.prepareFile(entry);
       if (offset < entry.size()) {
@@ -96,7 +105,8 @@ final class CopyDownload {
         chunk -> {
           if (context.logStore().getUsableBytes() == 0) {
             copy.deleteFiles();
-            throw new CedarlineException(ErrorType.REJECTED, "the disk filled during the copy of [" + shardId + "]");
+            throw new CedarlineException(
+                ErrorType.REJECTED, "the disk filled during the copy of [" + shardId + "]");
           }
           copy.writeChunk(entry, offset, chunk);
           if (offset + chunk.length < entry.size()) {
@@ -127,7 +137,8 @@ final class CopyDownload {
         .exceptionallyCompose(
             failure ->
                 attempt < MAX_ATTEMPT_COUNT && Futures.unwrap(failure) instanceof TransportException
-                    ? Futures.delay(timerLoop, RETRY_DELAY).thenCompose(_ -> sendRequest(rpc, request, attempt + 1))
+                    ? Futures.delay(timerLoop, RETRY_DELAY)
+                        .thenCompose(_ -> sendRequest(rpc, request, attempt + 1))
                     : CompletableFuture.failedFuture(failure));
   }
 
@@ -137,7 +148,8 @@ final class CopyDownload {
         .thenAcceptAsync(
             value -> {
               if (cancelled.getAsBoolean()) {
-                throw new CedarlineException(ErrorType.REJECTED, "the copy of [" + shardId + "] was cancelled");
+                throw new CedarlineException(
+                    ErrorType.REJECTED, "the copy of [" + shardId + "] was cancelled");
               }
               step.accept(value);
             },

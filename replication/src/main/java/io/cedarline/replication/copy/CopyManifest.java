@@ -23,7 +23,8 @@ public record CopyManifest(long sessionId, LogPosition lastPosition, List<FileEn
   public record FileEntry(String name, long size, int checksum) {
     static FileEntry read(BinaryReader input) {
       String name = input.readString();
-      if (Arrays.stream(name.split("/", -1)).anyMatch(part -> part.isEmpty() || part.equals(".."))) {
+      if (Arrays.stream(name.split("/", -1))
+          .anyMatch(part -> part.isEmpty() || part.equals(".."))) {
         throw new CorruptDataException("file name [" + name + "] leaves the copy's directory");
       }
       return new FileEntry(name, input.readVarLong(), input.readInt());
@@ -41,7 +42,7 @@ public record CopyManifest(long sessionId, LogPosition lastPosition, List<FileEn
 
   void write(BinaryWriter output) {
     lastPosition.write(output.writeLong(sessionId));
- output.writeList(files, FileEntry::write);
+    output.writeList(files, FileEntry::write);
   }
 
   long getTotalByteCount() {

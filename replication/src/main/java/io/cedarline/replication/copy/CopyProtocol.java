@@ -25,7 +25,8 @@ final class CopyProtocol {
           Lane.COPY,
           new Codec<>(ShardId::write, ShardId::read),
           new Codec<>(
-              (manifest, output) -> output.writeNullable(manifest.orElse(null), CopyManifest::write),
+              (manifest, output) ->
+                  output.writeNullable(manifest.orElse(null), CopyManifest::write),
               input -> Optional.ofNullable(input.readNullable(CopyManifest::read))));
 
   /** Returns up to {@link #CHUNK_BYTES} of one file. */
@@ -35,7 +36,10 @@ final class CopyProtocol {
           Lane.COPY,
           new Codec<>(
               (request, output) ->
-                  output.writeLong(request.sessionId()).writeVarLong(request.fileIndex()).writeVarLong(request.offset()),
+                  output
+                      .writeLong(request.sessionId())
+                      .writeVarLong(request.fileIndex())
+                      .writeVarLong(request.offset()),
               input -> new ChunkRequest(input.readLong(), input.readVarInt(), input.readVarLong())),
           new Codec<>((bytes, output) -> output.writeBytes(bytes), BinaryReader::readBytes));
 

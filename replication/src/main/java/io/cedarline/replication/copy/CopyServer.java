@@ -85,7 +85,8 @@ public final class CopyServer {
         disk.list(path).forEach(child -> collectFiles(child, files));
       } else {
         String name = sessionDirectory.relativize(path).toString();
-        files.add(new FileEntry(name, disk.getFileSize(path), CopyProtocol.computeChecksum(disk, path)));
+        files.add(
+            new FileEntry(name, disk.getFileSize(path), CopyProtocol.computeChecksum(disk, path)));
       }
     }
   }
@@ -124,7 +125,8 @@ public final class CopyServer {
   private CompletableFuture<Optional<CopyManifest>> beginSession(NodeId target, ShardId shardId) {
     Session session =
         sessions.values().stream()
-            .filter(candidate -> candidate.target.equals(target) && candidate.shardId.equals(shardId))
+            .filter(
+                candidate -> candidate.target.equals(target) && candidate.shardId.equals(shardId))
             .findFirst()
             .orElseGet(() -> createSession(target, shardId));
     session.lastRequestNanos = clock.getNanoTime();
@@ -134,14 +136,16 @@ public final class CopyServer {
     if (session.manifest.isCompletedExceptionally()) {
       endSession(session.id);
       throw new CedarlineException(
-          ErrorType.REJECTED, "the export of [" + shardId + "] failed: " + session.manifest.exceptionNow());
+          ErrorType.REJECTED,
+          "the export of [" + shardId + "] failed: " + session.manifest.exceptionNow());
     }
     return session.manifest.thenApply(Optional::of);
   }
 
   private Session createSession(NodeId target, ShardId shardId) {
     if (sessions.size() >= MAX_SESSION_COUNT) {
-      throw new CedarlineException(ErrorType.REJECTED, "the node already serves " + MAX_SESSION_COUNT + " copies");
+      throw new CedarlineException(
+          ErrorType.REJECTED, "the node already serves " + MAX_SESSION_COUNT + " copies");
     }
     if (context.logStore().getUsableBytes() == 0) {
       throw new CedarlineException(ErrorType.REJECTED, "the disk of the copy's source is full");
@@ -153,7 +157,8 @@ public final class CopyServer {
   }
 
   private void expireIfIdle(Session session) {
-    Duration remaining = SESSION_IDLE_TIMEOUT.minusNanos(clock.getNanoTime() - session.lastRequestNanos);
+    Duration remaining =
+        SESSION_IDLE_TIMEOUT.minusNanos(clock.getNanoTime() - session.lastRequestNanos);
     if (remaining.isPositive()) {
       loop.schedule(remaining, () -> expireIfIdle(session));
     } else {
@@ -165,7 +170,8 @@ public final class CopyServer {
     Session session = sessions.get(request.sessionId());
     if (session == null) {
       throw new CedarlineException(
-          ErrorType.RESOURCE_NOT_FOUND, "copy session " + Long.toHexString(request.sessionId()) + " has ended");
+          ErrorType.RESOURCE_NOT_FOUND,
+          "copy session " + Long.toHexString(request.sessionId()) + " has ended");
     }
     session.lastRequestNanos = clock.getNanoTime();
     FileEntry entry = session.manifest.resultNow().files().get(request.fileIndex());

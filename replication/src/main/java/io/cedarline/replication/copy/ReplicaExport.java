@@ -5,6 +5,7 @@ import io.cedarline.raft.LogPosition;
 /**
  * The result of exporting a replica.
  *
- * @param releaseLog lets the source trim the entries after {@code lastPosition}; any thread may run it
+ * @param releaseLog lets the source trim the entries after {@code lastPosition}; any thread may run
+ *     it
  */
 public record ReplicaExport(LogPosition lastPosition, Runnable releaseLog) {}

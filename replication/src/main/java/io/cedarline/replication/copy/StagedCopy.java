@@ -43,7 +43,11 @@ public final class StagedCopy {
     disk.createDirectories(getStateDirectory());
     disk.createDirectories(getLogDirectory());
     long stagedByteCount =
-        manifest.files().stream().map(this::resolvePath).filter(disk::exists).mapToLong(disk::getFileSize).sum();
+        manifest.files().stream()
+            .map(this::resolvePath)
+            .filter(disk::exists)
+            .mapToLong(disk::getFileSize)
+            .sum();
     return manifest.getTotalByteCount() - stagedByteCount;
   }
 

@@ -126,7 +126,10 @@ final class BufferedRaftLog implements RaftLog {
       return;
     }
     List<Runnable> callbacks = pendingCallbacks;
-    log.append(pendingHardState, pendingEntries, () -> replicaLoop.execute(() -> callbacks.forEach(Runnable::run)));
+    log.append(
+        pendingHardState,
+        pendingEntries,
+        () -> replicaLoop.execute(() -> callbacks.forEach(Runnable::run)));
     pendingEntries = new ArrayList<>();
     pendingCallbacks = new ArrayList<>();
     pendingHardState = null;

@@ -32,7 +32,8 @@ final class EntryLoader {
   private final SequencedMap<Long, Load> loads = new LinkedHashMap<>();
 
   /** {@code replicaLoop} must flush the replica after each task. */
-  EntryLoader(GroupLog log, Executor readPool, Executor replicaLoop, Consumer<Throwable> failureHandler) {
+  EntryLoader(
+      GroupLog log, Executor readPool, Executor replicaLoop, Consumer<Throwable> failureHandler) {
     this.log = log;
     this.readPool = readPool;
     this.replicaLoop = replicaLoop;

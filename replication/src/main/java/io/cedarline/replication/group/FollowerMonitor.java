@@ -58,14 +58,16 @@ final class FollowerMonitor {
                     follower.active()
                         && !follower.suspect()
                         && !follower.needsCopy()
-                        && follower.matchIndex() >= Math.max(requiredIndex, raft.getTermStartIndex())))
+                        && follower.matchIndex()
+                            >= Math.max(requiredIndex, raft.getTermStartIndex())))
         .toList();
   }
 
   /** Returns whether {@code member} is this replica or a current follower. */
   boolean isCurrent(ReplicaId member) {
     return member.equals(replica.getReplicaId())
-        || getStatuses().stream().anyMatch(status -> status.current() && status.replicaId().equals(member));
+        || getStatuses().stream()
+            .anyMatch(status -> status.current() && status.replicaId().equals(member));
   }
 
   Optional<ReplicaId> findSuccessor() {

@@ -23,7 +23,8 @@ final class MembershipChanger {
   private @Nullable PendingChange pendingChange;
   private boolean blocked;
 
-  MembershipChanger(Replica replica, RaftNode raft, BufferedRaftLog log, FollowerMonitor followers) {
+  MembershipChanger(
+      Replica replica, RaftNode raft, BufferedRaftLog log, FollowerMonitor followers) {
     this.replica = replica;
     this.raft = raft;
     this.log = log;
@@ -48,7 +49,8 @@ final class MembershipChanger {
   CompletableFuture<Void> changeMembership(Membership expected, Membership updated) {
     require(log.getMembership().equals(expected), "its membership is " + log.getMembership());
     require(
-        expected.getMembers().containsAll(updated.getMembers()), "a new member must join by itself");
+        expected.getMembers().containsAll(updated.getMembers()),
+        "a new member must join by itself");
     require(
         updated.voters().stream().filter(expected::isLearner).allMatch(followers::isCurrent),
         "the learner has not caught up");
@@ -62,7 +64,8 @@ final class MembershipChanger {
     require(replica.canPropose(), "this replica is not its leader");
     require(!blocked, "a split is pending");
     require(pendingChange == null && raft.canChangeMembership(), "another change is pending");
-    PendingChange change = new PendingChange(raft.proposeMembership(updated), new CompletableFuture<>());
+    PendingChange change =
+        new PendingChange(raft.proposeMembership(updated), new CompletableFuture<>());
     pendingChange = change;
     return change.future();
   }
@@ -70,7 +73,8 @@ final class MembershipChanger {
   private void require(boolean condition, String reason) {
     if (!condition) {
       throw new CedarlineException(
-          ErrorType.REJECTED, "cannot change the membership of [" + replica.getShardId() + "]: " + reason);
+          ErrorType.REJECTED,
+          "cannot change the membership of [" + replica.getShardId() + "]: " + reason);
     }
   }
 
@@ -92,8 +96,11 @@ final class MembershipChanger {
     PendingChange change = pendingChange;
     pendingChange = null;
     if (change != null) {
-      String reason = "the leader of [" + replica.getShardId() + "] changed during a membership change";
-      change.future().completeExceptionally(new CedarlineException(ErrorType.OUTCOME_UNKNOWN, reason));
+      String reason =
+          "the leader of [" + replica.getShardId() + "] changed during a membership change";
+      change
+          .future()
+          .completeExceptionally(new CedarlineException(ErrorType.OUTCOME_UNKNOWN, reason));
     }
   }
 }

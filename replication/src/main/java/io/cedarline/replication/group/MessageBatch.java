@@ -13,7 +13,11 @@ public record MessageBatch(long usableDiskBytes, List<Envelope> envelopes) {
   private static final int FORMAT_VERSION = 1;
 
   public static final Rpc<MessageBatch, Empty> RPC =
-      new Rpc<>("replication/messages", Lane.REPLICATION, new Codec<>(MessageBatch::write, MessageBatch::read), Empty.CODEC);
+      new Rpc<>(
+          "replication/messages",
+          Lane.REPLICATION,
+          new Codec<>(MessageBatch::write, MessageBatch::read),
+          Empty.CODEC);
 
   /** Layout: format version (1 byte), usable bytes (varint), the list of envelopes. */
   private static MessageBatch read(BinaryReader input) {
@@ -22,6 +26,9 @@ public record MessageBatch(long usableDiskBytes, List<Envelope> envelopes) {
   }
 
   private void write(BinaryWriter output) {
-    output.writeByte(FORMAT_VERSION).writeVarLong(usableDiskBytes).writeList(envelopes, Envelope::write);
+    output
+        .writeByte(FORMAT_VERSION)
+        .writeVarLong(usableDiskBytes)
+        .writeList(envelopes, Envelope::write);
   }
 }

@@ -11,13 +11,19 @@ import java.util.concurrent.CompletableFuture;
 
 /** The services of a node that all parts of replication use. */
 public record NodeContext(
-    NodeRuntime runtime, Transport transport, Disk disk, LogStore logStore, ReplicationSettings settings) {
+    NodeRuntime runtime,
+    Transport transport,
+    Disk disk,
+    LogStore logStore,
+    ReplicationSettings settings) {
 
   /** Registers a handler that runs on {@code loop}; an exception fails only its request. */
-  public <Q, R> void registerOnLoop(Rpc<Q, R> rpc, EventLoop loop, Transport.Handler<Q, R> handler) {
+  public <Q, R> void registerOnLoop(
+      Rpc<Q, R> rpc, EventLoop loop, Transport.Handler<Q, R> handler) {
     transport.register(
         rpc,
         (sender, request) ->
-            CompletableFuture.completedFuture(request).thenComposeAsync(value -> handler.handle(sender, value), loop));
+            CompletableFuture.completedFuture(request)
+                .thenComposeAsync(value -> handler.handle(sender, value), loop));
   }
 }

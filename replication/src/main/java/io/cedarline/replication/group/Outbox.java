@@ -45,6 +45,8 @@ final class Outbox {
 
   private void sendBatch(NodeId target, Batch batch) {
     long usableBytes = context.logStore().getUsableBytes();
-    context.transport().send(target, MessageBatch.RPC, new MessageBatch(usableBytes, batch.envelopes));
+    context
+        .transport()
+        .send(target, MessageBatch.RPC, new MessageBatch(usableBytes, batch.envelopes));
   }
 }

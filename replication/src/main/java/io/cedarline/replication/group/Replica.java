@@ -61,12 +61,18 @@ public final class Replica implements ReplicatedGroup {
   private volatile ReplicaStatus status;
 
   /** Everything in {@code groupLog} must be durable. */
-  public Replica(NodeContext context, ReplicationLoop loop, GroupLog groupLog, ReplicaListener listener) {
+  public Replica(
+      NodeContext context, ReplicationLoop loop, GroupLog groupLog, ReplicaListener listener) {
     this.context = context;
     this.loop = loop;
     this.groupLog = groupLog;
     this.listener = listener;
-    loader = new EntryLoader(groupLog, context.runtime().getExecutor(WorkerPool.READ), this::executeIfRunning, this::fail);
+    loader =
+        new EntryLoader(
+            groupLog,
+            context.runtime().getExecutor(WorkerPool.READ),
+            this::executeIfRunning,
+            this::fail);
     log = new BufferedRaftLog(groupLog, loader, this::executeIfRunning);
     raft =
         new RaftNode(
@@ -81,15 +87,24 @@ public final class Replica implements ReplicatedGroup {
     retention = new LogRetention(raft, log);
     followers = new FollowerMonitor(this, raft, listener);
     membershipChanger = new MembershipChanger(this, raft, log, followers);
-    handle = new ReplicaHandle(this, raft, log, membershipChanger, new ReplicaExporter(this, raft, groupLog, retention));
-    status = ReplicaStatus.ofInactive(groupLog.getShardId(), groupLog.getReplicaId(), ReplicaState.OPENING);
+    handle =
+        new ReplicaHandle(
+            this,
+            raft,
+            log,
+            membershipChanger,
+            new ReplicaExporter(this, raft, groupLog, retention));
+    status =
+        ReplicaStatus.ofInactive(
+            groupLog.getShardId(), groupLog.getReplicaId(), ReplicaState.OPENING);
   }
 
   /**
    * Any thread. Opens the state machine after {@code precondition}. The future completes when that
    * has succeeded or failed.
    */
-  public CompletableFuture<Void> start(StateMachineFactory factory, CompletableFuture<Void> precondition) {
+  public CompletableFuture<Void> start(
+      StateMachineFactory factory, CompletableFuture<Void> precondition) {
     executeIfRunning(() -> loop.addReplica(this));
     return precondition
         .thenComposeAsync(_ -> factory.open(this), getLoop())
@@ -137,7 +152,8 @@ public final class Replica implements ReplicatedGroup {
         .thenComposeAsync(this::closeStateMachine, getLoop())
         .exceptionally(
             failure -> {
-              LOGGER.error("could not close replica {} of [{}]", getReplicaId(), getShardId(), failure);
+              LOGGER.error(
+                  "could not close replica {} of [{}]", getReplicaId(), getShardId(), failure);
               return null;
             })
         .runAfterBoth(durable, () -> closed.complete(null));
@@ -187,13 +203,15 @@ public final class Replica implements ReplicatedGroup {
 
   void requireRunning() {
     if (stopped) {
-      throw new CedarlineException(ErrorType.REJECTED, "the replica of [" + getShardId() + "] has stopped");
+      throw new CedarlineException(
+          ErrorType.REJECTED, "the replica of [" + getShardId() + "] has stopped");
     }
   }
 
   StateMachine requireStateMachine() {
     if (runner == null) {
-      throw new CedarlineException(ErrorType.REJECTED, "the replica of [" + getShardId() + "] is opening");
+      throw new CedarlineException(
+          ErrorType.REJECTED, "the replica of [" + getShardId() + "] is opening");
     }
     return runner.getStateMachine();
   }
@@ -220,7 +238,9 @@ public final class Replica implements ReplicatedGroup {
   }
 
   private void sendMessage(ReplicaId target, RaftMessage message) {
-    loop.send(target.node(), new Envelope(getShardId(), getReplicaId().number(), target.number(), message));
+    loop.send(
+        target.node(),
+        new Envelope(getShardId(), getReplicaId().number(), target.number(), message));
   }
 
   void tick() {
@@ -413,7 +433,8 @@ public final class Replica implements ReplicatedGroup {
       if (!(e instanceof LogTrimmedException)) {
         reportCorruption(e);
       }
-      throw new LogUnavailableException("cannot read index " + fromIndex + " of [" + getShardId() + "]", e);
+      throw new LogUnavailableException(
+          "cannot read index " + fromIndex + " of [" + getShardId() + "]", e);
     }
   }
 

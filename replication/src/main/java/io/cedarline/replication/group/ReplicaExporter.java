@@ -1,25 +1,29 @@
 package io.cedarline.replication.group;
 
+import io.cedarline.common.codec.CorruptDataException;
+import io.cedarline.common.runtime.Futures;
 import io.cedarline.raft.LogPosition;
 import io.cedarline.raft.RaftNode;
 import io.cedarline.replication.StateMachine;
 import io.cedarline.replication.copy.CopyManifest;
 import io.cedarline.replication.copy.ReplicaExport;
-import io.cedarline.common.codec.CorruptDataException;
-import io.cedarline.common.runtime.Futures;
 import io.cedarline.storage.log.GroupLog;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 
-/** Exports a replica's state, and then its log up to the commit index. Its steps run on the loop. */
+/**
+ * Exports a replica's state, and then its log up to the commit index. Its steps run on the loop.
+ */
 record ReplicaExporter(Replica replica, RaftNode raft, GroupLog log, LogRetention retention) {
 
   CompletableFuture<ReplicaExport> exportReplica(StateMachine stateMachine, Path directory) {
-    CompletableFuture<Long> stateExport = stateMachine.exportCopy(directory.resolve(CopyManifest.STATE_DIRECTORY));
+    CompletableFuture<Long> stateExport =
+        stateMachine.exportCopy(directory.resolve(CopyManifest.STATE_DIRECTORY));
     long baseIndex = log.getFirstIndex() - 1;
     retention.addHold(baseIndex);
     return stateExport
-        .thenComposeAsync(_ -> exportLog(directory.resolve(CopyManifest.LOG_DIRECTORY)), replica.getLoop())
+        .thenComposeAsync(
+            _ -> exportLog(directory.resolve(CopyManifest.LOG_DIRECTORY)), replica.getLoop())
         .whenCompleteAsync(
             (export, failure) -> {
               retention.removeHold(baseIndex);
@@ -37,6 +41,7 @@ record ReplicaExporter(Replica replica, RaftNode raft, GroupLog log, LogRetentio
     long lastIndex = raft.getApplicableIndex();
     LogPosition lastPosition = new LogPosition(log.getTerm(lastIndex), lastIndex);
     Runnable releaseLog = () -> replica.getLoop().execute(() -> retention.removeHold(lastIndex));
-    return log.export(lastIndex, directory).thenApply(_ -> new ReplicaExport(lastPosition, releaseLog));
+    return log.export(lastIndex, directory)
+        .thenApply(_ -> new ReplicaExport(lastPosition, releaseLog));
   }
 }

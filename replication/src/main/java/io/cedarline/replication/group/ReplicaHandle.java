@@ -23,7 +23,12 @@ public final class ReplicaHandle {
   private final MembershipChanger membershipChanger;
   private final ReplicaExporter exporter;
 
-  ReplicaHandle(Replica replica, RaftNode raft, BufferedRaftLog log, MembershipChanger membershipChanger, ReplicaExporter exporter) {
+  ReplicaHandle(
+      Replica replica,
+      RaftNode raft,
+      BufferedRaftLog log,
+      MembershipChanger membershipChanger,
+      ReplicaExporter exporter) {
     this.replica = replica;
     this.raft = raft;
     this.log = log;

@@ -59,7 +59,9 @@ public final class ReplicationLoop {
     }
   }
 
-  /** Each tick schedules the next, so a paused process does not make up the ticks that it missed. */
+  /**
+   * Each tick schedules the next, so a paused process does not make up the ticks that it missed.
+   */
   private void scheduleTick() {
     if (!tickScheduled && !replicas.isEmpty()) {
       tickScheduled = true;

@@ -19,7 +19,11 @@ final class StateMachineRunner {
   private long leaderTerm = NOT_LEADING;
 
   StateMachineRunner(
-      StateMachine stateMachine, long appliedIndex, RaftNode raft, EntryLoader loader, MembershipChanger membershipChanger) {
+      StateMachine stateMachine,
+      long appliedIndex,
+      RaftNode raft,
+      EntryLoader loader,
+      MembershipChanger membershipChanger) {
     this.stateMachine = stateMachine;
     this.appliedIndex = appliedIndex;
     this.raft = raft;

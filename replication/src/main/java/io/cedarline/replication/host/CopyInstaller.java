@@ -73,7 +73,12 @@ final class CopyInstaller {
               table.addSlot(slot);
               return lifecycle.runOperation(
                   slot,
-                  () -> client.copyGroup(leader, shardId, copy -> installCopy(shardId, shardId, replicaId, HardState.INITIAL, copy)));
+                  () ->
+                      client.copyGroup(
+                          leader,
+                          shardId,
+                          copy ->
+                              installCopy(shardId, shardId, replicaId, HardState.INITIAL, copy)));
             },
             controlLoop);
   }
@@ -81,7 +86,8 @@ final class CopyInstaller {
   private void requireJoinable(ShardId shardId) {
     if (!lifecycle.isAvailable(shardId) || !client.canCopy(shardId)) {
       throw new CedarlineException(
-          ErrorType.REJECTED, "cannot join [" + shardId + "]: its range is in use, or other copies are running");
+          ErrorType.REJECTED,
+          "cannot join [" + shardId + "]: its range is in use, or other copies are running");
     }
   }
 
@@ -98,7 +104,11 @@ final class CopyInstaller {
         .whenCompleteAsync(
             (_, failure) -> {
               if (failure != null) {
-                LOGGER.warn("the copy of [{}] from {} failed: {}", shardId, source, Futures.unwrap(failure).toString());
+                LOGGER.warn(
+                    "the copy of [{}] from {} failed: {}",
+                    shardId,
+                    source,
+                    Futures.unwrap(failure).toString());
                 recentlyFailed.add(shardId);
                 controlLoop.schedule(RETRY_DELAY, () -> recentlyFailed.remove(shardId));
               }
@@ -108,7 +118,9 @@ final class CopyInstaller {
 
   private CompletableFuture<Void> replaceOwner(ShardId shardId, ReplicaId member, StagedCopy copy) {
     ReplicaSlot slot = table.findOwner(shardId);
-    if (slot == null || !slot.replicaId.equals(member) || slot.getStatus().state() == ReplicaState.FAILED) {
+    if (slot == null
+        || !slot.replicaId.equals(member)
+        || slot.getStatus().state() == ReplicaState.FAILED) {
       return CompletableFuture.completedFuture(null);
     }
     return lifecycle.runOperation(slot, () -> replaceStoppedOwner(slot, shardId, copy));
@@ -118,22 +130,30 @@ final class CopyInstaller {
    * The old data goes only if it lacks the copy's last entry. That entry is committed, so a
    * majority without this member holds everything that is dropped here.
    */
-  private CompletableFuture<Void> replaceStoppedOwner(ReplicaSlot slot, ShardId shardId, StagedCopy copy) {
+  private CompletableFuture<Void> replaceStoppedOwner(
+      ReplicaSlot slot, ShardId shardId, StagedCopy copy) {
     Vacancy vacancy = createVacancy(slot);
     LogPosition lastPosition = copy.getManifest().lastPosition();
-    if (slot.shardId.equals(shardId) && (lastPosition.index() < vacancy.minimumIndex() || holdsEntry(slot, lastPosition))) {
+    if (slot.shardId.equals(shardId)
+        && (lastPosition.index() < vacancy.minimumIndex() || holdsEntry(slot, lastPosition))) {
       return CompletableFuture.completedFuture(null);
     }
     List<Vacancy> vacancies = vacancy.splitTowards(shardId, lastPosition.index());
     return registry
         .replaceVacancies(slot.shardId, vacancies)
-        .thenCompose(_ -> installCopy(slot.shardId, shardId, slot.replicaId, vacancies.getLast().hardState(), copy))
+        .thenCompose(
+            _ ->
+                installCopy(
+                    slot.shardId, shardId, slot.replicaId, vacancies.getLast().hardState(), copy))
         .thenComposeAsync(_ -> registry.replaceVacancies(shardId, List.of()), controlLoop);
   }
 
   private Vacancy createVacancy(ReplicaSlot slot) {
     if (slot.replica == null) {
-      return registry.getVacancies().stream().filter(vacancy -> vacancy.shardId().equals(slot.shardId)).findFirst().orElseThrow();
+      return registry.getVacancies().stream()
+          .filter(vacancy -> vacancy.shardId().equals(slot.shardId))
+          .findFirst()
+          .orElseThrow();
     }
     GroupLog log = slot.replica.getGroupLog();
     return new Vacancy(slot.shardId, slot.replicaId, log.getHardState(), log.getFirstIndex());
@@ -144,22 +164,39 @@ final class CopyInstaller {
       return false;
     }
     GroupLog log = slot.replica.getGroupLog();
-    return position.index() <= log.getLastIndex() && log.getTerm(position.index()) == position.term();
+    return position.index() <= log.getLastIndex()
+        && log.getTerm(position.index()) == position.term();
   }
 
   /** Any thread. The log comes last, because a group exists from the moment that it has one. */
   private CompletableFuture<Void> installCopy(
-      ShardId oldShardId, ShardId shardId, ReplicaId replicaId, HardState hardState, StagedCopy copy) {
+      ShardId oldShardId,
+      ShardId shardId,
+      ReplicaId replicaId,
+      HardState hardState,
+      StagedCopy copy) {
     return lifecycle
         .deleteData(oldShardId)
         .thenRunAsync(
-            () -> installState(oldShardId, shardId, copy), context.runtime().getExecutor(WorkerPool.BACKGROUND))
-        .thenCompose(_ -> context.logStore().installGroup(shardId, replicaId, hardState, copy.getLogDirectory()))
+            () -> installState(oldShardId, shardId, copy),
+            context.runtime().getExecutor(WorkerPool.BACKGROUND))
+        .thenCompose(
+            _ ->
+                context
+                    .logStore()
+                    .installGroup(shardId, replicaId, hardState, copy.getLogDirectory()))
         .thenRun(
             () ->
                 LOGGER.info(
-                    "installed replica {} of [{}] at index {}", replicaId, shardId, copy.getManifest().lastPosition().index()))
-        .exceptionallyCompose(failure -> lifecycle.deleteData(shardId).thenCompose(_ -> CompletableFuture.failedFuture(failure)));
+                    "installed replica {} of [{}] at index {}",
+                    replicaId,
+                    shardId,
+                    copy.getManifest().lastPosition().index()))
+        .exceptionallyCompose(
+            failure ->
+                lifecycle
+                    .deleteData(shardId)
+                    .thenCompose(_ -> CompletableFuture.failedFuture(failure)));
   }
 
   private void installState(ShardId oldShardId, ShardId shardId, StagedCopy copy) {

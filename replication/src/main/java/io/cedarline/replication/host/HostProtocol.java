@@ -26,7 +26,8 @@ final class HostProtocol {
    */
   record PrefixResponse(long splitIndex, LogPosition previous, List<LogEntry> entries) {
     private static PrefixResponse read(BinaryReader input) {
-      return new PrefixResponse(input.readVarLong(), LogPosition.read(input), input.readList(LogEntry::read));
+      return new PrefixResponse(
+          input.readVarLong(), LogPosition.read(input), input.readList(LogEntry::read));
     }
 
     private void write(BinaryWriter output) {

@@ -38,7 +38,8 @@ final class LateSplitter {
   private final ReplicaTable table;
   private final CopyInstaller installer;
 
-  LateSplitter(NodeContext context, EventLoop controlLoop, ReplicaTable table, CopyInstaller installer) {
+  LateSplitter(
+      NodeContext context, EventLoop controlLoop, ReplicaTable table, CopyInstaller installer) {
     this.context = context;
     this.controlLoop = controlLoop;
     this.table = table;
@@ -48,20 +49,27 @@ final class LateSplitter {
   /** Handles a message for a descendant of {@code parent}, which is the replica of {@code slot}. */
   void handleDescendantMessage(ReplicaSlot slot, Replica parent, InboundMessage message) {
     slot.deferMessage(message);
-    if (!slot.claimed && !slot.splitFetchStarted && parent.getStatus().state() != ReplicaState.FAILED) {
+    if (!slot.claimed
+        && !slot.splitFetchStarted
+        && parent.getStatus().state() != ReplicaState.FAILED) {
       slot.splitFetchStarted = true;
       fetchPrefix(slot, parent.getHandle(), message.sender(), message.envelope().shardId());
     }
   }
 
-  private void fetchPrefix(ReplicaSlot slot, ReplicaHandle parent, NodeId source, ShardId descendant) {
+  private void fetchPrefix(
+      ReplicaSlot slot, ReplicaHandle parent, NodeId source, ShardId descendant) {
     parent
         .getCommitIndex()
         .thenCompose(
             commitIndex ->
                 context
                     .transport()
-                    .request(source, HostProtocol.FETCH_PREFIX, new PrefixRequest(slot.shardId, descendant, commitIndex), FETCH_TIMEOUT))
+                    .request(
+                        source,
+                        HostProtocol.FETCH_PREFIX,
+                        new PrefixRequest(slot.shardId, descendant, commitIndex),
+                        FETCH_TIMEOUT))
         .thenCompose(response -> appendPrefix(parent, response))
         .whenCompleteAsync(
             (result, failure) -> {
@@ -78,14 +86,20 @@ final class LateSplitter {
             controlLoop);
   }
 
-  private static CompletableFuture<FetchResult> appendPrefix(ReplicaHandle parent, PrefixResponse response) {
+  private static CompletableFuture<FetchResult> appendPrefix(
+      ReplicaHandle parent, PrefixResponse response) {
     long lastIndex = response.previous().index() + response.entries().size();
     if (lastIndex > response.splitIndex()) {
       return parent
           .getCommitIndex()
-          .thenApply(commitIndex -> commitIndex >= response.splitIndex() ? FetchResult.COMPLETE : FetchResult.TRIMMED);
+          .thenApply(
+              commitIndex ->
+                  commitIndex >= response.splitIndex()
+                      ? FetchResult.COMPLETE
+                      : FetchResult.TRIMMED);
     }
-    FetchResult result = lastIndex == response.splitIndex() ? FetchResult.COMPLETE : FetchResult.INCOMPLETE;
+    FetchResult result =
+        lastIndex == response.splitIndex() ? FetchResult.COMPLETE : FetchResult.INCOMPLETE;
     return parent
         .appendCommitted(response.previous(), response.entries())
         .thenApply(isAppended -> isAppended ? result : FetchResult.TRIMMED);
@@ -104,7 +118,8 @@ final class LateSplitter {
               previousIndex == requestedIndex && previousIndex < splitIndex
                   ? replica.readCommittedEntries(previousIndex + 1, splitIndex, MAX_FETCH_BYTES)
                   : List.of();
-          return new PrefixResponse(splitIndex, new LogPosition(log.getTerm(previousIndex), previousIndex), entries);
+          return new PrefixResponse(
+              splitIndex, new LogPosition(log.getTerm(previousIndex), previousIndex), entries);
         },
         context.runtime().getExecutor(WorkerPool.READ));
   }

@@ -61,15 +61,22 @@ public final class LocalReplicationHost implements ReplicationHost {
 
   /** {@code directory} must be on the file system of the log and the state, for hard links. */
   public LocalReplicationHost(
-      NodeRuntime runtime, Transport transport, Disk disk, LogStore logStore, Path directory, ReplicationSettings settings) {
+      NodeRuntime runtime,
+      Transport transport,
+      Disk disk,
+      LogStore logStore,
+      Path directory,
+      ReplicationSettings settings) {
     this.directory = directory;
     context = new NodeContext(runtime, transport, disk, logStore, settings);
     RandomGenerator random = runtime.createRandom();
-    incarnation = new DiskIncarnation(logStore.getDiskId(), new UUID(random.nextLong(), random.nextLong()));
+    incarnation =
+        new DiskIncarnation(logStore.getDiskId(), new UUID(random.nextLong(), random.nextLong()));
     controlLoop = runtime.createEventLoop("replication-control");
     registry = new ReplicaRegistry(context, directory.resolve("registry"));
     router = new MessageRouter(table, controlLoop, this::handleUnroutedMessage);
-    lifecycle = new ReplicaLifecycle(context, controlLoop, table, registry, router, this::getFactory);
+    lifecycle =
+        new ReplicaLifecycle(context, controlLoop, table, registry, router, this::getFactory);
     copyServer =
         new CopyServer(
             context,
@@ -77,7 +84,9 @@ public final class LocalReplicationHost implements ReplicationHost {
             directory.resolve("outgoing"),
             (shardId, target) -> table.requireReplica(shardId).getHandle().exportReplica(target));
     copyClient = new CopyClient(context, controlLoop, directory.resolve("incoming"));
-    installer = new CopyInstaller(context, controlLoop, table, registry, lifecycle, copyClient, this::getFactory);
+    installer =
+        new CopyInstaller(
+            context, controlLoop, table, registry, lifecycle, copyClient, this::getFactory);
     lateSplitter = new LateSplitter(context, controlLoop, table, installer);
   }
 
@@ -87,10 +96,12 @@ public final class LocalReplicationHost implements ReplicationHost {
   }
 
   @Override
-  public CompletableFuture<Void> start(StateMachineFactory metadataFactory, StateMachineFactory shardFactory) {
+  public CompletableFuture<Void> start(
+      StateMachineFactory metadataFactory, StateMachineFactory shardFactory) {
     factories = new Factories(metadataFactory, shardFactory);
     return CompletableFuture.runAsync(
-            () -> recoverFiles(metadataFactory, shardFactory), context.runtime().getExecutor(WorkerPool.BACKGROUND))
+            () -> recoverFiles(metadataFactory, shardFactory),
+            context.runtime().getExecutor(WorkerPool.BACKGROUND))
         .thenComposeAsync(
             _ -> {
               CompletableFuture<Void> opened = lifecycle.openAll();
@@ -113,16 +124,21 @@ public final class LocalReplicationHost implements ReplicationHost {
     copyServer.start();
     copyClient.start();
     List<ShardId> shardIds = new ArrayList<>(context.logStore().getGroups().keySet());
-    metadataFactory.recover(shardIds.remove(ShardId.METADATA) ? List.of(ShardId.METADATA) : List.of());
+    metadataFactory.recover(
+        shardIds.remove(ShardId.METADATA) ? List.of(ShardId.METADATA) : List.of());
     shardFactory.recover(List.copyOf(shardIds));
   }
 
   private void registerHandlers() {
     context.transport().register(MessageBatch.RPC, router::receiveBatch);
-    context.transport().register(HostProtocol.FETCH_PREFIX, (_, request) -> lateSplitter.readPrefix(request));
+    context
+        .transport()
+        .register(HostProtocol.FETCH_PREFIX, (_, request) -> lateSplitter.readPrefix(request));
     context.registerOnLoop(HostProtocol.OFFER_COPY, controlLoop, this::handleCopyOffer);
     context.registerOnLoop(
-        HostProtocol.JOIN, controlLoop, (sender, shardId) -> table.requireReplica(shardId).getHandle().addLearner(sender));
+        HostProtocol.JOIN,
+        controlLoop,
+        (sender, shardId) -> table.requireReplica(shardId).getHandle().addLearner(sender));
   }
 
   private CompletableFuture<Empty> handleCopyOffer(NodeId sender, CopyOffer offer) {
@@ -160,12 +176,15 @@ public final class LocalReplicationHost implements ReplicationHost {
   }
 
   @Override
-  public CompletableFuture<Void> createInitialMember(ShardId shardId, List<NodeId> voters, DiskIncarnation assignee) {
+  public CompletableFuture<Void> createInitialMember(
+      ShardId shardId, List<NodeId> voters, DiskIncarnation assignee) {
     if (!assignee.diskId().equals(incarnation.diskId())) {
       return CompletableFuture.completedFuture(null);
     }
     // A bootstrap always names the current run, although an old disk may predate an earlier one.
-    boolean mayRepeatBootstrap = shardId.equals(ShardId.METADATA) && context.logStore().getDiskStatus() == DiskStatus.SUSPECT;
+    boolean mayRepeatBootstrap =
+        shardId.equals(ShardId.METADATA)
+            && context.logStore().getDiskStatus() == DiskStatus.SUSPECT;
     boolean suspect = mayRepeatBootstrap || !assignee.equals(incarnation);
     return runOnControlLoop(() -> lifecycle.createInitialMember(shardId, voters, suspect));
   }
@@ -176,8 +195,10 @@ public final class LocalReplicationHost implements ReplicationHost {
   }
 
   @Override
-  public CompletableFuture<Void> changeMembership(ShardId shardId, Membership expected, Membership updated) {
-    return runOnControlLoop(() -> table.requireReplica(shardId).getHandle().changeMembership(expected, updated));
+  public CompletableFuture<Void> changeMembership(
+      ShardId shardId, Membership expected, Membership updated) {
+    return runOnControlLoop(
+        () -> table.requireReplica(shardId).getHandle().changeMembership(expected, updated));
   }
 
   @Override
@@ -215,7 +236,8 @@ public final class LocalReplicationHost implements ReplicationHost {
     return runOnControlLoop(
         () -> {
           registry.trustVacancies();
-          return Futures.collectAll(table.getSlots().stream().map(LocalReplicationHost::trustSlot).toList())
+          return Futures.collectAll(
+                  table.getSlots().stream().map(LocalReplicationHost::trustSlot).toList())
               .thenApply(results -> results.stream().flatMap(Optional::stream).toList());
         });
   }
@@ -228,7 +250,9 @@ public final class LocalReplicationHost implements ReplicationHost {
     return slot.replica
         .getHandle()
         .trustDisk()
-        .handle((wasSuspect, failure) -> failure == null && wasSuspect ? Optional.of(slot.shardId) : Optional.empty());
+        .handle(
+            (wasSuspect, failure) ->
+                failure == null && wasSuspect ? Optional.of(slot.shardId) : Optional.empty());
   }
 
   @Override

@@ -21,7 +21,8 @@ final class MessageRouter {
   /** Beyond this backlog messages are dropped, which Raft tolerates. */
   private static final int MAX_QUEUED_TASK_COUNT = 16_384;
 
-  private static final CompletableFuture<Empty> DONE = CompletableFuture.completedFuture(Empty.INSTANCE);
+  private static final CompletableFuture<Empty> DONE =
+      CompletableFuture.completedFuture(Empty.INSTANCE);
 
   private final ReplicaTable table;
   private final EventLoop controlLoop;
@@ -29,8 +30,11 @@ final class MessageRouter {
   private final Map<NodeId, Long> usableDiskBytes = new ConcurrentHashMap<>();
   private final Semaphore taskPermits = new Semaphore(MAX_QUEUED_TASK_COUNT);
 
-  /** {@code unroutedHandler} gets, on the control loop, messages for groups that are not running. */
-  MessageRouter(ReplicaTable table, EventLoop controlLoop, Consumer<InboundMessage> unroutedHandler) {
+  /**
+   * {@code unroutedHandler} gets, on the control loop, messages for groups that are not running.
+   */
+  MessageRouter(
+      ReplicaTable table, EventLoop controlLoop, Consumer<InboundMessage> unroutedHandler) {
     this.table = table;
     this.controlLoop = controlLoop;
     this.unroutedHandler = unroutedHandler;

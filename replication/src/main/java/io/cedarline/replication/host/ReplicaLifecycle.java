@@ -94,7 +94,8 @@ final class ReplicaLifecycle implements ReplicaListener {
 
   private ReplicaSlot createSlot(GroupLog log, ReplicationLoop loop) {
     if (log.isCorrupt()) {
-      LOGGER.error("the log of replica {} of [{}] is corrupt", log.getReplicaId(), log.getShardId());
+      LOGGER.error(
+          "the log of replica {} of [{}] is corrupt", log.getReplicaId(), log.getShardId());
       return ReplicaSlot.ofInactive(log.getShardId(), log.getReplicaId(), ReplicaState.FAILED);
     }
     return ReplicaSlot.ofReplica(new Replica(context, loop, log, this));
@@ -103,19 +104,29 @@ final class ReplicaLifecycle implements ReplicaListener {
   private List<ReplicaSlot> createVacantSlots(Predicate<ShardId> filter) {
     return registry.getVacancies().stream()
         .filter(vacancy -> filter.test(vacancy.shardId()))
-        .filter(vacancy -> context.logStore().getGroups().keySet().stream().noneMatch(vacancy.shardId()::overlaps))
-        .map(vacancy -> ReplicaSlot.ofInactive(vacancy.shardId(), vacancy.replicaId(), ReplicaState.COPYING))
+        .filter(
+            vacancy ->
+                context.logStore().getGroups().keySet().stream()
+                    .noneMatch(vacancy.shardId()::overlaps))
+        .map(
+            vacancy ->
+                ReplicaSlot.ofInactive(
+                    vacancy.shardId(), vacancy.replicaId(), ReplicaState.COPYING))
         .toList();
   }
 
-  private CompletableFuture<Void> startReplica(ReplicaSlot slot, CompletableFuture<Void> precondition) {
-    return slot.replica == null ? precondition : slot.replica.start(factories.apply(slot.shardId), precondition);
+  private CompletableFuture<Void> startReplica(
+      ReplicaSlot slot, CompletableFuture<Void> precondition) {
+    return slot.replica == null
+        ? precondition
+        : slot.replica.start(factories.apply(slot.shardId), precondition);
   }
 
   /** Claims {@code slot}, stops its replica, runs {@code operation} on the loop, and reloads. */
   CompletableFuture<Void> runOperation(ReplicaSlot slot, Supplier<CompletableFuture<?>> operation) {
     if (slot.claimed) {
-      throw new CedarlineException(ErrorType.REJECTED, "another operation on [" + slot.shardId + "] is running");
+      throw new CedarlineException(
+          ErrorType.REJECTED, "another operation on [" + slot.shardId + "] is running");
     }
     slot.claimed = true;
     return slot.stopReplica()
@@ -133,10 +144,13 @@ final class ReplicaLifecycle implements ReplicaListener {
     replaceSlot(oldSlot, slots, CompletableFuture.completedFuture(null));
   }
 
-  private void replaceSlot(ReplicaSlot oldSlot, List<ReplicaSlot> slots, CompletableFuture<Void> precondition) {
+  private void replaceSlot(
+      ReplicaSlot oldSlot, List<ReplicaSlot> slots, CompletableFuture<Void> precondition) {
     table.replaceSlot(oldSlot, slots);
     slots.forEach(slot -> startReplica(slot, precondition));
-    oldSlot.getDeferredMessages().forEach(message -> router.routeMessages(message.sender(), List.of(message.envelope())));
+    oldSlot
+        .getDeferredMessages()
+        .forEach(message -> router.routeMessages(message.sender(), List.of(message.envelope())));
   }
 
   /** Returns whether a new member may own {@code shardId}. */
@@ -144,7 +158,8 @@ final class ReplicaLifecycle implements ReplicaListener {
     return !closed && !table.hasOverlap(shardId) && !registry.isIndexDeleted(shardId.indexUuid());
   }
 
-  CompletableFuture<Void> createInitialMember(ShardId shardId, List<NodeId> voters, boolean suspect) {
+  CompletableFuture<Void> createInitialMember(
+      ShardId shardId, List<NodeId> voters, boolean suspect) {
     NodeId localNode = context.transport().getLocalNode();
     if (!voters.contains(localNode)) {
       throw new IllegalArgumentException("voters " + voters + " lack the local node " + localNode);
@@ -154,11 +169,13 @@ final class ReplicaLifecycle implements ReplicaListener {
     }
     ReplicaId replicaId = new ReplicaId(localNode, INITIAL_REPLICA_NUMBER);
     Membership membership =
-        Membership.ofVoters(voters.stream().map(node -> new ReplicaId(node, INITIAL_REPLICA_NUMBER)).toList());
+        Membership.ofVoters(
+            voters.stream().map(node -> new ReplicaId(node, INITIAL_REPLICA_NUMBER)).toList());
     HardState hardState = HardState.INITIAL.withSuspect(suspect);
     ReplicaSlot slot = ReplicaSlot.ofInactive(shardId, replicaId, ReplicaState.OPENING);
     table.addSlot(slot);
-    return runOperation(slot, () -> context.logStore().createGroup(shardId, replicaId, hardState, membership))
+    return runOperation(
+            slot, () -> context.logStore().createGroup(shardId, replicaId, hardState, membership))
         .thenRun(
             () -> {
               Replica replica = table.getReplica(shardId);
@@ -171,19 +188,27 @@ final class ReplicaLifecycle implements ReplicaListener {
   CompletableFuture<Void> deleteSlot(ReplicaSlot slot) {
     return runOperation(
             slot,
-            () -> registry.recordReplicaDeletion(slot.shardId, slot.replicaId).thenCompose(_ -> deleteData(slot.shardId)))
+            () ->
+                registry
+                    .recordReplicaDeletion(slot.shardId, slot.replicaId)
+                    .thenCompose(_ -> deleteData(slot.shardId)))
         .thenRun(() -> LOGGER.info("deleted replica {} of [{}]", slot.replicaId, slot.shardId));
   }
 
   /** Any thread. The log goes first, because state without a log is garbage after a crash. */
   CompletableFuture<Void> deleteData(ShardId shardId) {
-    return context.logStore().deleteGroup(shardId).thenRunAsync(() -> factories.apply(shardId).delete(shardId), background);
+    return context
+        .logStore()
+        .deleteGroup(shardId)
+        .thenRunAsync(() -> factories.apply(shardId).delete(shardId), background);
   }
 
   CompletableFuture<Void> deleteIndex(UUID indexUuid) {
     return registry
         .recordIndexDeletion(indexUuid)
-        .thenComposeAsync(_ -> processSlots(shardId -> shardId.indexUuid().equals(indexUuid), this::deleteSlot), controlLoop);
+        .thenComposeAsync(
+            _ -> processSlots(shardId -> shardId.indexUuid().equals(indexUuid), this::deleteSlot),
+            controlLoop);
   }
 
   CompletableFuture<Void> close() {
@@ -192,7 +217,8 @@ final class ReplicaLifecycle implements ReplicaListener {
         _ -> true,
         slot -> {
           slot.claimed = true;
-          return slot.stopReplica().thenRunAsync(() -> table.replaceSlot(slot, List.of()), controlLoop);
+          return slot.stopReplica()
+              .thenRunAsync(() -> table.replaceSlot(slot, List.of()), controlLoop);
         });
   }
 
@@ -202,20 +228,27 @@ final class ReplicaLifecycle implements ReplicaListener {
     List<CompletableFuture<Void>> steps =
         table.getSlots().stream()
             .filter(slot -> filter.test(slot.shardId))
-            .map(slot -> slot.claimed ? Futures.delay(controlLoop, CLAIM_RETRY_DELAY) : remover.apply(slot))
+            .map(
+                slot ->
+                    slot.claimed
+                        ? Futures.delay(controlLoop, CLAIM_RETRY_DELAY)
+                        : remover.apply(slot))
             .toList();
     if (steps.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
-    return Futures.collectAll(steps).thenComposeAsync(_ -> processSlots(filter, remover), controlLoop);
+    return Futures.collectAll(steps)
+        .thenComposeAsync(_ -> processSlots(filter, remover), controlLoop);
   }
 
   @Override
-  public void onSplit(Replica parent, long splitIndex, HardState childHardState, boolean wasLeader) {
+  public void onSplit(
+      Replica parent, long splitIndex, HardState childHardState, boolean wasLeader) {
     controlLoop.execute(
         () -> {
           ReplicaSlot slot = table.getSlot(parent.getShardId());
-          // An operation that has claimed the slot deletes the parent, or reopens it to split again.
+          // An operation that has claimed the slot deletes the parent, or reopens it to split
+          // again.
           if (slot != null && parent.equals(slot.replica) && !slot.claimed) {
             forkSlot(slot, parent, splitIndex, childHardState, wasLeader);
           }
@@ -223,17 +256,24 @@ final class ReplicaLifecycle implements ReplicaListener {
   }
 
   /** The children hold their elections while the parent's state machine is still closing. */
-  private void forkSlot(ReplicaSlot slot, Replica parent, long splitIndex, HardState childHardState, boolean wasLeader) {
+  private void forkSlot(
+      ReplicaSlot slot,
+      Replica parent,
+      long splitIndex,
+      HardState childHardState,
+      boolean wasLeader) {
     slot.claimed = true;
     context
         .logStore()
         .forkGroup(slot.shardId, splitIndex, childHardState)
         .thenAcceptAsync(
             logs -> {
-              List<ReplicaSlot> children = logs.stream().map(log -> createSlot(log, parent.getReplicationLoop())).toList();
+              List<ReplicaSlot> children =
+                  logs.stream().map(log -> createSlot(log, parent.getReplicationLoop())).toList();
               replaceSlot(slot, children, parent.stop());
               if (wasLeader) {
-                children.forEach(child -> table.requireReplica(child.shardId).getHandle().campaign());
+                children.forEach(
+                    child -> table.requireReplica(child.shardId).getHandle().campaign());
               }
             },
             controlLoop)

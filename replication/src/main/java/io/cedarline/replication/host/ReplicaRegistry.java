@@ -27,9 +27,13 @@ final class ReplicaRegistry {
   private static final int FORMAT_VERSION = 1;
 
   /** The content of the file: three lists, in this order. */
-  private record Content(List<UUID> deletedIndices, List<ShardId> deletedInitialMembers, List<Vacancy> vacancies) {
+  private record Content(
+      List<UUID> deletedIndices, List<ShardId> deletedInitialMembers, List<Vacancy> vacancies) {
     static Content read(BinaryReader input) {
-      return new Content(input.readList(BinaryReader::readUuid), input.readList(ShardId::read), input.readList(Vacancy::read));
+      return new Content(
+          input.readList(BinaryReader::readUuid),
+          input.readList(ShardId::read),
+          input.readList(Vacancy::read));
     }
 
     void write(BinaryWriter output) {
@@ -49,7 +53,9 @@ final class ReplicaRegistry {
 
   ReplicaRegistry(NodeContext context, Path path) {
     this.context = context;
-    file = new AtomicFile<>(context.disk(), path, FORMAT_VERSION, new Codec<>(Content::write, Content::read));
+    file =
+        new AtomicFile<>(
+            context.disk(), path, FORMAT_VERSION, new Codec<>(Content::write, Content::read));
     writer = new SerialExecutor(context.runtime().getExecutor(WorkerPool.BACKGROUND));
   }
 
@@ -90,9 +96,12 @@ final class ReplicaRegistry {
     return save();
   }
 
-  /** Later members need no record, because only the process that joined ever knew their identity. */
+  /**
+   * Later members need no record, because only the process that joined ever knew their identity.
+   */
   CompletableFuture<Void> recordReplicaDeletion(ShardId shardId, ReplicaId replicaId) {
-    if (replicaId.number() == ReplicaLifecycle.INITIAL_REPLICA_NUMBER && !isIndexDeleted(shardId.indexUuid())) {
+    if (replicaId.number() == ReplicaLifecycle.INITIAL_REPLICA_NUMBER
+        && !isIndexDeleted(shardId.indexUuid())) {
       deletedInitialMembers.add(shardId);
     }
     return replaceVacancies(shardId, List.of());
@@ -110,7 +119,9 @@ final class ReplicaRegistry {
   }
 
   private CompletableFuture<Void> save() {
-    Content content = new Content(List.copyOf(deletedIndices), List.copyOf(deletedInitialMembers), getVacancies());
+    Content content =
+        new Content(
+            List.copyOf(deletedIndices), List.copyOf(deletedInitialMembers), getVacancies());
     return CompletableFuture.runAsync(() -> file.write(content), writer);
   }
 }

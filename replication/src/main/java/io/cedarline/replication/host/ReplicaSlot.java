@@ -37,7 +37,11 @@ final class ReplicaSlot {
   /** Whether the log is being completed up to its split entry, or already holds it. */
   boolean splitFetchStarted;
 
-  private ReplicaSlot(ShardId shardId, ReplicaId replicaId, @Nullable Replica replica, ReplicaState stateWithoutReplica) {
+  private ReplicaSlot(
+      ShardId shardId,
+      ReplicaId replicaId,
+      @Nullable Replica replica,
+      ReplicaState stateWithoutReplica) {
     this.shardId = shardId;
     this.replicaId = replicaId;
     this.replica = replica;
@@ -45,7 +49,8 @@ final class ReplicaSlot {
   }
 
   static ReplicaSlot ofReplica(Replica replica) {
-    return new ReplicaSlot(replica.getShardId(), replica.getReplicaId(), replica, ReplicaState.OPENING);
+    return new ReplicaSlot(
+        replica.getShardId(), replica.getReplicaId(), replica, ReplicaState.OPENING);
   }
 
   static ReplicaSlot ofInactive(ShardId shardId, ReplicaId replicaId, ReplicaState state) {
@@ -53,7 +58,9 @@ final class ReplicaSlot {
   }
 
   ReplicaStatus getStatus() {
-    return replica != null ? replica.getStatus() : ReplicaStatus.ofInactive(shardId, replicaId, stateWithoutReplica);
+    return replica != null
+        ? replica.getStatus()
+        : ReplicaStatus.ofInactive(shardId, replicaId, stateWithoutReplica);
   }
 
   CompletableFuture<Void> stopReplica() {

@@ -35,7 +35,8 @@ final class ReplicaTable {
   Replica requireReplica(ShardId shardId) {
     Replica replica = getReplica(shardId);
     if (replica == null) {
-      throw new CedarlineException(ErrorType.RESOURCE_NOT_FOUND, "the node has no replica of [" + shardId + "]");
+      throw new CedarlineException(
+          ErrorType.RESOURCE_NOT_FOUND, "the node has no replica of [" + shardId + "]");
     }
     return replica;
   }
@@ -61,7 +62,8 @@ final class ReplicaTable {
     }
     for (ReplicaSlot slot : newSlots) {
       if (hasOverlap(slot.shardId)) {
-        throw new IllegalStateException("a local replica already owns part of [" + slot.shardId + "]");
+        throw new IllegalStateException(
+            "a local replica already owns part of [" + slot.shardId + "]");
       }
       slots.put(slot.shardId, slot);
     }

@@ -15,7 +15,8 @@ import java.util.List;
  */
 record Vacancy(ShardId shardId, ReplicaId replicaId, HardState hardState, long minimumIndex) {
   static Vacancy read(BinaryReader input) {
-    return new Vacancy(ShardId.read(input), ReplicaId.read(input), HardState.read(input), input.readVarLong());
+    return new Vacancy(
+        ShardId.read(input), ReplicaId.read(input), HardState.read(input), input.readVarLong());
   }
 
   void write(BinaryWriter output) {
@@ -39,7 +40,8 @@ record Vacancy(ShardId shardId, ReplicaId replicaId, HardState hardState, long m
     }
     List<Vacancy> vacancies = new ArrayList<>();
     for (ShardId childId : shardId.getChildren()) {
-      Vacancy child = new Vacancy(childId, replicaId, HardState.INITIAL.withSuspect(hardState.suspect()), 0);
+      Vacancy child =
+          new Vacancy(childId, replicaId, HardState.INITIAL.withSuspect(hardState.suspect()), 0);
       if (childId.overlaps(target)) {
         vacancies.addAll(child.splitTowards(target, targetMinimumIndex));
       } else {

@@ -40,14 +40,19 @@ public final class TestCluster<F extends StateMachineFactory> {
 
   /** Starts every node that is not running, and waits until its replicas have opened. */
   public void startAll() {
-    nodes.stream().filter(node -> !node.isRunning()).map(TestNode::start).toList().forEach(this::awaitResult);
+    nodes.stream()
+        .filter(node -> !node.isRunning())
+        .map(TestNode::start)
+        .toList()
+        .forEach(this::awaitResult);
   }
 
   /** Creates a group on {@code members}, and returns its first leader. */
   public TestNode<F> createGroup(ShardId shardId, List<TestNode<F>> members) {
     List<NodeId> voters = members.stream().map(TestNode::getId).toList();
     for (TestNode<F> node : members.reversed()) {
-      awaitResult(node.getHost().createInitialMember(shardId, voters, node.getHost().getIncarnation()));
+      awaitResult(
+          node.getHost().createInitialMember(shardId, voters, node.getHost().getIncarnation()));
     }
     return awaitLeader(shardId);
   }
@@ -55,7 +60,11 @@ public final class TestCluster<F extends StateMachineFactory> {
   /** Returns the running node that reports the leadership with the highest term. */
   public Optional<TestNode<F>> findLeader(ShardId shardId) {
     return nodes.stream()
-        .filter(node -> node.findStatus(shardId).filter(status -> status.state() == ReplicaState.LEADER).isPresent())
+        .filter(
+            node ->
+                node.findStatus(shardId)
+                    .filter(status -> status.state() == ReplicaState.LEADER)
+                    .isPresent())
         .max(Comparator.comparingLong(node -> node.findStatus(shardId).orElseThrow().term()));
   }
 
@@ -74,14 +83,22 @@ public final class TestCluster<F extends StateMachineFactory> {
     ReplicaId learner = node.findStatus(shardId).orElseThrow().replicaId();
     awaitCurrent(shardId, learner);
     Membership membership = awaitLeaderStatus(shardId).membership();
-    awaitResult(awaitLeader(shardId).getHost().changeMembership(shardId, membership, membership.withVoter(learner)));
+    awaitResult(
+        awaitLeader(shardId)
+            .getHost()
+            .changeMembership(shardId, membership, membership.withVoter(learner)));
   }
 
   /** Removes the member on {@code node}, and deletes its replica if the node is running. */
   public void removeMember(ShardId shardId, TestNode<F> node) {
     ReplicaStatus status = awaitLeaderStatus(shardId);
     if (status.replicaId().node().equals(node.getId())) {
-      ReplicaId successor = status.followers().stream().filter(FollowerStatus::current).findFirst().orElseThrow().replicaId();
+      ReplicaId successor =
+          status.followers().stream()
+              .filter(FollowerStatus::current)
+              .findFirst()
+              .orElseThrow()
+              .replicaId();
       transferLeadership(shardId, getNode(successor.node()));
     }
     Membership membership = awaitLeaderStatus(shardId).membership();
@@ -102,7 +119,10 @@ public final class TestCluster<F extends StateMachineFactory> {
   }
 
   private static ReplicaId findMember(Membership membership, TestNode<?> node) {
-    return membership.getMembers().stream().filter(member -> member.node().equals(node.getId())).findFirst().orElseThrow();
+    return membership.getMembers().stream()
+        .filter(member -> member.node().equals(node.getId()))
+        .findFirst()
+        .orElseThrow();
   }
 
   /** Waits until {@code member} leads, or the leader reports it as current. */

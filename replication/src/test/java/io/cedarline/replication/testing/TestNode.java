@@ -41,7 +41,11 @@ public final class TestNode<F extends StateMachineFactory> {
   private ReplicationHost host;
   private F factory;
 
-  TestNode(NodeId id, SimulatedScheduler scheduler, SimulatedNetwork network, Function<NodeContext, F> factoryProvider) {
+  TestNode(
+      NodeId id,
+      SimulatedScheduler scheduler,
+      SimulatedNetwork network,
+      Function<NodeContext, F> factoryProvider) {
     this.id = id;
     this.scheduler = scheduler;
     this.network = network;
@@ -57,10 +61,14 @@ public final class TestNode<F extends StateMachineFactory> {
     }
     runtime = new SimulatedRuntime(scheduler, id.name());
     Transport transport = network.createTransport(id, runtime);
-    LogStore logStore = DurableLogStore.open(runtime, disk, LOG_DIRECTORY, new RestartMarker(markerDisk, MARKER_FILE), logOptions);
+    LogStore logStore =
+        DurableLogStore.open(
+            runtime, disk, LOG_DIRECTORY, new RestartMarker(markerDisk, MARKER_FILE), logOptions);
     context = new NodeContext(runtime, transport, disk, logStore, settings);
     factory = factoryProvider.apply(context);
-    host = new LocalReplicationHost(runtime, transport, disk, logStore, REPLICATION_DIRECTORY, settings);
+    host =
+        new LocalReplicationHost(
+            runtime, transport, disk, logStore, REPLICATION_DIRECTORY, settings);
     SimulatedRuntime startedRuntime = runtime;
     return host.start(new NoMetadataFactory(), factory)
         .whenComplete(
@@ -90,7 +98,9 @@ public final class TestNode<F extends StateMachineFactory> {
     markerDisk = new SimulatedDisk(scheduler.createRandom());
   }
 
-  /** Kills the process and swaps the disk, for example for an earlier {@link SimulatedDisk#copy}. */
+  /**
+   * Kills the process and swaps the disk, for example for an earlier {@link SimulatedDisk#copy}.
+   */
   public void replaceDisk(SimulatedDisk replacement) {
     kill();
     disk = replacement;

@@ -88,7 +88,8 @@ class ShardEntryTest {
     SplittableRandom random = new SplittableRandom(1);
     int rejectedCount = 0;
     for (int i = 0; i < 50_000; i++) {
-      byte[] damaged = Arrays.copyOf(encoded, encoded.length - (i % 4 == 0 ? random.nextInt(99) : 0));
+      byte[] damaged =
+          Arrays.copyOf(encoded, encoded.length - (i % 4 == 0 ? random.nextInt(99) : 0));
       for (int flip = random.nextInt(1, 4); flip > 0; flip--) {
         damaged[random.nextInt(damaged.length)] = (byte) random.nextInt();
       }
