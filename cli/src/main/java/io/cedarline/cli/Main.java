@@ -1,6 +1,7 @@
 package io.cedarline.cli;
 
 import io.cedarline.cli.cluster.ClusterCommand;
+import io.cedarline.cli.cluster.ReshardCommand;
 import io.cedarline.cli.cluster.StatusCommand;
 import io.cedarline.cli.node.NodeCommand;
 import io.cedarline.cli.node.QueueCommand;
@@ -28,6 +29,7 @@ import picocli.CommandLine.ScopeType;
       ClusterCommand.class,
       NodeCommand.class,
       QueueCommand.class,
+      ReshardCommand.class,
       StatusCommand.class,
     })
 public final class Main {

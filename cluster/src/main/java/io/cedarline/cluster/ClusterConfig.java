@@ -2,6 +2,7 @@ package io.cedarline.cluster;
 
 import io.cedarline.common.id.NodeId;
 import io.cedarline.replication.ReplicationSettings;
+import io.cedarline.shard.ShardOptions;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.SortedMap;
@@ -27,6 +28,7 @@ public record ClusterConfig(
     SortedMap<NodeId, String> seeds,
     Path dataDirectory,
     ReplicationSettings replication,
+    ShardOptions shards,
     long maxInFlightWriteBytes) {
 
   public ClusterConfig {

@@ -1,6 +1,7 @@
 package io.cedarline.cluster.index;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.cluster.state.ClusterState;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +18,11 @@ public interface IndexAdministration {
    * @param body the request body: optional {@code settings}, {@code mappings} and {@code aliases}
    */
   CompletableFuture<Boolean> createIndex(String name, ObjectNode body, Duration timeout);
+
+  /**
+   * Creates an index with default settings unless the name exists, and yields a state that has it.
+   */
+  CompletableFuture<ClusterState> createIfMissing(String name, Duration timeout);
 
   /** Deletes the indices that {@code expression} names. Fails with a 409 if one has consumers. */
   CompletableFuture<Void> deleteIndices(

@@ -4,6 +4,7 @@ import io.cedarline.cluster.state.ClusterState;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import java.time.Duration;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -17,6 +18,16 @@ public interface MetadataClient {
 
   /** How long {@link #resolve} waits for the metadata leader. */
   Duration RESOLVE_TIMEOUT = Duration.ofSeconds(3);
+
+  static CedarlineException createNotFormedError() {
+    return new CedarlineException(
+        NO_LEADER,
+        "this node belongs to no cluster yet; it waits for a seed, or for [POST"
+            + " /_cluster/bootstrap]");
+  }
+
+  /** Returns a random UUID for a new index, consumer or task. It is not fit for a secret. */
+  UUID generateUuid();
 
   /** Returns this node's durable copy, which may lag. It is one volatile read. */
   ClusterState getState();

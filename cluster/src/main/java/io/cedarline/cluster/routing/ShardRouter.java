@@ -60,4 +60,7 @@ public interface ShardRouter {
    */
   CompletableFuture<Void> executeCommand(
       UUID indexUuid, HashRange range, ShardCommand command, Duration timeout);
+
+  /** Splits exactly this shard. Also completes normally if it has already split. */
+  CompletableFuture<Void> splitShard(ShardId shardId, Duration timeout);
 }

@@ -70,6 +70,11 @@ public record ClusterState(
     return metadata != null && metadata.live();
   }
 
+  /** Returns whether an index or an alias has this name. */
+  public boolean containsName(String name) {
+    return indices.containsKey(name) || aliases.containsKey(name);
+  }
+
   public Optional<IndexMetadata> findIndex(UUID indexUuid) {
     return indices.values().stream().filter(index -> index.uuid().equals(indexUuid)).findFirst();
   }

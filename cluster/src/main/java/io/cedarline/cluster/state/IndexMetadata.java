@@ -2,6 +2,7 @@ package io.cedarline.cluster.state;
 
 import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.common.index.IndexSettings;
+import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * An index.
  *
  * @param definition the generation that searches use
- * @param pendingDefinition the generation that a rollover is building, or null
+ * @param pendingDefinition during a rollover, the other generation that shards hold: the new one
+ *     until the switch, then the old one; otherwise null
  * @param lastGeneration the highest generation ever begun; an aborted one is not reused
  * @param consumerSetVersion rises whenever a consumer of this index is created or deleted
  * @param lastRepairMillis when the last repair started, or else when the index was created
@@ -46,6 +48,18 @@ public record IndexMetadata(
     return definition.generation() == generation
         ? Optional.of(definition)
         : Optional.ofNullable(pendingDefinition).filter(each -> each.generation() == generation);
+  }
+
+  /** Returns the active definition, and the pending one if there is one. */
+  public List<IndexDefinition> getDefinitions() {
+    return pendingDefinition == null ? List.of(definition) : List.of(definition, pendingDefinition);
+  }
+
+  /** Replaces the active or pending definition, whichever has the generation of {@code next}. */
+  public IndexMetadata withDefinition(IndexDefinition next) {
+    return next.generation() == definition.generation()
+        ? withDefinitions(next, pendingDefinition)
+        : withDefinitions(definition, next);
   }
 
   public IndexMetadata withDefinitions(IndexDefinition active, @Nullable IndexDefinition pending) {

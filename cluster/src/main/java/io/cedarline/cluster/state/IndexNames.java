@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.text.Wildcards;
 import java.util.List;
 import java.util.Locale;
 import java.util.NavigableSet;
@@ -122,6 +123,25 @@ public final class IndexNames {
     return names.stream().map(name -> getIndex(state, name)).toList();
   }
 
+  /**
+   * As {@link #resolveAll}, for destructive requests: aliases are refused, and match no pattern.
+   */
+  public static List<IndexMetadata> resolveConcrete(
+      ClusterState state, String expression, boolean ignoreUnavailable) {
+    ClusterStateBuilder withoutAliases = state.toBuilder();
+    state.aliases().keySet().forEach(alias -> withoutAliases.putAlias(alias, List.of()));
+    for (String part : expression.split(",", -1)) {
+      if (!ignoreUnavailable && state.aliases().containsKey(part)) {
+        throw new CedarlineException(
+            ErrorType.ILLEGAL_ARGUMENT,
+            "The provided expression ["
+                + part
+                + "] matches an alias, specify the corresponding concrete indices instead.");
+      }
+    }
+    return resolveAll(withoutAliases.build(), expression, ignoreUnavailable);
+  }
+
   private static NavigableSet<String> expandPattern(ClusterState state, String pattern) {
     NavigableSet<String> names = new TreeSet<>();
     state.indices().keySet().stream().filter(name -> matches(pattern, name)).forEach(names::add);
@@ -137,22 +157,7 @@ public final class IndexNames {
 
   /** Returns whether {@code pattern}, in which {@code *} stands for any text, matches a name. */
   public static boolean matches(String pattern, String name) {
-    if (!pattern.contains("*")) {
-      return pattern.equals("_all") || pattern.equals(name);
-    }
-    String[] literals = pattern.split("\\*", -1);
-    if (!name.startsWith(literals[0])) {
-      return false;
-    }
-    int position = literals[0].length();
-    for (int i = 1; i < literals.length - 1; i++) {
-      int start = name.indexOf(literals[i], position);
-      if (start < 0) {
-        return false;
-      }
-      position = start + literals[i].length();
-    }
-    return name.substring(position).endsWith(literals[literals.length - 1]);
+    return pattern.equals("_all") || Wildcards.matches(pattern, name);
   }
 
   private static IndexMetadata getIndex(ClusterState state, String name) {

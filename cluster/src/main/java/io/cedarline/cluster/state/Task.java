@@ -1,5 +1,6 @@
 package io.cedarline.cluster.state;
 
+import io.cedarline.common.error.ErrorType;
 import java.util.Locale;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param target the shard count of a reshard, the generation of a rollover, or the round of a
  *     repair
  * @param endMillis null while the task runs
- * @param error why the task failed, or null
+ * @param error why the task failed, or null; a running task that has one is undoing its work
  */
 public record Task(
     String id,
@@ -22,6 +23,9 @@ public record Task(
     Progress progress,
     @Nullable Long endMillis,
     @Nullable String error) {
+
+  /** A request conflicts with a running task. */
+  public static final ErrorType CONFLICT = new ErrorType(409, "task_conflict_exception");
 
   /** What a task does. */
   public enum Type {
@@ -68,5 +72,10 @@ public record Task(
   public Task complete(long epochMillis, @Nullable String failure) {
     return new Task(
         id, type, indexUuid, indexName, target, startMillis, progress, epochMillis, failure);
+  }
+
+  public Task withError(String failure) {
+    return new Task(
+        id, type, indexUuid, indexName, target, startMillis, progress, endMillis, failure);
   }
 }

@@ -139,6 +139,11 @@ final class SearchNode {
     }
 
     @Override
+    public UUID generateUuid() {
+      throw new UnsupportedOperationException("generateUuid");
+    }
+
+    @Override
     public void addListener(Consumer<ClusterState> listener) {
       throw new UnsupportedOperationException("addListener");
     }

@@ -96,7 +96,7 @@ public final class IndexInfoRoutes {
         });
   }
 
-  private static ObjectNode renderAliases(ClusterState state, IndexMetadata index) {
+  public static ObjectNode renderAliases(ClusterState state, IndexMetadata index) {
     ObjectNode result = Json.MAPPER.createObjectNode();
     ObjectNode aliases = result.putObject("aliases");
     for (Alias alias : state.aliases().values()) {

@@ -1,0 +1,238 @@
+package io.cedarline.cluster;
+
+import io.cedarline.cluster.document.DocumentCoordinator;
+import io.cedarline.cluster.document.RefreshCoordinator;
+import io.cedarline.cluster.document.RoutedDocumentCoordinator;
+import io.cedarline.cluster.feed.FeedService;
+import io.cedarline.cluster.health.HealthService;
+import io.cedarline.cluster.health.PollingHealthService;
+import io.cedarline.cluster.index.DefinitionEditor;
+import io.cedarline.cluster.index.IndexAdministration;
+import io.cedarline.cluster.index.MetadataIndexAdministration;
+import io.cedarline.cluster.index.MetadataMappingRegistry;
+import io.cedarline.cluster.index.ShardReconciler;
+import io.cedarline.cluster.metadata.ClusterFormation;
+import io.cedarline.cluster.metadata.CommandTypes;
+import io.cedarline.cluster.metadata.HeartbeatSender;
+import io.cedarline.cluster.metadata.LocalState;
+import io.cedarline.cluster.metadata.MetadataClient;
+import io.cedarline.cluster.metadata.MetadataGroup;
+import io.cedarline.cluster.metadata.NodeReport;
+import io.cedarline.cluster.metadata.RoutedMetadataClient;
+import io.cedarline.cluster.routing.LeaderDirectory;
+import io.cedarline.cluster.routing.LeaderEndpoint;
+import io.cedarline.cluster.routing.RetryingShardRouter;
+import io.cedarline.cluster.routing.ShardRouter;
+import io.cedarline.cluster.search.SearchService;
+import io.cedarline.cluster.state.NodeInfo;
+import io.cedarline.cluster.task.TaskController;
+import io.cedarline.cluster.task.TaskService;
+import io.cedarline.common.id.NodeId;
+import io.cedarline.common.runtime.Clock;
+import io.cedarline.common.runtime.EventLoop;
+import io.cedarline.common.runtime.NodeRuntime;
+import io.cedarline.common.runtime.WorkerPool;
+import io.cedarline.common.transport.Transport;
+import io.cedarline.replication.ReplicationHost;
+import io.cedarline.replication.host.LocalReplicationHost;
+import io.cedarline.shard.LocalShards;
+import io.cedarline.shard.ShardListener;
+import io.cedarline.shard.ShardReplica;
+import io.cedarline.shard.host.ShardHost;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/**
+ * One node, with every role. The constructor wires the services and registers their handlers; they
+ * act only after {@link #start}. Production and the simulator differ only in the ports.
+ * Thread-safe.
+ */
+public final class ClusterNode {
+  private final NodeInfo info;
+  private final EventLoop controlLoop;
+  private final LocalState localState;
+  private final LeaderDirectory leaders;
+  private final MetadataClient metadata;
+  private final MetadataGroup metadataGroup;
+  private final ClusterFormation formation;
+  private final HeartbeatSender heartbeats;
+  private final ReplicationHost replication;
+  private final ShardHost shards;
+  private final ShardRouter router;
+  private final ShardReconciler reconciler;
+  private final IndexAdministration indices;
+  private final DocumentCoordinator documents;
+  private final HealthService health;
+  private final TaskService tasks;
+  private final FeedService feed;
+  private final SearchService search;
+
+  /** Reads the stored cluster state, so it blocks. */
+  public ClusterNode(ClusterConfig config, NodePorts ports) {
+    NodeRuntime runtime = ports.runtime();
+    Transport transport = ports.transport();
+    Clock clock = runtime.getClock();
+    controlLoop = runtime.createEventLoop("control");
+    EventLoop timers = runtime.createEventLoop("routing");
+    replication =
+        new LocalReplicationHost(
+            runtime,
+            transport,
+            ports.disk(),
+            ports.logStore(),
+            config.dataDirectory().resolve("replication"),
+            config.replication());
+    info =
+        new NodeInfo(
+            transport.getLocalNode(),
+            config.address(),
+            config.httpAddress(),
+            config.zone(),
+            replication.getIncarnation());
+
+    // Requests wait for these small writes and validations, so they avoid the long background jobs.
+    Executor shortJobs = runtime.getExecutor(WorkerPool.READ);
+    Path metadataDirectory = config.dataDirectory().resolve("metadata");
+    localState = new LocalState(ports.disk(), metadataDirectory, controlLoop, shortJobs);
+    leaders = new LeaderDirectory(transport, timers, localState::get);
+    LeaderEndpoint endpoint = new LeaderEndpoint(transport, replication);
+    CommandTypes commandTypes = new CommandTypes();
+    RoutedMetadataClient client =
+        new RoutedMetadataClient(runtime, localState, leaders, commandTypes);
+    metadata = client;
+    metadataGroup =
+        new MetadataGroup(
+            runtime,
+            transport,
+            ports.disk(),
+            metadataDirectory,
+            controlLoop,
+            localState,
+            commandTypes);
+    metadataGroup.registerHandlers(endpoint);
+    formation = new ClusterFormation(transport, localState, config.seeds());
+    heartbeats = new HeartbeatSender(controlLoop, client, formation, this::createReport);
+
+    shards =
+        new ShardHost(
+            runtime,
+            transport,
+            ports.disk(),
+            ports.documentStore(),
+            ports.searchIndexStore(),
+            new MetadataMappingRegistry(metadata),
+            config.shards());
+    router = new RetryingShardRouter(clock, leaders, endpoint, shards);
+    reconciler = new ShardReconciler(info.id(), controlLoop, localState::get, replication, shards);
+    DefinitionEditor editor = new DefinitionEditor(metadata, shortJobs);
+    indices = new MetadataIndexAdministration(clock, editor, router);
+    RefreshCoordinator refreshes =
+        new RefreshCoordinator(clock, timers, transport, router, replication, shards);
+    documents =
+        new RoutedDocumentCoordinator(
+            runtime, metadata, indices, leaders, router, refreshes, config.maxInFlightWriteBytes());
+    health = new PollingHealthService(clock, timers, transport, metadata, this::createReport);
+    feed = new FeedService(runtime, metadata, router, shards, ports.sinkClient());
+    search = new SearchService(runtime, transport, metadata, shards::acquireViews);
+    tasks = new TaskService(clock, timers, editor);
+    metadataGroup.addController(new TaskController(clock, controlLoop, metadata, router));
+  }
+
+  /**
+   * Recovers the local replicas and starts to look for the cluster. It does not wait to find it.
+   */
+  public CompletableFuture<Void> start() {
+    return replication.start(metadataGroup, shards).thenRunAsync(this::startServices, controlLoop);
+  }
+
+  private void startServices() {
+    formation.start(this::createReport);
+    replication.addStatusListener(this::handleReplicaChange);
+    shards.addListener(
+        new ShardListener() {
+          @Override
+          public void onRoleChange(ShardReplica replica) {
+            handleReplicaChange();
+          }
+        });
+    localState.addListener(
+        _ -> {
+          leaders.removeObsoleteTrackers();
+          reconciler.requestReconciliation();
+        });
+    localState.startListeners();
+    reconciler.reconcilePeriodically();
+    heartbeats.runStep();
+  }
+
+  private void handleReplicaChange() {
+    reconciler.requestReconciliation();
+    heartbeats.markReportChanged();
+  }
+
+  private NodeReport createReport() {
+    return new NodeReport(
+        info,
+        replication.getStatuses(),
+        shards.getReplicas().stream().map(ShardReplica::getStatus).toList());
+  }
+
+  /** Forms a new cluster; see {@link ClusterFormation#bootstrap}. Call it after {@link #start}. */
+  public CompletableFuture<UUID> bootstrap(List<NodeId> voters) {
+    return formation.bootstrap(voters);
+  }
+
+  /** Closes the replicas. The caller then stops the runtime and closes the ports. */
+  public CompletableFuture<Void> close() {
+    return CompletableFuture.runAsync(reconciler::stop, controlLoop)
+        .thenRun(search::close)
+        .thenCompose(_ -> replication.close());
+  }
+
+  public NodeInfo getInfo() {
+    return info;
+  }
+
+  public MetadataClient getMetadata() {
+    return metadata;
+  }
+
+  public ShardRouter getRouter() {
+    return router;
+  }
+
+  public DocumentCoordinator getDocuments() {
+    return documents;
+  }
+
+  public IndexAdministration getIndices() {
+    return indices;
+  }
+
+  public HealthService getHealth() {
+    return health;
+  }
+
+  public TaskService getTasks() {
+    return tasks;
+  }
+
+  public FeedService getFeed() {
+    return feed;
+  }
+
+  public SearchService getSearch() {
+    return search;
+  }
+
+  public LocalShards getLocalShards() {
+    return shards;
+  }
+
+  public ReplicationHost getReplication() {
+    return replication;
+  }
+}

@@ -1,0 +1,193 @@
+package io.cedarline.cluster.document;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.cedarline.cluster.routing.Deadline;
+import io.cedarline.cluster.routing.ShardResult;
+import io.cedarline.cluster.routing.ShardRouter;
+import io.cedarline.cluster.routing.ShardRpc;
+import io.cedarline.cluster.state.IndexMetadata;
+import io.cedarline.common.codec.Codec;
+import io.cedarline.common.codec.Empty;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.id.HashRange;
+import io.cedarline.common.id.NodeId;
+import io.cedarline.common.id.ReplicaId;
+import io.cedarline.common.id.ShardId;
+import io.cedarline.common.runtime.Clock;
+import io.cedarline.common.runtime.EventLoop;
+import io.cedarline.common.runtime.Futures;
+import io.cedarline.common.transport.Lane;
+import io.cedarline.common.transport.Rpc;
+import io.cedarline.common.transport.Transport;
+import io.cedarline.raft.Membership;
+import io.cedarline.replication.NotLeaderException;
+import io.cedarline.replication.ReplicaStatus;
+import io.cedarline.replication.ReplicationHost;
+import io.cedarline.shard.LocalShards;
+import io.cedarline.shard.ShardReplica;
+import io.cedarline.shard.ShardView;
+import io.cedarline.shard.command.ShardCommand;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Makes acknowledged writes searchable. Each leader logs a refresh and names its members; each
+ * member then confirms, or is waited out until its views have exceeded the staleness bound.
+ * Thread-safe.
+ */
+public final class RefreshCoordinator {
+  private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+
+  /** Asks one node to cover, in its views of a shard's range, everything that is committed. */
+  record Confirmation(ShardId shardId, int generation, boolean immediate) {}
+
+  private static final ShardRpc<RefreshPolicy, Membership> BEGIN =
+      new ShardRpc<>(
+          "refresh.begin",
+          Lane.WRITE,
+          Codec.ofJson(RefreshPolicy.class),
+          new Codec<>(Membership::write, Membership::read));
+
+  private static final Rpc<Confirmation, Empty> CONFIRM =
+      new Rpc<>("refresh.confirm", Lane.WRITE, Codec.ofJson(Confirmation.class), Empty.CODEC);
+
+  private final Clock clock;
+  private final EventLoop timers;
+  private final Transport transport;
+  private final ShardRouter router;
+  private final ReplicationHost replication;
+  private final LocalShards localShards;
+
+  public RefreshCoordinator(
+      Clock clock,
+      EventLoop timers,
+      Transport transport,
+      ShardRouter router,
+      ReplicationHost replication,
+      LocalShards localShards) {
+    this.clock = clock;
+    this.timers = timers;
+    this.transport = transport;
+    this.router = router;
+    this.replication = replication;
+    this.localShards = localShards;
+    router.register(BEGIN, this::beginOnLeader);
+    transport.register(CONFIRM, (_, confirmation) -> confirmLocally(confirmation));
+  }
+
+  /** Completes with the number of replicas that confirmed. */
+  CompletableFuture<Integer> refresh(
+      IndexMetadata index, HashRange range, RefreshPolicy policy, Deadline deadline) {
+    CompletableFuture<Integer> refresh =
+        router
+            .callLeaders(index.uuid(), range, BEGIN, _ -> policy, deadline.getRemaining())
+            .thenCompose(shards -> confirmMembers(index, shards, policy, deadline));
+    // A replica that misses its periodic refresh can only be waited out after a logged one.
+    return policy == RefreshPolicy.WAIT_FOR
+        ? refresh.exceptionallyCompose(
+            _ -> refresh(index, range, RefreshPolicy.IMMEDIATE, deadline))
+        : refresh;
+  }
+
+  private CompletableFuture<Integer> confirmMembers(
+      IndexMetadata index,
+      List<ShardResult<Membership>> shards,
+      RefreshPolicy policy,
+      Deadline deadline) {
+    Deadline lapse = Deadline.after(clock, index.parseSettings().getMaxStaleness());
+    boolean immediate = policy == RefreshPolicy.IMMEDIATE;
+    List<CompletableFuture<Boolean>> confirmations = new ArrayList<>();
+    for (ShardResult<Membership> shard : shards) {
+      Confirmation request =
+          new Confirmation(shard.shardId(), index.definition().generation(), immediate);
+      for (ReplicaId member : shard.value().getMembers()) {
+        confirmations.add(confirmNode(member.node(), request, lapse, deadline));
+      }
+    }
+    return Futures.collectAll(confirmations)
+        .thenApply(results -> (int) results.stream().filter(confirmed -> confirmed).count());
+  }
+
+  private CompletableFuture<Boolean> confirmNode(
+      NodeId node, Confirmation request, Deadline lapse, Deadline deadline) {
+    if (lapse.hasPassed()) {
+      return completedFuture(false);
+    }
+    if (deadline.hasPassed()) {
+      return failedFuture(
+          new CedarlineException(
+              ErrorType.OUTCOME_UNKNOWN,
+              "node [" + node + "] did not confirm the refresh before its timeout"));
+    }
+    CompletableFuture<Boolean> attempt =
+        transport
+            .request(node, CONFIRM, request, deadline.limit(lapse.getRemaining()))
+            .thenApply(_ -> true);
+    if (!request.immediate) {
+      return attempt;
+    }
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    attempt.whenComplete(
+        (_, failure) -> {
+          if (failure == null) {
+            result.complete(true);
+          } else {
+            timers.schedule(
+                RETRY_DELAY,
+                () -> Futures.forward(confirmNode(node, request, lapse, deadline), result));
+          }
+        });
+    return result;
+  }
+
+  private CompletableFuture<Membership> beginOnLeader(ShardReplica replica, RefreshPolicy policy) {
+    CompletableFuture<Void> begun =
+        policy == RefreshPolicy.IMMEDIATE
+            ? replica.execute(new ShardCommand.Refresh())
+            : replica.awaitCommittedState();
+    return begun.thenApply(
+        _ ->
+            replication.getStatuses().stream()
+                .filter(status -> status.shardId().equals(replica.getShardId()))
+                .map(ReplicaStatus::membership)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElseThrow(() -> new NotLeaderException(replica.getShardId(), null)));
+  }
+
+  private CompletableFuture<Empty> confirmLocally(Confirmation request) {
+    ShardId shardId = request.shardId;
+    List<ShardReplica> replicas = localShards.findReplicas(shardId.indexUuid(), shardId.range());
+    long openHashCount =
+        replicas.stream().mapToLong(each -> each.getShardId().range().size()).sum();
+    if (openHashCount < shardId.range().size() && canServe(request)) {
+      return failedFuture(createUnconfirmedError(shardId, "it is splitting"));
+    }
+    return Futures.collectAll(
+            replicas.stream().map(replica -> replica.awaitSearchable(request.immediate)).toList())
+        .thenApply(_ -> Empty.INSTANCE)
+        .exceptionallyCompose(
+            failure ->
+                failedFuture(createUnconfirmedError(shardId, Futures.unwrap(failure).toString())));
+  }
+
+  /** A parent's view outlives its replica until both children have opened. */
+  private boolean canServe(Confirmation request) {
+    List<ShardView> views =
+        localShards.acquireViews(
+            request.shardId.indexUuid(), request.generation, request.shardId.range());
+    views.forEach(ShardView::close);
+    return !views.isEmpty();
+  }
+
+  private static CedarlineException createUnconfirmedError(ShardId shardId, String reason) {
+    return new CedarlineException(
+        ErrorType.NO_QUORUM, "cannot refresh shard [" + shardId + "]: " + reason);
+  }
+}

@@ -1,0 +1,76 @@
+package io.cedarline.cluster.document;
+
+import io.cedarline.cluster.index.IndexAdministration;
+import io.cedarline.cluster.metadata.MetadataClient;
+import io.cedarline.cluster.routing.Deadline;
+import io.cedarline.cluster.routing.LeaderDirectory;
+import io.cedarline.cluster.routing.ShardRouter;
+import io.cedarline.cluster.state.IndexMetadata;
+import io.cedarline.common.id.HashRange;
+import io.cedarline.common.runtime.Clock;
+import io.cedarline.common.runtime.NodeRuntime;
+import io.cedarline.shard.mutation.IdempotencyKey;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Passes document requests to the coordinators of writes, gets and refreshes. Thread-safe. */
+public final class RoutedDocumentCoordinator implements DocumentCoordinator {
+  private final Clock clock;
+  private final WriteCoordinator writes;
+  private final GetCoordinator gets;
+  private final RefreshCoordinator refreshes;
+
+  /** Guarded by {@code this}. */
+  private final RandomGenerator random;
+
+  public RoutedDocumentCoordinator(
+      NodeRuntime runtime,
+      MetadataClient metadata,
+      IndexAdministration indices,
+      LeaderDirectory directory,
+      ShardRouter router,
+      RefreshCoordinator refreshes,
+      long maxInFlightWriteBytes) {
+    this.clock = runtime.getClock();
+    this.random = runtime.createRandom();
+    this.refreshes = refreshes;
+    WriteBudget budget = new WriteBudget(maxInFlightWriteBytes);
+    writes = new WriteCoordinator(metadata, indices, directory, refreshes, budget);
+    gets = new GetCoordinator(metadata, directory);
+    DocumentProtocol.registerHandlers(router);
+  }
+
+  @Override
+  public CompletableFuture<WriteResult> write(
+      WriteItem item, RefreshPolicy refresh, Duration timeout) {
+    MutationFactory factory = new MutationFactory(false, null, this::generateKey);
+    return writes
+        .write(List.of(item), factory, refresh, Deadline.after(clock, timeout))
+        .thenApply(List::getFirst);
+  }
+
+  @Override
+  public CompletableFuture<List<WriteResult>> writeBulk(
+      List<WriteItem> items, @Nullable String requestKey, RefreshPolicy refresh, Duration timeout) {
+    MutationFactory factory = new MutationFactory(true, requestKey, this::generateKey);
+    return writes.write(items, factory, refresh, Deadline.after(clock, timeout));
+  }
+
+  private synchronized IdempotencyKey generateKey() {
+    return IdempotencyKey.generate(clock.getEpochMillis(), random);
+  }
+
+  @Override
+  public CompletableFuture<List<GetResult>> getDocuments(List<GetItem> items, Duration timeout) {
+    return gets.getDocuments(items, Deadline.after(clock, timeout));
+  }
+
+  @Override
+  public CompletableFuture<Integer> refresh(IndexMetadata index, Duration timeout) {
+    return refreshes.refresh(
+        index, HashRange.ALL, RefreshPolicy.IMMEDIATE, Deadline.after(clock, timeout));
+  }
+}

@@ -1,0 +1,87 @@
+package io.cedarline.cluster.document;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.cedarline.cluster.routing.CallResult;
+import io.cedarline.cluster.routing.Deadline;
+import io.cedarline.cluster.routing.LeaderDirectory;
+import io.cedarline.cluster.routing.ShardRpc;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.id.ShardId;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Sends the per-document parts of one request as one batch per shard, and regroups a batch whose
+ * shard has split. Parts keep their order within a batch. Every part is answered exactly once.
+ */
+record ShardBatches<Q, R>(
+    LeaderDirectory directory, ShardRpc<List<Q>, List<R>> rpc, Deadline deadline) {
+
+  /**
+   * The part of a request that concerns one document. In both callbacks, {@code uncertain} tells
+   * whether an attempt whose answer is unknown may have taken effect.
+   */
+  interface Part<Q, R> {
+    UUID getIndexUuid();
+
+    long getHash();
+
+    Q getRequest();
+
+    void complete(R response, boolean uncertain);
+
+    void fail(CedarlineException error, boolean uncertain);
+  }
+
+  /** Groups {@code parts} by shard, and fails those whose index no longer exists. */
+  Map<ShardId, List<Part<Q, R>>> groupByShard(List<? extends Part<Q, R>> parts, boolean uncertain) {
+    Map<ShardId, List<Part<Q, R>>> batches = new LinkedHashMap<>();
+
+    LeaderDirectory.ShardLookup lookup = directory.createLookup();
+    for (Part<Q, R> part : parts) {
+      Optional<ShardId> shard = lookup.findShard(part.getIndexUuid(), part.getHash());
+      if (shard.isPresent()) {
+        batches.computeIfAbsent(shard.get(), _ -> new ArrayList<>()).add(part);
+      } else {
+        part.fail(LeaderDirectory.createUnknownIndexError(part.getIndexUuid()), uncertain);
+      }
+    }
+    return batches;
+  }
+
+  CompletableFuture<Void> sendAll(List<? extends Part<Q, R>> parts, boolean uncertain) {
+    return CompletableFuture.allOf(
+        groupByShard(parts, uncertain).entrySet().stream()
+            .map(batch -> sendBatch(batch.getKey(), batch.getValue(), uncertain))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  CompletableFuture<Void> sendBatch(ShardId shard, List<Part<Q, R>> parts, boolean uncertain) {
+    List<Q> requests = parts.stream().map(Part::getRequest).toList();
+    return directory
+        .call(shard, rpc, requests, deadline, uncertain)
+        .thenCompose(result -> handleResult(parts, result));
+  }
+
+  private CompletableFuture<Void> handleResult(List<Part<Q, R>> parts, CallResult<List<R>> result) {
+    switch (result) {
+      case CallResult.Split<List<R>> split -> {
+        return sendAll(parts, split.uncertain());
+      }
+      case CallResult.Failed<List<R>> failed ->
+          parts.forEach(part -> part.fail(failed.error(), failed.uncertain()));
+      case CallResult.Completed<List<R>> completed -> {
+        for (int i = 0; i < parts.size(); i++) {
+          parts.get(i).complete(completed.value().get(i), completed.uncertain());
+        }
+      }
+    }
+    return completedFuture(null);
+  }
+}

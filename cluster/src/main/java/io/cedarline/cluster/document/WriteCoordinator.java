@@ -1,0 +1,191 @@
+package io.cedarline.cluster.document;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import io.cedarline.cluster.document.PendingWrite.Target;
+import io.cedarline.cluster.document.ShardBatches.Part;
+import io.cedarline.cluster.index.IndexAdministration;
+import io.cedarline.cluster.metadata.MetadataClient;
+import io.cedarline.cluster.routing.Deadline;
+import io.cedarline.cluster.routing.Failures;
+import io.cedarline.cluster.routing.LeaderDirectory;
+import io.cedarline.cluster.state.IndexMetadata;
+import io.cedarline.cluster.state.IndexNames;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.id.ShardId;
+import io.cedarline.common.index.IndexSettings;
+import io.cedarline.common.runtime.Futures;
+import io.cedarline.shard.mutation.ClientMutation;
+import io.cedarline.shard.mutation.Operation;
+import io.cedarline.shard.mutation.WriteOutcome;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/** Resolves, admits and sends the items of write requests. Thread-safe. */
+final class WriteCoordinator {
+  private static final int MAX_CACHED_SETTINGS_COUNT = 1024;
+
+  private final MetadataClient metadata;
+  private final IndexAdministration indices;
+  private final LeaderDirectory directory;
+  private final RefreshCoordinator refreshes;
+  private final WriteBudget budget;
+  private final LoadingCache<String, IndexSettings> settingsByJson =
+      Caffeine.newBuilder()
+          .maximumSize(MAX_CACHED_SETTINGS_COUNT)
+          .executor(Runnable::run)
+          .build(IndexSettings::fromJson);
+
+  WriteCoordinator(
+      MetadataClient metadata,
+      IndexAdministration indices,
+      LeaderDirectory directory,
+      RefreshCoordinator refreshes,
+      WriteBudget budget) {
+    this.metadata = metadata;
+    this.indices = indices;
+    this.directory = directory;
+    this.refreshes = refreshes;
+    this.budget = budget;
+  }
+
+  CompletableFuture<List<WriteResult>> write(
+      List<WriteItem> items, MutationFactory factory, RefreshPolicy refresh, Deadline deadline) {
+    List<PendingWrite> writes = items.stream().map(PendingWrite::new).toList();
+    Map<String, Boolean> createsIndexByName = new LinkedHashMap<>();
+    for (PendingWrite write : writes) {
+      WriteItem item = write.getItem();
+      try {
+        factory.validate(item);
+        boolean createsIndex = !(item.operation() instanceof Operation.Delete);
+        createsIndexByName.merge(item.index(), createsIndex, Boolean::logicalOr);
+      } catch (CedarlineException e) {
+        write.fail(e, false);
+      }
+    }
+    Map<String, CompletableFuture<Target>> targets = new LinkedHashMap<>();
+    createsIndexByName.forEach(
+        (name, creates) ->
+            targets.put(name, resolveIndex(name, creates, deadline).thenApply(this::createTarget)));
+    return CompletableFuture.allOf(targets.values().toArray(CompletableFuture<?>[]::new))
+        .exceptionally(_ -> null)
+        .thenCompose(_ -> sendWrites(prepareWrites(writes, targets, factory), deadline))
+        .thenCompose(_ -> finishWrites(writes, refresh, deadline));
+  }
+
+  private CompletableFuture<IndexMetadata> resolveIndex(
+      String name, boolean creates, Deadline deadline) {
+    if (creates && !metadata.getState().containsName(name)) {
+      return indices
+          .createIfMissing(name, deadline.getRemaining())
+          .thenApply(latest -> IndexNames.resolveForWrite(latest, name));
+    }
+    return metadata.resolve(current -> IndexNames.resolveForWrite(current, name));
+  }
+
+  private Target createTarget(IndexMetadata index) {
+    IndexSettings settings = settingsByJson.get(index.definition().settingsJson());
+    return new Target(index, settings.isIdempotencyRequired(), settings.getReplicaCount() + 1);
+  }
+
+  private static List<PendingWrite> prepareWrites(
+      List<PendingWrite> writes,
+      Map<String, CompletableFuture<Target>> targets,
+      MutationFactory factory) {
+    List<PendingWrite> prepared = new ArrayList<>(writes.size());
+    for (PendingWrite write : writes) {
+      if (write.isAnswered()) {
+        continue;
+      }
+      CompletableFuture<Target> target =
+          Objects.requireNonNull(targets.get(write.getItem().index()));
+      if (target.isCompletedExceptionally()) {
+        write.fail(Failures.toCedarlineException(target.exceptionNow()), false);
+        continue;
+      }
+      try {
+        write.prepare(target.resultNow(), factory);
+        prepared.add(write);
+      } catch (CedarlineException e) {
+        write.fail(e, false);
+      }
+    }
+    return prepared;
+  }
+
+  private CompletableFuture<Void> sendWrites(List<PendingWrite> writes, Deadline deadline) {
+    ShardBatches<ClientMutation, WriteOutcome> batches =
+        new ShardBatches<>(directory, DocumentProtocol.WRITE, deadline);
+    return CompletableFuture.allOf(
+        batches.groupByShard(writes, false).entrySet().stream()
+            .map(batch -> admitBatch(batches, batch.getKey(), batch.getValue()))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  private CompletableFuture<Void> admitBatch(
+      ShardBatches<ClientMutation, WriteOutcome> batches,
+      ShardId shard,
+      List<Part<ClientMutation, WriteOutcome>> parts) {
+    long byteCount = parts.stream().mapToLong(part -> part.getRequest().estimateByteCount()).sum();
+    if (budget.tryAcquire(shard, byteCount)) {
+      return batches
+          .sendBatch(shard, parts, false)
+          .whenComplete((_, _) -> budget.release(shard, byteCount));
+    }
+    CedarlineException rejection =
+        new CedarlineException(
+            ErrorType.REJECTED,
+            "too many writes are in flight on this node: %d more bytes for shard [%s] exceed its share of %d"
+                .formatted(byteCount, shard.range(), budget.getLimitBytes()));
+    parts.forEach(part -> part.fail(rejection, false));
+    return completedFuture(null);
+  }
+
+  /** A failed refresh does not change an outcome: the write is saved either way. */
+  private CompletableFuture<List<WriteResult>> finishWrites(
+      List<PendingWrite> writes, RefreshPolicy policy, Deadline deadline) {
+    if (policy == RefreshPolicy.NONE) {
+      return completedFuture(writes.stream().map(write -> createResult(write, false)).toList());
+    }
+    LeaderDirectory.ShardLookup lookup = directory.createLookup();
+    Map<ShardId, CompletableFuture<Boolean>> refreshesByShard = new HashMap<>();
+    List<CompletableFuture<WriteResult>> results = new ArrayList<>();
+    for (PendingWrite write : writes) {
+      ShardId shard =
+          write.isSaved()
+              ? lookup.findShard(write.getIndexUuid(), write.getHash()).orElse(null)
+              : null;
+      CompletableFuture<Boolean> refreshed =
+          shard == null
+              ? completedFuture(false)
+              : refreshesByShard.computeIfAbsent(
+                  shard,
+                  _ ->
+                      refreshes
+                          .refresh(write.getIndex(), shard.range(), policy, deadline)
+                          .handle((_, failure) -> failure == null));
+      results.add(refreshed.thenApply(confirmed -> createResult(write, confirmed)));
+    }
+    return Futures.collectAll(results);
+  }
+
+  private WriteResult createResult(PendingWrite write, boolean refreshed) {
+    int quorumSize =
+        write.isPrepared()
+            ? metadata
+                .getState()
+                .findRoute(write.getIndexUuid(), write.getHash())
+                .map(route -> route.membership().getQuorumSize())
+                .orElse(1)
+            : 0;
+    return write.toResult(quorumSize, refreshed);
+  }
+}

@@ -1,0 +1,60 @@
+package io.cedarline.cluster.index;
+
+import io.cedarline.cluster.metadata.MetadataCommand;
+import io.cedarline.cluster.placement.InitialPlacement;
+import io.cedarline.cluster.state.ClusterState;
+import io.cedarline.cluster.state.ClusterStateBuilder;
+import io.cedarline.cluster.state.IndexMetadata;
+import io.cedarline.cluster.state.IndexNames;
+import io.cedarline.cluster.state.ShardRoute;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.index.IndexDefinition;
+import io.cedarline.common.index.IndexSettings;
+import java.util.List;
+
+/** Adds an index with a validated definition, places its shards and adds its aliases. */
+public record CreateIndex(IndexDefinition definition, List<AliasAction> aliases)
+    implements MetadataCommand {
+
+  static final ErrorType ALREADY_EXISTS = new ErrorType(400, "resource_already_exists_exception");
+
+  /** Bounds what automatic creation can make every node hold. */
+  private static final int MAX_REPLICAS_PER_NODE = 1100;
+
+  @Override
+  public ClusterState apply(ClusterState state, long epochMillis) {
+    String name = definition.name();
+    IndexMetadata existing = state.indices().get(name);
+    if (existing != null) {
+      throw new CedarlineException(
+          ALREADY_EXISTS, "index [" + name + "/" + existing.uuid() + "] already exists");
+    }
+    if (state.aliases().containsKey(name)) {
+      throw new CedarlineException(
+          IndexNames.INVALID_INDEX_NAME,
+          "Invalid index name [" + name + "], already exists as alias");
+    }
+    IndexMetadata index = IndexMetadata.create(definition, epochMillis);
+    IndexSettings settings = index.parseSettings();
+    ClusterStateBuilder builder = state.toBuilder().putIndex(index);
+    InitialPlacement.placeIndex(
+            state, index.uuid(), settings.getShardCount(), settings.getReplicaCount() + 1)
+        .forEach(builder::putRoute);
+    ClusterState created = builder.build();
+    checkReplicaLimit(created);
+    return new UpdateAliases(aliases).apply(created, epochMillis);
+  }
+
+  private static void checkReplicaLimit(ClusterState state) {
+    int replicaCount =
+        state.routes().values().stream().map(ShardRoute::getNodes).mapToInt(List::size).sum();
+    int limit = MAX_REPLICAS_PER_NODE * state.nodes().size();
+    if (replicaCount > limit) {
+      throw new CedarlineException(
+          ErrorType.VALIDATION,
+          "the cluster would hold %d replicas, but its %d nodes allow %d"
+              .formatted(replicaCount, state.nodes().size(), limit));
+    }
+  }
+}

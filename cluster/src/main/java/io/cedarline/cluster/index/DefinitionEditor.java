@@ -1,0 +1,31 @@
+package io.cedarline.cluster.index;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.cedarline.cluster.metadata.MetadataClient;
+import io.cedarline.cluster.metadata.MetadataCommand;
+import io.cedarline.cluster.routing.Deadline;
+import io.cedarline.cluster.routing.Failures;
+import io.cedarline.cluster.state.ClusterState;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+
+/**
+ * Derives a command from the latest state on a worker thread and submits it, again and again while
+ * it is rejected as {@link ReplaceDefinitions#OUTDATED}.
+ */
+public record DefinitionEditor(MetadataClient metadata, Executor executor) {
+  public CompletableFuture<ClusterState> submitDerived(
+      Function<ClusterState, MetadataCommand> derivation, Deadline deadline) {
+    return metadata
+        .readLatestState(deadline.getRemaining())
+        .thenApplyAsync(derivation, executor)
+        .thenCompose(command -> metadata.submit(command, deadline.getRemaining()))
+        .exceptionallyCompose(
+            failure ->
+                Failures.hasType(failure, ReplaceDefinitions.OUTDATED) && !deadline.hasPassed()
+                    ? submitDerived(derivation, deadline)
+                    : failedFuture(failure));
+  }
+}

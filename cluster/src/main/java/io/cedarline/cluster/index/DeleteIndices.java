@@ -1,0 +1,39 @@
+package io.cedarline.cluster.index;
+
+import io.cedarline.cluster.metadata.MetadataCommand;
+import io.cedarline.cluster.state.ClusterState;
+import io.cedarline.cluster.state.ClusterStateBuilder;
+import io.cedarline.cluster.state.IndexMetadata;
+import io.cedarline.cluster.state.IndexNames;
+import io.cedarline.cluster.state.Task;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.feed.ConsumerConfig;
+import java.util.List;
+
+/** Deletes all the indices that {@code expression} names, or none, and fails their tasks. */
+public record DeleteIndices(String expression, boolean ignoreUnavailable)
+    implements MetadataCommand {
+
+  private static final ErrorType INDEX_IN_USE = new ErrorType(409, "resource_in_use_exception");
+
+  @Override
+  public ClusterState apply(ClusterState state, long epochMillis) {
+    ClusterStateBuilder builder = state.toBuilder();
+    for (IndexMetadata index : IndexNames.resolveConcrete(state, expression, ignoreUnavailable)) {
+      List<String> consumers =
+          state.getConsumers(index.uuid()).stream().map(ConsumerConfig::name).toList();
+      if (!consumers.isEmpty()) {
+        throw new CedarlineException(
+            INDEX_IN_USE,
+            "index [%s] has the feed consumers %s; delete them first"
+                .formatted(index.name(), consumers));
+      }
+      builder.removeIndex(index);
+      for (Task task : state.getRunningTasks(index.uuid())) {
+        builder.putTask(task.complete(epochMillis, "index [" + index.name() + "] was deleted"));
+      }
+    }
+    return builder.build();
+  }
+}

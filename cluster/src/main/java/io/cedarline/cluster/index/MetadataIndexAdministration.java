@@ -1,0 +1,172 @@
+package io.cedarline.cluster.index;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.cluster.metadata.MetadataClient;
+import io.cedarline.cluster.routing.Deadline;
+import io.cedarline.cluster.routing.ShardRouter;
+import io.cedarline.cluster.state.ClusterState;
+import io.cedarline.cluster.state.IndexMetadata;
+import io.cedarline.cluster.state.IndexNames;
+import io.cedarline.cluster.state.Task;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.id.HashRange;
+import io.cedarline.common.index.IndexDefinition;
+import io.cedarline.common.index.IndexSettings;
+import io.cedarline.common.json.Json;
+import io.cedarline.common.runtime.Clock;
+import io.cedarline.common.runtime.Futures;
+import io.cedarline.search.mapping.IndexSchema;
+import io.cedarline.shard.command.ShardCommand;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Validates index changes on the receiving node, and submits them. Thread-safe. */
+public final class MetadataIndexAdministration implements IndexAdministration {
+  private final Clock clock;
+  private final MetadataClient metadata;
+  private final DefinitionEditor editor;
+  private final ShardRouter router;
+
+  public MetadataIndexAdministration(Clock clock, DefinitionEditor editor, ShardRouter router) {
+    this.clock = clock;
+    this.metadata = editor.metadata();
+    this.editor = editor;
+    this.router = router;
+    metadata.registerCommand(CreateIndex.class);
+    metadata.registerCommand(DeleteIndices.class);
+    metadata.registerCommand(ReplaceDefinitions.class);
+    metadata.registerCommand(UpdateAliases.class);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> createIndex(String name, ObjectNode body, Duration timeout) {
+    Deadline deadline = Deadline.after(clock, timeout);
+    return CompletableFuture.supplyAsync(() -> parseCreation(name, body), editor.executor())
+        .thenCompose(
+            command ->
+                metadata
+                    .submit(command, deadline.getRemaining())
+                    .thenCompose(
+                        _ ->
+                            logInShards(command.definition(), deadline)
+                                .handle((_, failure) -> failure == null)));
+  }
+
+  @Override
+  public CompletableFuture<ClusterState> createIfMissing(String name, Duration timeout) {
+    return CompletableFuture.supplyAsync(
+            () -> parseCreation(name, Json.MAPPER.createObjectNode()), editor.executor())
+        .thenCompose(command -> metadata.submit(command, timeout))
+        .exceptionallyCompose(
+            failure -> {
+              ClusterState state = metadata.getState();
+              return state.containsName(name) ? completedFuture(state) : failedFuture(failure);
+            });
+  }
+
+  private CreateIndex parseCreation(String name, ObjectNode body) {
+    IndexNames.validateIndexName(name);
+    AliasParser.checkKeys(body, "create index", List.of("settings", "mappings", "aliases"));
+    IndexSettings settings =
+        body.has("settings") ? IndexSettings.parse(body.path("settings")) : IndexSettings.DEFAULT;
+    String mappingsJson = IndexSchema.normalizeMappings(settings, body.path("mappings"));
+    return new CreateIndex(
+        new IndexDefinition(name, metadata.generateUuid(), 1, 1, settings.toJson(), mappingsJson),
+        AliasParser.parseIndexAliases(name, body.path("aliases")));
+  }
+
+  @Override
+  public CompletableFuture<Void> deleteIndices(
+      String expression, boolean ignoreUnavailable, Duration timeout) {
+    return metadata
+        .submit(new DeleteIndices(expression, ignoreUnavailable), timeout)
+        .thenAccept(_ -> {});
+  }
+
+  @Override
+  public CompletableFuture<Void> putMappings(
+      String expression, ObjectNode mappings, Duration timeout) {
+    return replaceDefinitions(
+        expression,
+        index -> {
+          if (index.pendingDefinition() != null) {
+            throw new CedarlineException(
+                Task.CONFLICT,
+                "cannot change the mappings of index [" + index.name() + "] during a rollover");
+          }
+          IndexDefinition active = index.definition();
+          return List.of(active.withMappings(IndexSchema.of(active).mergeMappings(mappings)));
+        },
+        timeout);
+  }
+
+  @Override
+  public CompletableFuture<Void> updateSettings(
+      String expression, ObjectNode settings, Duration timeout) {
+    return replaceDefinitions(
+        expression,
+        index ->
+            index.getDefinitions().stream().map(each -> applySettings(each, settings)).toList(),
+        timeout);
+  }
+
+  private static IndexDefinition applySettings(IndexDefinition definition, ObjectNode changes) {
+    IndexSettings updated = IndexSettings.fromJson(definition.settingsJson()).update(changes);
+    IndexDefinition next = definition.withSettings(updated.toJson());
+    // Merging nothing checks the mappings against the new limits and expiry field.
+    String _ = IndexSchema.of(next).mergeMappings(Json.MAPPER.createObjectNode());
+    return next;
+  }
+
+  private CompletableFuture<Void> replaceDefinitions(
+      String expression, Function<IndexMetadata, List<IndexDefinition>> edit, Duration timeout) {
+    Deadline deadline = Deadline.after(clock, timeout);
+    return editor
+        .submitDerived(
+            state ->
+                new ReplaceDefinitions(
+                    IndexNames.resolveAll(state, expression, false).stream()
+                        .flatMap(index -> edit.apply(index).stream())
+                        .toList(),
+                    true),
+            deadline)
+        .thenCompose(
+            state ->
+                Futures.collectAll(
+                    IndexNames.resolveAll(state, expression, true).stream()
+                        .map(index -> logStoredChange(index, deadline))
+                        .toList()))
+        .thenAccept(_ -> {});
+  }
+
+  /** The change is stored, so a shard that misses it now gets it later: that is not a 503. */
+  private CompletableFuture<Void> logStoredChange(IndexMetadata index, Deadline deadline) {
+    return logInShards(index.definition(), deadline)
+        .exceptionallyCompose(
+            failure ->
+                failedFuture(
+                    new CedarlineException(
+                        ErrorType.OUTCOME_UNKNOWN,
+                        "the change is stored, but not every shard has it yet: "
+                            + Futures.unwrap(failure).getMessage())));
+  }
+
+  private CompletableFuture<Void> logInShards(IndexDefinition definition, Deadline deadline) {
+    return router.executeCommand(
+        definition.uuid(),
+        HashRange.ALL,
+        new ShardCommand.UpdateDefinition(definition),
+        deadline.getRemaining());
+  }
+
+  @Override
+  public CompletableFuture<Void> updateAliases(List<AliasAction> actions, Duration timeout) {
+    return metadata.submit(new UpdateAliases(actions), timeout).thenAccept(_ -> {});
+  }
+}

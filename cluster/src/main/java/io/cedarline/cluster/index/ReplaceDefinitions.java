@@ -1,0 +1,56 @@
+package io.cedarline.cluster.index;
+
+import io.cedarline.cluster.metadata.MetadataCommand;
+import io.cedarline.cluster.state.ClusterState;
+import io.cedarline.cluster.state.IndexMetadata;
+import io.cedarline.cluster.state.IndexNames;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.index.IndexDefinition;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * Stores definitions that the sender has validated, if each succeeds the stored one of its
+ * generation. Validation builds analyzers, which would stall the metadata leader's loop.
+ *
+ * @param coversAllGenerations whether the command must replace every generation of each index, so
+ *     that a change by a user cannot miss a rollover that began meanwhile
+ */
+public record ReplaceDefinitions(List<IndexDefinition> definitions, boolean coversAllGenerations)
+    implements MetadataCommand {
+
+  /** The command was derived from an outdated state. The sender derives it again. */
+  public static final ErrorType OUTDATED = new ErrorType(409, "concurrent_modification_exception");
+
+  @Override
+  public ClusterState apply(ClusterState state, long epochMillis) {
+    ClusterState next = state;
+    for (IndexDefinition definition : definitions) {
+      IndexMetadata index =
+          next.findIndex(definition.uuid())
+              .orElseThrow(() -> IndexNames.createNotFoundError(definition.name()));
+      boolean succeedsStored =
+          index
+              .findDefinition(definition.generation())
+              .filter(stored -> stored.version() + 1 == definition.version())
+              .isPresent();
+      if (!succeedsStored
+          || (coversAllGenerations
+              && countDefinitions(index.uuid()) < index.getDefinitions().size())) {
+        throw createOutdatedError(index);
+      }
+      next = next.toBuilder().putIndex(index.withDefinition(definition)).build();
+    }
+    return next;
+  }
+
+  private long countDefinitions(UUID indexUuid) {
+    return definitions.stream().filter(definition -> definition.uuid().equals(indexUuid)).count();
+  }
+
+  public static CedarlineException createOutdatedError(IndexMetadata index) {
+    return new CedarlineException(
+        OUTDATED, "the definition of index [" + index.name() + "] changed concurrently");
+  }
+}

@@ -1,0 +1,101 @@
+package io.cedarline.cluster.index;
+
+import io.cedarline.cluster.metadata.MetadataCommand;
+import io.cedarline.cluster.state.Alias;
+import io.cedarline.cluster.state.ClusterState;
+import io.cedarline.cluster.state.ClusterStateBuilder;
+import io.cedarline.cluster.state.IndexMetadata;
+import io.cedarline.cluster.state.IndexNames;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Applies alias actions in order, as one change, and validates only the final result. */
+public record UpdateAliases(List<AliasAction> actions) implements MetadataCommand {
+  private static final ErrorType ALIASES_NOT_FOUND =
+      new ErrorType(404, "aliases_not_found_exception");
+  private static final int MAX_ALIAS_COUNT = 10_000;
+
+  @Override
+  public ClusterState apply(ClusterState state, long epochMillis) {
+    ClusterState next = state;
+    for (AliasAction action : actions) {
+      next =
+          switch (action.type()) {
+            case ADD -> addAlias(next, action);
+            case REMOVE -> removeAlias(next, action);
+            case REMOVE_INDEX ->
+                new DeleteIndices(action.indices(), false).apply(next, epochMillis);
+          };
+    }
+    if (!actions.isEmpty()
+        && actions.stream().allMatch(action -> action.type() == AliasAction.Type.REMOVE)
+        && next.aliases().equals(state.aliases())) {
+      throw createMissingError(actions.stream().map(AliasAction::alias).distinct().toList());
+    }
+    validateAliases(next);
+    return next;
+  }
+
+  private static List<String> resolveIndexNames(ClusterState state, AliasAction action) {
+    List<IndexMetadata> indices = IndexNames.resolveConcrete(state, action.indices(), false);
+    if (indices.isEmpty()) {
+      throw IndexNames.createNotFoundError(action.indices());
+    }
+    return indices.stream().map(IndexMetadata::name).toList();
+  }
+
+  private static ClusterState addAlias(ClusterState state, AliasAction action) {
+    IndexNames.validateAliasName(action.alias());
+    List<String> indexNames = resolveIndexNames(state, action);
+    Alias existing = state.aliases().get(action.alias());
+    List<Alias.Member> members = new ArrayList<>(existing == null ? List.of() : existing.members());
+    members.removeIf(member -> indexNames.contains(member.indexName()));
+    indexNames.forEach(name -> members.add(new Alias.Member(name, action.writeIndex())));
+    return state.toBuilder().putAlias(action.alias(), members).build();
+  }
+
+  private static ClusterState removeAlias(ClusterState state, AliasAction action) {
+    List<String> indexNames = resolveIndexNames(state, action);
+    ClusterStateBuilder builder = state.toBuilder();
+    for (Alias alias : state.aliases().values()) {
+      if (IndexNames.matches(action.alias(), alias.name())) {
+        builder.putAlias(
+            alias.name(),
+            alias.members().stream()
+                .filter(each -> !indexNames.contains(each.indexName()))
+                .toList());
+      }
+    }
+    ClusterState next = builder.build();
+    if (action.mustExist() && next.aliases().equals(state.aliases())) {
+      throw createMissingError(List.of(action.alias()));
+    }
+    return next;
+  }
+
+  public static CedarlineException createMissingError(List<String> aliases) {
+    return new CedarlineException(ALIASES_NOT_FOUND, "aliases " + aliases + " missing");
+  }
+
+  private static void validateAliases(ClusterState state) {
+    if (state.aliases().size() > MAX_ALIAS_COUNT) {
+      throw new CedarlineException(
+          ErrorType.VALIDATION, "a cluster can hold at most " + MAX_ALIAS_COUNT + " aliases");
+    }
+    for (Alias alias : state.aliases().values()) {
+      if (state.indices().containsKey(alias.name())) {
+        throw new CedarlineException(
+            IndexNames.INVALID_ALIAS_NAME,
+            "Invalid alias name [" + alias.name() + "], an index exists with the same name");
+      }
+      if (alias.getWriteIndexNames().size() > 1) {
+        throw new CedarlineException(
+            ErrorType.ILLEGAL_ARGUMENT,
+            "alias [%s] has more than one write index %s"
+                .formatted(alias.name(), alias.getWriteIndexNames()));
+      }
+    }
+  }
+}

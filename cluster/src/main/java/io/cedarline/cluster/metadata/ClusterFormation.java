@@ -1,0 +1,220 @@
+package io.cedarline.cluster.metadata;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.cedarline.cluster.metadata.MetadataProtocol.Discovery;
+import io.cedarline.cluster.metadata.MetadataProtocol.StateVersion;
+import io.cedarline.cluster.metadata.MetadataProtocol.Update;
+import io.cedarline.cluster.routing.Failures;
+import io.cedarline.cluster.state.ClusterState;
+import io.cedarline.cluster.state.InitialMember;
+import io.cedarline.cluster.state.NodeInfo;
+import io.cedarline.cluster.state.NodeMetadata;
+import io.cedarline.cluster.state.ShardRoute;
+import io.cedarline.cluster.state.StateDelta;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.id.NodeId;
+import io.cedarline.common.id.ShardId;
+import io.cedarline.common.runtime.Futures;
+import io.cedarline.common.transport.Transport;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Brings a cluster state to a node that has no metadata leader: from its peers, or from a
+ * bootstrap. A bootstrap names the disks of the voters, and only those disks create the metadata
+ * group, so no restart can form a cluster. Thread-safe.
+ */
+public final class ClusterFormation {
+  private static final Logger LOG = LoggerFactory.getLogger(ClusterFormation.class);
+  private static final Duration DISCOVERY_TIMEOUT = Duration.ofSeconds(2);
+  private static final List<Integer> VOTER_COUNTS = List.of(5, 3, 1);
+  private static final ErrorType HAS_DATA = new ErrorType(409, "illegal_state_exception");
+
+  private final Transport transport;
+  private final LocalState localState;
+  private final Map<NodeId, String> seeds;
+  private final Map<NodeId, String> storedAddresses = new ConcurrentHashMap<>();
+  private final Set<NodeId> askedNodes = ConcurrentHashMap.newKeySet();
+
+  public ClusterFormation(Transport transport, LocalState localState, Map<NodeId, String> seeds) {
+    this.transport = transport;
+    this.localState = localState;
+    this.seeds = seeds;
+    registerAddresses(localState.get());
+    seeds.forEach(transport::setAddress);
+  }
+
+  /** Call once the local replicas are known. */
+  public void start(Supplier<NodeReport> reportSupplier) {
+    localState.addListener(this::registerAddresses);
+    transport.register(
+        MetadataProtocol.DISCOVER,
+        (_, known) -> completedFuture(describeNode(known, reportSupplier.get())));
+    transport.register(
+        MetadataProtocol.PUBLISH,
+        (_, update) -> localState.accept(update.deltas()).thenApply(StateVersion::of));
+  }
+
+  /** A seed's configured address stands until the seed registers with a different one. */
+  private void registerAddresses(ClusterState state) {
+    for (NodeMetadata node : state.nodes().values()) {
+      String address = node.info().address();
+      String previous = storedAddresses.put(node.id(), address);
+      if (previous == null ? !seeds.containsKey(node.id()) : !previous.equals(address)) {
+        transport.setAddress(node.id(), address);
+      }
+    }
+  }
+
+  private Discovery describeNode(StateVersion known, NodeReport report) {
+    ClusterState state = localState.get();
+    LocalState.checkSameCluster(state, known.clusterUuid());
+    boolean newer =
+        state.isFormed()
+            && (!known.clusterUuid().equals(state.clusterUuid())
+                || known.version() < state.version());
+    return new Discovery(
+        report.node(),
+        state.isFormed() || !report.replicas().isEmpty(),
+        new Update(newer ? List.of(StateDelta.of(state)) : List.of()));
+  }
+
+  /** Asks the seeds and the last known metadata members for a newer state. */
+  void discoverState() {
+    NavigableSet<NodeId> peers = new TreeSet<>(seeds.keySet());
+    ShardRoute route = localState.get().routes().get(ShardId.METADATA);
+    if (route != null) {
+      peers.addAll(route.getNodes());
+    }
+    peers.remove(transport.getLocalNode());
+    for (NodeId peer : peers) {
+      if (askedNodes.add(peer)) {
+        askPeer(peer)
+            .whenComplete(
+                (_, failure) -> {
+                  // A node of another cluster is reported once, and not asked again.
+                  if (failure != null && Failures.hasType(failure, LocalState.CLUSTER_MISMATCH)) {
+                    LOG.error("ignoring node [{}]: {}", peer, Futures.unwrap(failure).getMessage());
+                  } else {
+                    askedNodes.remove(peer);
+                  }
+                });
+      }
+    }
+  }
+
+  private CompletableFuture<Discovery> askPeer(NodeId peer) {
+    return transport
+        .request(
+            peer, MetadataProtocol.DISCOVER, StateVersion.of(localState.get()), DISCOVERY_TIMEOUT)
+        .thenCompose(answer -> localState.accept(answer.update().deltas()).thenApply(_ -> answer));
+  }
+
+  /**
+   * Forms a cluster, unless this node or a seed already belongs to one, and completes with the
+   * cluster's UUID. Every seed must answer, because a silent one might hold an existing cluster.
+   *
+   * @param requestedVoters 1, 3 or 5 of this node and the seeds; if empty, as many as there are
+   */
+  public CompletableFuture<UUID> bootstrap(List<NodeId> requestedVoters) {
+    NavigableSet<NodeId> candidates = new TreeSet<>(seeds.keySet());
+    candidates.add(transport.getLocalNode());
+    List<NodeId> voters =
+        requestedVoters.isEmpty()
+            ? chooseVoters(seeds.isEmpty() ? candidates : new TreeSet<>(seeds.keySet()))
+            : requestedVoters;
+    if (!VOTER_COUNTS.contains(voters.size())
+        || new TreeSet<>(voters).size() < voters.size()
+        || !candidates.containsAll(voters)) {
+      return failedFuture(
+          new CedarlineException(
+              ErrorType.ILLEGAL_ARGUMENT,
+              "[voters] must be 1, 3 or 5 distinct nodes out of %s, but is %s"
+                  .formatted(candidates, voters)));
+    }
+    CompletableFuture<ClusterState> formed =
+        localState.get().isFormed()
+            ? completedFuture(localState.get())
+            : Futures.collectAll(
+                    candidates.stream().map(peer -> requireAnswer(peer, askPeer(peer))).toList())
+                .thenCompose(answers -> formCluster(voters, answers));
+    return formed.thenCompose(this::announceCluster);
+  }
+
+  /** Nodes ask only seeds for the state, and this node need not be one. */
+  private CompletableFuture<UUID> announceCluster(ClusterState state) {
+    if (state.version() > 0) {
+      return completedFuture(state.clusterUuid());
+    }
+    Update update = new Update(List.of(StateDelta.of(state)));
+    return Futures.collectAll(
+            seeds.keySet().stream()
+                .map(
+                    seed ->
+                        requireAnswer(
+                            seed,
+                            transport.request(
+                                seed, MetadataProtocol.PUBLISH, update, DISCOVERY_TIMEOUT)))
+                .toList())
+        .thenApply(_ -> state.clusterUuid());
+  }
+
+  private static List<NodeId> chooseVoters(NavigableSet<NodeId> candidates) {
+    int count =
+        VOTER_COUNTS.stream().filter(each -> each <= candidates.size()).findFirst().orElseThrow();
+    return candidates.stream().limit(count).toList();
+  }
+
+  private static <T> CompletableFuture<T> requireAnswer(NodeId peer, CompletableFuture<T> answer) {
+    return answer.exceptionallyCompose(
+        failure ->
+            failedFuture(
+                new CedarlineException(
+                    MetadataClient.NO_LEADER,
+                    "cannot bootstrap until seed [%s] answers: %s"
+                        .formatted(peer, Futures.unwrap(failure).getMessage()))));
+  }
+
+  private CompletableFuture<ClusterState> formCluster(
+      List<NodeId> voters, List<Discovery> answers) {
+    if (localState.get().isFormed()) {
+      return completedFuture(localState.get());
+    }
+    for (Discovery answer : answers) {
+      if (answer.hasData()) {
+        throw new CedarlineException(
+            HAS_DATA, "cannot bootstrap: node [" + answer.node().id() + "] already holds replicas");
+      }
+    }
+    List<NodeInfo> nodes =
+        answers.stream().map(Discovery::node).filter(node -> voters.contains(node.id())).toList();
+    ClusterState state = ClusterState.EMPTY;
+    for (NodeInfo node : nodes) {
+      state = NodeMonitor.registerNode(state, node);
+    }
+    // The same disks give the same UUID, so that concurrent bootstraps form one cluster.
+    String diskIds = nodes.stream().map(node -> node.incarnation().diskId()).toList().toString();
+    UUID clusterUuid = UUID.nameUUIDFromBytes(diskIds.getBytes(UTF_8));
+    List<InitialMember> members = nodes.stream().map(InitialMember::of).toList();
+    ClusterState initialState =
+        state.toBuilder()
+            .putRoute(ShardRoute.createInitial(ShardId.METADATA, members))
+            .build(clusterUuid, 0);
+    LOG.info("bootstrapping cluster [{}] with metadata voters {}", clusterUuid, voters);
+    return localState.accept(List.of(StateDelta.of(initialState)));
+  }
+}

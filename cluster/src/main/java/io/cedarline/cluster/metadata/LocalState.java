@@ -1,0 +1,177 @@
+package io.cedarline.cluster.metadata;
+
+import io.cedarline.cluster.state.ClusterState;
+import io.cedarline.cluster.state.StateDelta;
+import io.cedarline.common.codec.Codec;
+import io.cedarline.common.codec.CorruptDataException;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.runtime.EventLoop;
+import io.cedarline.storage.disk.AtomicFile;
+import io.cedarline.storage.disk.Disk;
+import io.cedarline.storage.disk.DiskFullException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * This node's copy of the cluster state. A version becomes visible once it is on disk, so a restart
+ * without a metadata majority keeps every route. The control loop owns the mutable fields.
+ *
+ * <p>The file {@code cluster-state} is an {@link AtomicFile} of one complete {@link StateDelta}, as
+ * JSON.
+ */
+public final class LocalState {
+  static final ErrorType CLUSTER_MISMATCH = new ErrorType(409, "cluster_uuid_mismatch_exception");
+
+  private static final Logger LOG = LoggerFactory.getLogger(LocalState.class);
+  private static final int FORMAT_VERSION = 1;
+
+  private final AtomicFile<StateDelta> file;
+  private final EventLoop loop;
+  private final Executor diskExecutor;
+  private final List<Consumer<ClusterState>> listeners = new CopyOnWriteArrayList<>();
+
+  private volatile ClusterState visibleState;
+  private ClusterState latestState;
+  private List<CompletableFuture<ClusterState>> waiters = new ArrayList<>();
+  private boolean writing;
+  private boolean started;
+
+  /** Reads the file, so it blocks. */
+  public LocalState(Disk disk, Path directory, EventLoop loop, Executor diskExecutor) {
+    this.loop = loop;
+    this.diskExecutor = diskExecutor;
+    disk.createDirectories(directory);
+    file =
+        new AtomicFile<>(
+            disk,
+            directory.resolve("cluster-state"),
+            FORMAT_VERSION,
+            Codec.ofJson(StateDelta.class));
+    latestState = readFile();
+    visibleState = latestState;
+  }
+
+  private ClusterState readFile() {
+    try {
+      return file.exists() ? file.read().applyTo(ClusterState.EMPTY) : ClusterState.EMPTY;
+    } catch (CorruptDataException e) {
+      LOG.warn("{} is damaged; the node fetches the cluster state from its seeds", file.path(), e);
+      return ClusterState.EMPTY;
+    }
+  }
+
+  /** Any thread. */
+  public ClusterState get() {
+    return visibleState;
+  }
+
+  /** Any thread. Listeners run only after {@link #startListeners}. */
+  public void addListener(Consumer<ClusterState> listener) {
+    loop.execute(
+        () -> {
+          listeners.add(listener);
+          if (started) {
+            listener.accept(visibleState);
+          }
+        });
+  }
+
+  /** Call on the control loop, once the local replicas are open. */
+  public void startListeners() {
+    started = true;
+    notifyListeners();
+  }
+
+  private void notifyListeners() {
+    if (started) {
+      listeners.forEach(listener -> listener.accept(visibleState));
+    }
+  }
+
+  /**
+   * Any thread. Applies those of {@code deltas} that lead to a later version, and completes with
+   * the visible state once that includes them. Fails if they belong to another cluster.
+   */
+  CompletableFuture<ClusterState> accept(List<StateDelta> deltas) {
+    CompletableFuture<ClusterState> result = new CompletableFuture<>();
+    loop.execute(
+        () -> {
+          try {
+            deltas.forEach(this::applyDelta);
+            waiters.add(result);
+          } catch (CedarlineException e) {
+            result.completeExceptionally(e);
+          }
+          writeLatestState();
+        });
+    return result;
+  }
+
+  private void applyDelta(StateDelta delta) {
+    checkSameCluster(latestState, delta.clusterUuid());
+    boolean newer = !latestState.isFormed() || delta.version() > latestState.version();
+    if (newer && delta.canApplyTo(latestState)) {
+      latestState = delta.applyTo(latestState);
+    }
+  }
+
+  /**
+   * Throws unless {@code state} and the peer belong to the same cluster, or one of them to none.
+   */
+  static void checkSameCluster(ClusterState state, UUID peerClusterUuid) {
+    if (state.isFormed()
+        && !peerClusterUuid.equals(ClusterState.EMPTY.clusterUuid())
+        && !peerClusterUuid.equals(state.clusterUuid())) {
+      throw new CedarlineException(
+          CLUSTER_MISMATCH,
+          "a node of cluster [%s] contacted a node of cluster [%s]"
+              .formatted(peerClusterUuid, state.clusterUuid()));
+    }
+  }
+
+  private void writeLatestState() {
+    if (writing) {
+      return;
+    }
+    ClusterState state = latestState;
+    List<CompletableFuture<ClusterState>> covered = waiters;
+    waiters = new ArrayList<>();
+    boolean joining = state.isFormed() && !visibleState.isFormed();
+    if (!joining && state.version() == visibleState.version()) {
+      covered.forEach(waiter -> waiter.complete(state));
+      return;
+    }
+    writing = true;
+    diskExecutor.execute(
+        () -> {
+          writeFile(state);
+          loop.execute(() -> publishState(state, covered));
+        });
+  }
+
+  /** On a full disk the node carries on: deleting a consumer or an index is what frees space. */
+  private void writeFile(ClusterState state) {
+    try {
+      file.write(StateDelta.of(state));
+    } catch (DiskFullException e) {
+      LOG.warn("cannot store version {} of the cluster state: {}", state.version(), e.toString());
+    }
+  }
+
+  private void publishState(ClusterState state, List<CompletableFuture<ClusterState>> covered) {
+    writing = false;
+    visibleState = state;
+    notifyListeners();
+    covered.forEach(waiter -> waiter.complete(state));
+    writeLatestState();
+  }
+}

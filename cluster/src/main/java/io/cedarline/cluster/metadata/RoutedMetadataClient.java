@@ -1,0 +1,129 @@
+package io.cedarline.cluster.metadata;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.cedarline.cluster.metadata.MetadataProtocol.Heartbeat;
+import io.cedarline.cluster.metadata.MetadataProtocol.Rejection;
+import io.cedarline.cluster.metadata.MetadataProtocol.StateVersion;
+import io.cedarline.cluster.metadata.MetadataProtocol.Submission;
+import io.cedarline.cluster.metadata.MetadataProtocol.Update;
+import io.cedarline.cluster.routing.CallResult;
+import io.cedarline.cluster.routing.Deadline;
+import io.cedarline.cluster.routing.LeaderDirectory;
+import io.cedarline.cluster.routing.ShardRpc;
+import io.cedarline.cluster.state.ClusterState;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.id.ShardId;
+import io.cedarline.common.runtime.Clock;
+import io.cedarline.common.runtime.NodeRuntime;
+import java.time.Duration;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** Sends requests to the metadata leader, and stores the updates in its answers. Thread-safe. */
+public final class RoutedMetadataClient implements MetadataClient {
+  private final Clock clock;
+  private final LocalState localState;
+  private final LeaderDirectory directory;
+  private final CommandTypes commandTypes;
+
+  /** Guarded by {@code this}. */
+  private final RandomGenerator random;
+
+  public RoutedMetadataClient(
+      NodeRuntime runtime,
+      LocalState localState,
+      LeaderDirectory directory,
+      CommandTypes commandTypes) {
+    this.clock = runtime.getClock();
+    this.random = runtime.createRandom();
+    this.localState = localState;
+    this.directory = directory;
+    this.commandTypes = commandTypes;
+  }
+
+  @Override
+  public ClusterState getState() {
+    return localState.get();
+  }
+
+  @Override
+  public void addListener(Consumer<ClusterState> listener) {
+    localState.addListener(listener);
+  }
+
+  @Override
+  public void registerCommand(Class<? extends MetadataCommand> type) {
+    commandTypes.register(type);
+  }
+
+  @Override
+  public synchronized UUID generateUuid() {
+    return new UUID(random.nextLong(), random.nextLong());
+  }
+
+  @Override
+  public CompletableFuture<ClusterState> submit(MetadataCommand command, Duration timeout) {
+    Submission submission =
+        commandTypes.encode(generateUuid(), StateVersion.of(getState()), command);
+    return callLeader(MetadataProtocol.SUBMIT, submission, timeout, true)
+        .thenCompose(
+            result -> {
+              Rejection rejection = result.rejection();
+              return storeUpdate(result.update())
+                  .thenCompose(
+                      state ->
+                          rejection == null
+                              ? completedFuture(state)
+                              : failedFuture(rejection.toException()));
+            });
+  }
+
+  @Override
+  public CompletableFuture<ClusterState> readLatestState(Duration timeout) {
+    return callLeader(MetadataProtocol.READ, StateVersion.of(getState()), timeout, false)
+        .thenCompose(this::storeUpdate);
+  }
+
+  CompletableFuture<ClusterState> sendHeartbeat(NodeReport report, Duration timeout) {
+    Heartbeat heartbeat = new Heartbeat(StateVersion.of(getState()), report);
+    return callLeader(MetadataProtocol.HEARTBEAT, heartbeat, timeout, false)
+        .thenCompose(this::storeUpdate);
+  }
+
+  private CompletableFuture<ClusterState> storeUpdate(Update update) {
+    return localState.accept(update.deltas());
+  }
+
+  private <Q, R> CompletableFuture<R> callLeader(
+      ShardRpc<Q, R> rpc, Q request, Duration timeout, boolean changesState) {
+    if (!getState().isFormed()) {
+      return failedFuture(MetadataClient.createNotFormedError());
+    }
+    return directory
+        .call(ShardId.METADATA, rpc, request, Deadline.after(clock, timeout), false)
+        .thenApply(
+            result ->
+                switch (result) {
+                  case CallResult.Completed<R> completed -> completed.value();
+                  case CallResult.Failed<R> failed -> throw translateFailure(failed, changesState);
+                  case CallResult.Split<R> _ ->
+                      throw new IllegalStateException("the metadata group reported a split");
+                });
+  }
+
+  private static CedarlineException translateFailure(
+      CallResult.Failed<?> failed, boolean changesState) {
+    ErrorType type = failed.error().getType();
+    if (changesState && failed.uncertain()) {
+      return new CedarlineException(ErrorType.OUTCOME_UNKNOWN, failed.error().getReason());
+    }
+    return type.equals(ErrorType.NO_QUORUM) || type.equals(ErrorType.OUTCOME_UNKNOWN)
+        ? new CedarlineException(NO_LEADER, failed.error().getReason())
+        : failed.error();
+  }
+}

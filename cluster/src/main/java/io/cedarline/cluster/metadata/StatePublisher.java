@@ -1,0 +1,77 @@
+package io.cedarline.cluster.metadata;
+
+import io.cedarline.cluster.metadata.MetadataProtocol.Update;
+import io.cedarline.cluster.state.ClusterState;
+import io.cedarline.cluster.state.NodeMetadata;
+import io.cedarline.cluster.state.StateDelta;
+import io.cedarline.common.id.NodeId;
+import io.cedarline.common.runtime.EventLoop;
+import io.cedarline.common.transport.Transport;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Sends each new version to every live node, once. A node that misses it catches up through the
+ * response to its next heartbeat. The metadata group's loop owns the state.
+ */
+final class StatePublisher {
+  private static final int MAX_DELTA_COUNT = 64;
+  private static final Duration PUBLISH_TIMEOUT = Duration.ofSeconds(2);
+
+  private final Transport transport;
+  private final EventLoop loop;
+  private final Supplier<ClusterState> stateSupplier;
+  private final Deque<StateDelta> recentDeltas = new ArrayDeque<>();
+  private final Map<NodeId, Long> nodeVersions = new HashMap<>();
+
+  StatePublisher(Transport transport, EventLoop loop, Supplier<ClusterState> stateSupplier) {
+    this.transport = transport;
+    this.loop = loop;
+    this.stateSupplier = stateSupplier;
+  }
+
+  void recordVersion(NodeId node, long version) {
+    nodeVersions.put(node, version);
+  }
+
+  /** Returns what a node that has {@code knownVersion} lacks. */
+  Update createUpdate(long knownVersion) {
+    ClusterState state = stateSupplier.get();
+    if (knownVersion >= state.version()) {
+      return new Update(List.of());
+    }
+    if (recentDeltas.isEmpty() || recentDeltas.getFirst().baseVersion() > knownVersion) {
+      return new Update(List.of(StateDelta.of(state)));
+    }
+    return new Update(
+        recentDeltas.stream().filter(delta -> delta.version() > knownVersion).toList());
+  }
+
+  /** Completes once every live node has stored the new version, has failed to, or has timed out. */
+  CompletableFuture<Void> publish(StateDelta delta) {
+    recentDeltas.addLast(delta);
+    if (recentDeltas.size() > MAX_DELTA_COUNT) {
+      recentDeltas.removeFirst();
+    }
+    return CompletableFuture.allOf(
+        stateSupplier.get().nodes().values().stream()
+            .filter(NodeMetadata::live)
+            .map(this::sendUpdate)
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  private CompletableFuture<Void> sendUpdate(NodeMetadata node) {
+    transport.setAddress(node.id(), node.info().address());
+    Update update = createUpdate(nodeVersions.getOrDefault(node.id(), 0L));
+    return transport
+        .request(node.id(), MetadataProtocol.PUBLISH, update, PUBLISH_TIMEOUT)
+        .thenAcceptAsync(stored -> recordVersion(node.id(), stored.version()), loop)
+        .exceptionally(_ -> null);
+  }
+}

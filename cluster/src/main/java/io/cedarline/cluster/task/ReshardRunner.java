@@ -1,0 +1,60 @@
+package io.cedarline.cluster.task;
+
+import io.cedarline.cluster.metadata.GroupReports;
+import io.cedarline.cluster.state.ClusterState;
+import io.cedarline.cluster.state.ShardRoute;
+import io.cedarline.cluster.state.Task;
+import io.cedarline.common.id.HashRange;
+import io.cedarline.common.id.ShardId;
+import io.cedarline.shard.command.ShardCommand;
+import java.util.Comparator;
+import java.util.List;
+
+/** Splits the widest shards, a few at a time, and then waits until the children have cleaned up. */
+record ReshardRunner(CommandPacer pacer) implements TaskRunner {
+  private static final int MAX_CONCURRENT_SPLIT_COUNT = 4;
+
+  @Override
+  public Step advance(Task task, ClusterState state, GroupReports reports) {
+    List<ShardId> shards =
+        state.getRoutes(task.indexUuid()).stream().map(ShardRoute::shardId).toList();
+    int targetCount = (int) task.target();
+    // Ranges of one depth differ by at most one hash, and halve from depth to depth.
+    long maxFinalSize = HashRange.HASH_COUNT / targetCount * 3 / 2;
+    List<ShardId> parents =
+        shards.stream()
+            .filter(shard -> shard.range().size() > maxFinalSize)
+            .sorted(Comparator.comparingLong(shard -> -shard.range().size()))
+            .toList();
+    long activeCount = parents.stream().filter(pacer::isActive).count();
+    parents.stream()
+        .filter(shard -> pacer.canSend(shard) && isSettled(shard, reports))
+        .limit(Math.max(0, MAX_CONCURRENT_SPLIT_COUNT - activeCount))
+        .forEach(shard -> pacer.send(shard, new ShardCommand.Split()));
+
+    int splitCount = shards.size() - parents.size();
+    int settledCount =
+        (int)
+            shards.stream()
+                .filter(shard -> shard.range().size() <= maxFinalSize && isSettled(shard, reports))
+                .count();
+    int initialCount =
+        state.findIndex(task.indexUuid()).orElseThrow().parseSettings().getShardCount();
+    double splitFraction = (double) (shards.size() - initialCount) / (targetCount - initialCount);
+    double fraction = (splitFraction + (double) settledCount / targetCount) / 2;
+    if (!parents.isEmpty()) {
+      return Step.continueAt(Task.Progress.of("splitting", fraction, splitCount, targetCount));
+    }
+    return settledCount < targetCount
+        ? Step.continueAt(Task.Progress.of("cleaning_up", fraction, settledCount, targetCount))
+        : Step.complete(task, Task.Progress.of("done", 1, targetCount, targetCount));
+  }
+
+  /** Returns whether the shard has a leader, and no reporting replica has cleanup left. */
+  private static boolean isSettled(ShardId shard, GroupReports reports) {
+    return reports.findLeaderStatus(shard).isPresent()
+        && reports.getReplicas(shard).stream()
+            .map(GroupReports.Entry::shard)
+            .noneMatch(status -> status != null && status.cleanupPending());
+  }
+}

@@ -1,0 +1,172 @@
+package io.cedarline.cluster.task;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.cluster.index.AliasParser;
+import io.cedarline.cluster.index.DefinitionEditor;
+import io.cedarline.cluster.metadata.MetadataClient;
+import io.cedarline.cluster.metadata.MetadataCommand;
+import io.cedarline.cluster.routing.Deadline;
+import io.cedarline.cluster.state.ClusterState;
+import io.cedarline.cluster.state.IndexMetadata;
+import io.cedarline.cluster.state.IndexNames;
+import io.cedarline.cluster.state.Task;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.index.IndexDefinition;
+import io.cedarline.common.index.IndexSettings;
+import io.cedarline.common.json.Json;
+import io.cedarline.common.runtime.Clock;
+import io.cedarline.common.runtime.EventLoop;
+import io.cedarline.common.runtime.Futures;
+import io.cedarline.search.mapping.IndexSchema;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+
+/**
+ * Starts tasks and looks them up. A start that fails with a 4xx changes nothing. The index is named
+ * by its name, or by an alias with a write index. Thread-safe.
+ */
+public final class TaskService {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+
+  private final Clock clock;
+  private final EventLoop timers;
+  private final MetadataClient metadata;
+  private final DefinitionEditor editor;
+
+  public TaskService(Clock clock, EventLoop timers, DefinitionEditor editor) {
+    this.clock = clock;
+    this.timers = timers;
+    this.metadata = editor.metadata();
+    this.editor = editor;
+    TaskCommands.TYPES.forEach(metadata::registerCommand);
+  }
+
+  public CompletableFuture<Task> startReshard(String indexName, int shardCount, Duration timeout) {
+    return startTask(
+        indexName,
+        Task.Type.RESHARD,
+        (taskId, index) -> new TaskCommands.StartReshard(taskId, index.uuid(), shardCount),
+        timeout);
+  }
+
+  /**
+   * Starts to build a new generation.
+   *
+   * @param body optional {@code mappings}, which replace the current ones, and {@code settings},
+   *     which change the current ones
+   */
+  public CompletableFuture<Task> startRollover(
+      String indexName, ObjectNode body, Duration timeout) {
+    return startTask(
+        indexName,
+        Task.Type.ROLLOVER,
+        (taskId, index) -> new TaskCommands.StartRollover(taskId, deriveGeneration(index, body)),
+        timeout);
+  }
+
+  private static IndexDefinition deriveGeneration(IndexMetadata index, ObjectNode body) {
+    AliasParser.checkKeys(body, "rollover", List.of("mappings", "settings"));
+    IndexDefinition active = index.definition();
+    IndexSettings settings =
+        body.has("settings")
+            ? index.parseSettings().updateForRollover(body.path("settings"))
+            : index.parseSettings();
+    JsonNode mappings =
+        body.has("mappings")
+            ? body.path("mappings")
+            : Json.parseObject(
+                active.mappingsJson().getBytes(StandardCharsets.UTF_8),
+                ErrorType.INTERNAL,
+                "mappings");
+    return new IndexDefinition(
+        active.name(),
+        active.uuid(),
+        active.version() + 1,
+        index.lastGeneration() + 1,
+        settings.toJson(),
+        IndexSchema.normalizeMappings(settings, mappings));
+  }
+
+  public CompletableFuture<Task> startRepair(String indexName, Duration timeout) {
+    return startTask(
+        indexName,
+        Task.Type.REPAIR,
+        (taskId, index) -> new TaskCommands.StartRepair(taskId, index.uuid(), false),
+        timeout);
+  }
+
+  private CompletableFuture<Task> startTask(
+      String indexName,
+      Task.Type type,
+      BiFunction<String, IndexMetadata, MetadataCommand> commandFactory,
+      Duration timeout) {
+    String taskId = metadata.generateUuid().toString();
+    return editor
+        .submitDerived(
+            state -> commandFactory.apply(taskId, IndexNames.resolveForWrite(state, indexName)),
+            Deadline.after(clock, timeout))
+        .thenApply(state -> findStartedTask(state, taskId, indexName, type));
+  }
+
+  /** A command may have joined a running task, which may have completed since. */
+  private static Task findStartedTask(
+      ClusterState state, String taskId, String indexName, Task.Type type) {
+    Task own = state.tasks().get(taskId);
+    if (own != null) {
+      return own;
+    }
+    IndexMetadata index = IndexNames.resolveForWrite(state, indexName);
+    return state.tasks().values().stream()
+        .filter(task -> task.type() == type && task.indexUuid().equals(index.uuid()))
+        .max(Comparator.comparingLong(Task::target))
+        .orElseThrow(() -> createNotFoundError(taskId));
+  }
+
+  /** Completes with the task once it has completed, or as it is when {@code timeout} passes. */
+  public CompletableFuture<Task> awaitTask(String taskId, Duration timeout) {
+    CompletableFuture<Task> result = new CompletableFuture<>();
+    pollTask(taskId, Deadline.after(clock, timeout), result);
+    return result;
+  }
+
+  private void pollTask(String taskId, Deadline deadline, CompletableFuture<Task> result) {
+    CompletableFuture<Task> poll = getTask(taskId);
+    poll.whenComplete(
+        (task, failure) -> {
+          if (failure != null || task.isCompleted() || deadline.hasPassed()) {
+            Futures.forward(poll, result);
+          } else {
+            timers.schedule(
+                deadline.limit(POLL_INTERVAL), () -> pollTask(taskId, deadline, result));
+          }
+        });
+  }
+
+  private CompletableFuture<Task> getTask(String taskId) {
+    return metadata.resolve(
+        state -> {
+          Task task = state.tasks().get(taskId);
+          if (task == null) {
+            throw createNotFoundError(taskId);
+          }
+          return task;
+        });
+  }
+
+  /** Returns the running and the recently completed tasks, oldest first. */
+  public List<Task> getTasks() {
+    return metadata.getState().tasks().values().stream()
+        .sorted(Comparator.comparingLong(Task::startMillis))
+        .toList();
+  }
+
+  private static CedarlineException createNotFoundError(String taskId) {
+    return new CedarlineException(ErrorType.RESOURCE_NOT_FOUND, "no such task [" + taskId + "]");
+  }
+}

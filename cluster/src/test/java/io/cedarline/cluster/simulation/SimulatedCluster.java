@@ -1,0 +1,241 @@
+package io.cedarline.cluster.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.cluster.ClusterConfig;
+import io.cedarline.cluster.ClusterNode;
+import io.cedarline.cluster.health.ClusterHealth;
+import io.cedarline.cluster.health.HealthStatus;
+import io.cedarline.cluster.state.ClusterState;
+import io.cedarline.cluster.state.IndexMetadata;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.id.NodeId;
+import io.cedarline.common.id.ShardId;
+import io.cedarline.common.json.Json;
+import io.cedarline.common.simulation.SimulatedNetwork;
+import io.cedarline.common.simulation.SimulatedScheduler;
+import io.cedarline.feed.simulation.SimulatedSink;
+import io.cedarline.replication.ReplicaState;
+import io.cedarline.replication.ReplicaStatus;
+import io.cedarline.replication.ReplicationSettings;
+import io.cedarline.shard.ShardOptions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Nodes {@code n0}, {@code n1}, ... of which the first {@code seedCount} are the seeds and become
+ * the metadata voters. Methods that wait run the scheduler. The test's thread owns an instance.
+ */
+public final class SimulatedCluster {
+  public static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  /** The settings that all nodes share. */
+  public record Options(
+      int seedCount,
+      ReplicationSettings replication,
+      ShardOptions shards,
+      long maxInFlightWriteBytes) {
+
+    public static Options createDefault(int nodeCount) {
+      return new Options(
+          nodeCount >= 3 ? 3 : 1,
+          ReplicationSettings.createDefault(2),
+          new ShardOptions(Duration.ofSeconds(5), Duration.ofSeconds(30), 0),
+          1 << 20);
+    }
+  }
+
+  private final SimulatedScheduler scheduler;
+  private final SimulatedNetwork network;
+  private final SimulatedSink sink;
+  private final Options options;
+  private final List<SimulatedNode> nodes = new ArrayList<>();
+
+  /** Creates a cluster without nodes. */
+  public SimulatedCluster(long seed, Options options) {
+    this.options = options;
+    scheduler = new SimulatedScheduler(seed);
+    network = new SimulatedNetwork(scheduler);
+    sink = new SimulatedSink(scheduler);
+  }
+
+  /** Returns a formed cluster that all nodes have joined. */
+  public static SimulatedCluster start(long seed, int nodeCount) {
+    return start(seed, nodeCount, Options.createDefault(nodeCount));
+  }
+
+  public static SimulatedCluster start(long seed, int nodeCount, Options options) {
+    SimulatedCluster cluster = new SimulatedCluster(seed, options);
+    for (int i = 0; i < nodeCount; i++) {
+      cluster.addNode(null);
+    }
+    cluster.awaitStartup();
+    cluster.await(cluster.getProcess(0).bootstrap(List.of()));
+    cluster.awaitAllNodes();
+    return cluster;
+  }
+
+  /** Starts a node with an empty disk, and does not wait for it. */
+  public SimulatedNode addNode(@Nullable String zone) {
+    SortedMap<NodeId, String> seeds = new TreeMap<>();
+    for (int i = 0; i < options.seedCount; i++) {
+      seeds.put(new NodeId("n" + i), "n" + i + ":9300");
+    }
+    String name = "n" + nodes.size();
+    ClusterConfig config =
+        new ClusterConfig(
+            name + ":9300",
+            name + ":9200",
+            zone,
+            seeds,
+            SimulatedNode.DATA_DIRECTORY,
+            options.replication,
+            options.shards,
+            options.maxInFlightWriteBytes);
+    SimulatedNode node = new SimulatedNode(this, new NodeId(name), config);
+    nodes.add(node);
+    node.start();
+    return node;
+  }
+
+  /** Waits until every running node has recovered its replicas. */
+  public void awaitStartup() {
+    scheduler.runUntil(() -> getRunningNodes().stream().allMatch(SimulatedNode::isStarted));
+  }
+
+  /** Waits until every running node knows the current process of every other as live. */
+  public void awaitAllNodes() {
+    awaitStartup();
+    awaitState(
+        state ->
+            state.version() > 0
+                && getRunningNodes().stream()
+                    .allMatch(
+                        node ->
+                            state.isLive(node.getId())
+                                && state
+                                    .nodes()
+                                    .get(node.getId())
+                                    .info()
+                                    .equals(node.getProcess().getInfo())));
+  }
+
+  /** Waits until the cluster state of every running node satisfies {@code condition}. */
+  public void awaitState(Predicate<ClusterState> condition) {
+    scheduler.runUntil(
+        () ->
+            getRunningNodes().stream()
+                .allMatch(node -> condition.test(node.getProcess().getMetadata().getState())));
+  }
+
+  public ClusterHealth awaitStatus(HealthStatus expected) {
+    awaitStartup();
+    ClusterHealth health =
+        await(
+            getAnyProcess()
+                .getHealth()
+                .awaitHealth("_all", current -> current.getStatus() == expected, TIMEOUT));
+    if (health.getStatus() != expected) {
+      throw new AssertionError(
+          "expected status %s, but found %s: %s %s"
+              .formatted(expected, health.getStatus(), health.metadataProblem(), health.shards()));
+    }
+    return health;
+  }
+
+  /** Creates an index from a request body, and waits until its shards take writes. */
+  public IndexMetadata createIndex(String name, String bodyJson) {
+    if (!await(getAnyProcess().getIndices().createIndex(name, parseJson(bodyJson), TIMEOUT))) {
+      throw new AssertionError("the shards of index [" + name + "] did not start");
+    }
+    return getState().indices().get(name);
+  }
+
+  public IndexMetadata createIndex(String name, int shardCount) {
+    return createIndex(name, "{\"settings\": {\"number_of_shards\": " + shardCount + "}}");
+  }
+
+  public static ObjectNode parseJson(String json) {
+    return Json.parseObject(json.getBytes(UTF_8), ErrorType.PARSING, "test input");
+  }
+
+  /** Waits for a leader of the group, and returns the running one with the highest term. */
+  public SimulatedNode awaitLeader(ShardId shardId) {
+    scheduler.runUntil(() -> findLeader(shardId).isPresent());
+    return findLeader(shardId).orElseThrow();
+  }
+
+  public Optional<SimulatedNode> findLeader(ShardId shardId) {
+    SimulatedNode leader = null;
+    long highestTerm = -1;
+    for (SimulatedNode node : getRunningNodes()) {
+      for (ReplicaStatus status : node.getProcess().getReplication().getStatuses()) {
+        if (status.shardId().equals(shardId)
+            && status.state() == ReplicaState.LEADER
+            && status.term() > highestTerm) {
+          leader = node;
+          highestTerm = status.term();
+        }
+      }
+    }
+    return Optional.ofNullable(leader);
+  }
+
+  public <T> T await(CompletableFuture<T> future) {
+    return scheduler.awaitResult(future);
+  }
+
+  public void runFor(Duration duration) {
+    scheduler.runFor(duration);
+  }
+
+  /** Returns the cluster state of the first running node. */
+  public ClusterState getState() {
+    return getAnyProcess().getMetadata().getState();
+  }
+
+  /** Returns the process of the first running node. */
+  public ClusterNode getAnyProcess() {
+    return getRunningNodes().getFirst().getProcess();
+  }
+
+  public ClusterNode getProcess(int number) {
+    return nodes.get(number).getProcess();
+  }
+
+  public SimulatedNode getNode(int number) {
+    return nodes.get(number);
+  }
+
+  public SimulatedNode getNode(NodeId id) {
+    return nodes.stream().filter(node -> node.getId().equals(id)).findFirst().orElseThrow();
+  }
+
+  public List<SimulatedNode> getNodes() {
+    return List.copyOf(nodes);
+  }
+
+  public List<SimulatedNode> getRunningNodes() {
+    return nodes.stream().filter(SimulatedNode::isRunning).toList();
+  }
+
+  public SimulatedScheduler getScheduler() {
+    return scheduler;
+  }
+
+  public SimulatedNetwork getNetwork() {
+    return network;
+  }
+
+  public SimulatedSink getSink() {
+    return sink;
+  }
+}

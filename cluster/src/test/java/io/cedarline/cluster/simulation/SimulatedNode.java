@@ -1,0 +1,147 @@
+package io.cedarline.cluster.simulation;
+
+import io.cedarline.cluster.ClusterConfig;
+import io.cedarline.cluster.ClusterNode;
+import io.cedarline.cluster.NodePorts;
+import io.cedarline.common.id.NodeId;
+import io.cedarline.common.simulation.SimulatedRuntime;
+import io.cedarline.search.index.InMemorySearchIndexStore;
+import io.cedarline.shard.DiskExportFiles;
+import io.cedarline.storage.disk.SimulatedDisk;
+import io.cedarline.storage.document.InMemoryDocumentStore;
+import io.cedarline.storage.log.DurableLogStore;
+import io.cedarline.storage.log.LogStoreOptions;
+import io.cedarline.storage.log.RestartMarker;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One machine: its disks, and the process that runs on them. The scheduler's thread owns it. */
+public final class SimulatedNode {
+  static final Path DATA_DIRECTORY = Path.of("/data");
+
+  private static final Path RUNTIME_DIRECTORY = Path.of("/run");
+
+  /** The content of a machine's data disk at one moment. */
+  public record Backup(SimulatedDisk disk, InMemorySearchIndexStore searchIndices) {}
+
+  private final SimulatedCluster cluster;
+  private final NodeId id;
+  private final ClusterConfig config;
+
+  private SimulatedDisk disk;
+  private SimulatedDisk markerDisk;
+  private InMemorySearchIndexStore searchIndices;
+  private @Nullable SimulatedRuntime runtime;
+  private @Nullable ClusterNode process;
+  private @Nullable CompletableFuture<Void> startup;
+
+  SimulatedNode(SimulatedCluster cluster, NodeId id, ClusterConfig config) {
+    this.cluster = cluster;
+    this.id = id;
+    this.config = config;
+    markerDisk = createDisk();
+    wipeDisk();
+  }
+
+  private SimulatedDisk createDisk() {
+    return new SimulatedDisk(cluster.getScheduler().createRandom());
+  }
+
+  /** Starts a process, always with the same configuration. It does not wait for its recovery. */
+  public void start() {
+    requireStopped();
+    runtime = new SimulatedRuntime(cluster.getScheduler(), id.name());
+    markerDisk.createDirectories(RUNTIME_DIRECTORY);
+    NodePorts ports =
+        new NodePorts(
+            runtime,
+            cluster.getNetwork().createTransport(id, runtime),
+            disk,
+            DurableLogStore.open(
+                runtime,
+                disk,
+                DATA_DIRECTORY.resolve("log"),
+                new RestartMarker(markerDisk, RUNTIME_DIRECTORY.resolve("marker")),
+                LogStoreOptions.createMinimal()),
+            new InMemoryDocumentStore(
+                disk, DATA_DIRECTORY.resolve("documents"), runtime.createRandom()),
+            searchIndices,
+            cluster.getSink().createClient(runtime));
+    process = new ClusterNode(config, ports);
+    startup = process.start();
+  }
+
+  /** Ends the process, as kill -9 does. */
+  public void kill() {
+    runtime.crash();
+    disk.killProcess();
+    markerDisk.killProcess();
+    searchIndices.crash();
+  }
+
+  /** Ends the process, and loses unsynced data and the restart marker. */
+  public void losePower() {
+    kill();
+    disk.losePower();
+    markerDisk = createDisk();
+  }
+
+  public void wipeDisk() {
+    requireStopped();
+    disk = createDisk();
+    searchIndices = new InMemorySearchIndexStore(new DiskExportFiles(disk));
+  }
+
+  public Backup createBackup() {
+    return copyBackup(new Backup(disk, searchIndices));
+  }
+
+  public void restoreBackup(Backup backup) {
+    requireStopped();
+    Backup restored = copyBackup(backup);
+    disk = restored.disk;
+    searchIndices = restored.searchIndices;
+  }
+
+  private static Backup copyBackup(Backup backup) {
+    SimulatedDisk copy = backup.disk.copy();
+    return new Backup(copy, backup.searchIndices.copy(new DiskExportFiles(copy)));
+  }
+
+  private void requireStopped() {
+    if (isRunning()) {
+      throw new IllegalStateException("node [" + id + "] is running");
+    }
+  }
+
+  public boolean isRunning() {
+    return runtime != null && !runtime.isCrashed();
+  }
+
+  /** Returns whether the process has recovered its replicas, and throws if that failed. */
+  public boolean isStarted() {
+    if (!isRunning() || !startup.isDone()) {
+      return false;
+    }
+    startup.join();
+    return true;
+  }
+
+  public NodeId getId() {
+    return id;
+  }
+
+  /** Returns the latest process. The futures of a killed process never complete. */
+  public ClusterNode getProcess() {
+    return process;
+  }
+
+  public SimulatedRuntime getRuntime() {
+    return runtime;
+  }
+
+  public SimulatedDisk getDisk() {
+    return disk;
+  }
+}

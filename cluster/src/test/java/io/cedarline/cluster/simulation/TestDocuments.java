@@ -1,0 +1,53 @@
+package io.cedarline.cluster.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.cedarline.cluster.ClusterNode;
+import io.cedarline.cluster.document.DocumentCoordinator;
+import io.cedarline.cluster.document.GetItem;
+import io.cedarline.cluster.document.GetResult;
+import io.cedarline.cluster.document.RefreshPolicy;
+import io.cedarline.cluster.document.WriteItem;
+import io.cedarline.cluster.document.WriteResult;
+import io.cedarline.shard.mutation.Operation;
+import io.cedarline.shard.mutation.WriteOutcome;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Short forms of document requests, with the default timeout. */
+public final class TestDocuments {
+  private TestDocuments() {}
+
+  public static WriteItem createIndexItem(
+      String index, @Nullable String id, String sourceJson, @Nullable String key) {
+    return new WriteItem(index, id, new Operation.Index(sourceJson.getBytes(UTF_8)), null, key);
+  }
+
+  public static CompletableFuture<WriteResult> write(ClusterNode node, WriteItem item) {
+    return node.getDocuments().write(item, RefreshPolicy.NONE, DocumentCoordinator.DEFAULT_TIMEOUT);
+  }
+
+  public static CompletableFuture<List<WriteResult>> writeBulk(
+      ClusterNode node, List<WriteItem> items, @Nullable String requestKey) {
+    return node.getDocuments()
+        .writeBulk(items, requestKey, RefreshPolicy.NONE, DocumentCoordinator.DEFAULT_TIMEOUT);
+  }
+
+  public static CompletableFuture<GetResult> getDocument(
+      ClusterNode node, String index, String id) {
+    return node.getDocuments()
+        .getDocuments(List.of(new GetItem(index, id)), DocumentCoordinator.DEFAULT_TIMEOUT)
+        .thenApply(List::getFirst);
+  }
+
+  /** Returns the HTTP status of a write, with 200 for every success. */
+  public static int getStatus(WriteResult result) {
+    return switch (result.outcome()) {
+      case WriteOutcome.Saved _, WriteOutcome.Noop _ -> 200;
+      case WriteOutcome.NotFound _ -> 404;
+      case WriteOutcome.Failed failed -> failed.type().status();
+      case WriteOutcome.Refused refused -> refused.type().status();
+    };
+  }
+}

@@ -1,0 +1,138 @@
+package io.cedarline.server.operations;
+
+import static io.cedarline.http.Method.DELETE;
+import static io.cedarline.http.Method.GET;
+import static io.cedarline.http.Method.HEAD;
+import static io.cedarline.http.Method.POST;
+import static io.cedarline.http.Method.PUT;
+import static io.cedarline.server.index.IndexChangeRoutes.TIMEOUT_PARAMETERS;
+import static io.cedarline.server.index.IndexChangeRoutes.parseTimeout;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.cluster.index.AliasAction;
+import io.cedarline.cluster.index.AliasParser;
+import io.cedarline.cluster.index.IndexAdministration;
+import io.cedarline.cluster.index.UpdateAliases;
+import io.cedarline.cluster.metadata.MetadataClient;
+import io.cedarline.cluster.state.ClusterState;
+import io.cedarline.cluster.state.IndexMetadata;
+import io.cedarline.cluster.state.IndexNames;
+import io.cedarline.common.json.Json;
+import io.cedarline.http.RestRequest;
+import io.cedarline.http.RestResponse;
+import io.cedarline.http.Route;
+import io.cedarline.http.Router;
+import io.cedarline.server.index.IndexInfoRoutes;
+import io.cedarline.server.index.IndexSelection;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Changes and lists aliases. */
+public record AliasRoutes(IndexAdministration indices, MetadataClient metadata) {
+  private static final String[] ALIAS_PATHS = {
+    "/{index}/_alias/{name}", "/{index}/_aliases/{name}"
+  };
+
+  public void register(Router router) {
+    router.add(
+        Route.of(POST)
+            .at("/_aliases")
+            .withParameters(TIMEOUT_PARAMETERS)
+            .withBody()
+            .handledBy(
+                request ->
+                    updateAliases(request, AliasParser.parseActions(request.parseJsonBody()))));
+    router.add(
+        Route.of(PUT, POST)
+            .at(ALIAS_PATHS)
+            .withParameters(TIMEOUT_PARAMETERS)
+            .withBody()
+            .handledBy(this::addAlias));
+    router.add(
+        Route.of(DELETE)
+            .at(ALIAS_PATHS)
+            .withParameters(TIMEOUT_PARAMETERS)
+            .handledBy(this::removeAliases));
+    router.add(
+        Route.of(GET, HEAD)
+            .at(
+                "/_alias",
+                "/_aliases",
+                "/_alias/{name}",
+                "/{index}/_alias",
+                "/{index}/_alias/{name}")
+            .withParameters(IndexSelection.PARAMETERS)
+            .handledBy(this::getAliases));
+  }
+
+  private CompletableFuture<RestResponse> addAlias(RestRequest request) {
+    AliasAction action =
+        AliasParser.parseAddition(
+            request.getPathParameter("index"),
+            request.getPathParameter("name"),
+            request.parseJsonBody());
+    return updateAliases(request, List.of(action));
+  }
+
+  private CompletableFuture<RestResponse> removeAliases(RestRequest request) {
+    String index = request.getPathParameter("index");
+    return updateAliases(
+        request,
+        splitNames(request.getPathParameter("name")).stream()
+            .map(name -> new AliasAction(AliasAction.Type.REMOVE, index, name, null, false))
+            .toList());
+  }
+
+  private static List<String> splitNames(String names) {
+    return List.of(names.split(",", -1));
+  }
+
+  private CompletableFuture<RestResponse> updateAliases(
+      RestRequest request, List<AliasAction> actions) {
+    return indices
+        .updateAliases(actions, parseTimeout(request))
+        .thenApply(_ -> RestResponse.ofAcknowledged());
+  }
+
+  private CompletableFuture<RestResponse> getAliases(RestRequest request) {
+    IndexSelection selection = IndexSelection.parse(request);
+    String names = request.findPathParameter("name");
+    List<String> patterns = names == null ? List.of() : splitNames(names);
+    return metadata
+        .resolve(state -> renderAliases(state, selection.resolve(state), patterns))
+        .thenApply(
+            body -> {
+              boolean missing = request.getMethod() == HEAD && body.isEmpty();
+              return RestResponse.ofJson(missing ? 404 : 200, body);
+            });
+  }
+
+  /** Without {@code patterns}, lists every index; otherwise those with a matching alias. */
+  private static ObjectNode renderAliases(
+      ClusterState state, List<IndexMetadata> selected, List<String> patterns) {
+    ObjectNode body = Json.MAPPER.createObjectNode();
+    List<String> missingNames = new ArrayList<>(patterns);
+    missingNames.removeIf(IndexNames::isPattern);
+    for (IndexMetadata index : selected) {
+      ObjectNode entry = IndexInfoRoutes.renderAliases(state, index);
+      ObjectNode aliases = entry.withObjectProperty("aliases");
+      if (!patterns.isEmpty()) {
+        aliases.retain(
+            state.aliases().keySet().stream()
+                .filter(
+                    alias ->
+                        patterns.stream().anyMatch(pattern -> IndexNames.matches(pattern, alias)))
+                .toList());
+      }
+      if (patterns.isEmpty() || !aliases.isEmpty()) {
+        body.set(index.name(), entry);
+      }
+      missingNames.removeIf(aliases::has);
+    }
+    if (!missingNames.isEmpty()) {
+      throw UpdateAliases.createMissingError(missingNames);
+    }
+    return body;
+  }
+}

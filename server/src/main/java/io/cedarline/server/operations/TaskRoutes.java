@@ -1,0 +1,120 @@
+package io.cedarline.server.operations;
+
+import static io.cedarline.http.Method.GET;
+import static io.cedarline.http.Method.POST;
+import static io.cedarline.server.index.IndexChangeRoutes.TIMEOUT_PARAMETERS;
+import static io.cedarline.server.index.IndexChangeRoutes.parseTimeout;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.cluster.state.Task;
+import io.cedarline.cluster.task.TaskService;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.json.Json;
+import io.cedarline.http.RestRequest;
+import io.cedarline.http.RestResponse;
+import io.cedarline.http.Route;
+import io.cedarline.http.Router;
+import io.cedarline.search.parse.JsonOptions;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+
+/** Starts reshard, rollover and repair tasks, and reports on them. */
+public record TaskRoutes(TaskService tasks) {
+  public void register(Router router) {
+    addStartRoute(router, "/{index}/_reshard", this::startReshard);
+    addStartRoute(
+        router,
+        "/{index}/_rollover",
+        (index, request) ->
+            tasks.startRollover(index, request.parseJsonBody(), parseTimeout(request)));
+    addStartRoute(router, "/{index}/_repair", this::startRepair);
+    router.add(Route.of(GET).at("/_tasks").handledBy(_ -> listTasks()));
+    router.add(
+        Route.of(GET)
+            .at("/_tasks/{task}")
+            .withParameters("wait_for_completion", "timeout")
+            .handledBy(this::getTask));
+  }
+
+  private static void addStartRoute(
+      Router router,
+      String path,
+      BiFunction<String, RestRequest, CompletableFuture<Task>> starter) {
+    router.add(
+        Route.of(POST)
+            .at(path)
+            .withParameters(TIMEOUT_PARAMETERS)
+            .withBody()
+            .handledBy(
+                request ->
+                    starter
+                        .apply(request.getPathParameter("index"), request)
+                        .thenApply(
+                            task ->
+                                RestResponse.ofJson(
+                                    200, Json.MAPPER.createObjectNode().put("task", task.id())))));
+  }
+
+  private CompletableFuture<Task> startReshard(String index, RestRequest request) {
+    JsonOptions body =
+        new JsonOptions("reshard", request.parseJsonBody(), ErrorType.ILLEGAL_ARGUMENT);
+    JsonNode shardCount = body.require("number_of_shards");
+    body.rejectUnreadKeys();
+    if (!shardCount.asText().matches("[0-9]{1,9}")) {
+      throw body.createInvalidValueError("number_of_shards", "a positive integer", shardCount);
+    }
+    return tasks.startReshard(index, shardCount.asInt(), parseTimeout(request));
+  }
+
+  private CompletableFuture<Task> startRepair(String index, RestRequest request) {
+    new JsonOptions("repair", request.parseJsonBody(), ErrorType.ILLEGAL_ARGUMENT)
+        .rejectUnreadKeys();
+    return tasks.startRepair(index, parseTimeout(request));
+  }
+
+  private CompletableFuture<RestResponse> listTasks() {
+    ObjectNode body = Json.MAPPER.createObjectNode();
+    ArrayNode list = body.putArray("tasks");
+    tasks.getTasks().forEach(task -> list.add(renderTask(task)));
+    return RestResponse.ofJson(200, body).toFuture();
+  }
+
+  private CompletableFuture<RestResponse> getTask(RestRequest request) {
+    Duration timeout = parseTimeout(request);
+    boolean waits = request.getParameters().getBoolean("wait_for_completion", false);
+    return tasks
+        .awaitTask(request.getPathParameter("task"), waits ? timeout : Duration.ZERO)
+        .thenApply(task -> RestResponse.ofJson(200, renderTask(task)));
+  }
+
+  private static ObjectNode renderTask(Task task) {
+    ObjectNode body = Json.MAPPER.createObjectNode().put("completed", task.isCompleted());
+    ObjectNode description =
+        body.putObject("task")
+            .put("id", task.id())
+            .put("action", task.type().getApiName())
+            .put("index", task.indexName())
+            .put("start_time_in_millis", task.startMillis());
+    if (task.isCompleted()) {
+      description.put("end_time_in_millis", task.endMillis());
+    }
+    Task.Progress progress = task.progress();
+    ObjectNode progressJson =
+        body.putObject("progress")
+            .put("phase", progress.phase())
+            .put("percent", (int) (progress.fraction() * 100))
+            .put("completed_shards", progress.completedShardCount())
+            .put("total_shards", progress.shardCount());
+    if (task.type() == Task.Type.REPAIR) {
+      progressJson.put("repaired", progress.repairedCount());
+      progressJson.put("unresolved", progress.unresolvedCount());
+    }
+    if (task.error() != null) {
+      body.putObject("error").put("type", "task_failed_exception").put("reason", task.error());
+    }
+    return body;
+  }
+}
