@@ -1,27 +1,35 @@
 package io.cedarline.search.execution;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.FloatNode;
 import io.cedarline.common.error.CedarlineException;
+import io.cedarline.search.aggregation.AggregationCollector;
+import io.cedarline.search.aggregation.Aggregations;
 import io.cedarline.search.compile.CompileContext;
 import io.cedarline.search.compile.QueryCompiler;
 import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.search.query.QueryLimits;
 import io.cedarline.search.query.QueryNode;
+import io.cedarline.search.query.QueryParser;
 import io.cedarline.search.request.SearchRequest;
 import io.cedarline.search.sort.LuceneSort;
 import io.cedarline.search.sort.SortClause;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.MultiReader;
 import org.apache.lucene.index.QueryTimeout;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.Collector;
+import org.apache.lucene.search.CollectorManager;
 import org.apache.lucene.search.FieldDoc;
 import org.apache.lucene.search.FuzzyTermsEnum;
 import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.MultiCollector;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.ScoreDoc;
 import org.apache.lucene.search.Sort;
@@ -29,6 +37,7 @@ import org.apache.lucene.search.TopFieldCollector;
 import org.apache.lucene.search.TopFieldCollectorManager;
 import org.apache.lucene.search.TopFieldDocs;
 import org.apache.lucene.search.TopScoreDocCollectorManager;
+import org.apache.lucene.search.TotalHitCountCollector;
 import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
 
 /**
@@ -42,12 +51,21 @@ public final class LuceneExecutor {
   private final CompileContext context;
   private final IndexSearcher searcher;
 
+  /**
+   * Whether the tie-break alone decides the order. Lucene cannot skip documents by score when all
+   * scores are equal, but it can by routing hash, if that is the first sort field.
+   */
+  private final boolean allHitsTie;
+
+  private record Aggregated(byte[] partialResult, int matchCount) {}
+
   private LuceneExecutor(
       SearchRequest request, List<SearchTarget> targets, CompileContext context) {
     this.request = request;
     this.targets = targets;
     this.context = context;
     this.searcher = context.searcher();
+    allHitsTie = request.isSortedByRelevance() && request.query().hasUniformScore();
   }
 
   /**
@@ -79,26 +97,34 @@ public final class LuceneExecutor {
     Query query = compileMainQuery();
     QueryNode postFilter = request.postFilter();
     Query hitQuery = postFilter == null ? query : addFilter(query, compile(postFilter));
-    LuceneSort sort = new LuceneSort(context, request.sort());
+    LuceneSort sort = new LuceneSort(context, allHitsTie ? List.of() : request.sort());
     FieldDoc after =
         request.searchAfter().isEmpty() ? null : sort.createPositionAfter(request.searchAfter());
 
-    int countLimit = Math.max(0, request.totalHitsLimit());
+    Aggregations aggregations = request.aggregations();
+    Aggregated aggregated = aggregations == null ? null : aggregate(aggregations, query);
+    Integer knownCount = aggregated != null && postFilter == null ? aggregated.matchCount() : null;
+    int countLimit = knownCount != null ? 0 : Math.max(0, request.totalHitsLimit());
 
     long matchCount;
     List<Hit> hits = List.of();
     if (request.getTopHitCount() == 0) {
-      matchCount = countMatches(hitQuery, countLimit);
+      matchCount = knownCount != null ? knownCount : countMatches(hitQuery, countLimit);
     } else {
       int hitCount = Math.clamp(searcher.getIndexReader().maxDoc(), 1, request.getTopHitCount());
       TopFieldDocs top =
           searcher.search(
               hitQuery, new TopFieldCollectorManager(sort.getSort(), hitCount, after, countLimit));
-      matchCount = top.totalHits.value();
+      matchCount = knownCount != null ? knownCount : top.totalHits.value();
       hits = createHits(top.scoreDocs, sort, hitQuery);
     }
     float maxScore = findMaxScore(hits, hitQuery);
-    return new QueryResult(matchCount, maxScore, hits, null, searcher.timedOut());
+    return new QueryResult(
+        matchCount,
+        maxScore,
+        hits,
+        aggregated == null ? null : aggregated.partialResult(),
+        searcher.timedOut());
   }
 
   private Query compileMainQuery() {
@@ -126,6 +152,26 @@ public final class LuceneExecutor {
     return new BooleanQuery.Builder().add(query, Occur.MUST).add(filter, Occur.FILTER).build();
   }
 
+  private Aggregated aggregate(Aggregations aggregations, Query query) throws IOException {
+    AggregationCollector collector =
+        aggregations.createCollector(context.schema(), json -> compile(QueryParser.parse(json)));
+    TotalHitCountCollector counter = new TotalHitCountCollector();
+    // A searcher without an executor has one slice, so it asks for one collector.
+    return searcher.search(
+        query,
+        new CollectorManager<Collector, Aggregated>() {
+          @Override
+          public Collector newCollector() {
+            return MultiCollector.wrap(collector, counter);
+          }
+
+          @Override
+          public Aggregated reduce(Collection<Collector> collectors) throws IOException {
+            return new Aggregated(collector.finish(), counter.getTotalHits());
+          }
+        });
+  }
+
   private long countMatches(Query query, int countLimit) throws IOException {
     if (countLimit == SearchRequest.EXACT_TOTAL_HITS) {
       return searcher.count(query);
@@ -139,14 +185,15 @@ public final class LuceneExecutor {
 
   private List<Hit> createHits(ScoreDoc[] documents, LuceneSort sort, Query query)
       throws IOException {
-    int scoreClause = request.findScoreClause();
-    if (scoreClause < 0 && request.trackScores()) {
+    int scoreClause = allHitsTie ? -1 : request.findScoreClause();
+    if (allHitsTie || (scoreClause < 0 && request.trackScores())) {
       TopFieldCollector.populateScores(documents, searcher, query);
     }
     List<Hit> hits = new ArrayList<>(documents.length);
     for (ScoreDoc document : documents) {
       FieldDoc sorted = (FieldDoc) document;
-      List<JsonNode> sortValues = sort.getSortValues(sorted);
+      List<JsonNode> sortValues =
+          allHitsTie ? List.of(FloatNode.valueOf(document.score)) : sort.getSortValues(sorted);
       hits.add(
           new Hit(
               sort.getId(sorted),

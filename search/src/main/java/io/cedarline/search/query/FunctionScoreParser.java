@@ -26,7 +26,7 @@ final class FunctionScoreParser {
     }
     Double minScore = options.findDouble("min_score");
     return new QueryNode.FunctionScore(
-        Objects.requireNonNullElse(options.find("query", queryParser), QueryNode.MATCH_ALL),
+        Objects.requireNonNullElse(options.find("query", queryParser), new QueryNode.MatchAll()),
         inlineFunction == null ? functions : List.of(inlineFunction),
         options.getEnum("score_mode", ScoreFunction.ScoreMode.MULTIPLY),
         options.getEnum("boost_mode", ScoreFunction.BoostMode.MULTIPLY),

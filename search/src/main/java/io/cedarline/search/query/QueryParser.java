@@ -39,7 +39,7 @@ public final class QueryParser {
 
   private QueryNode parseBody(String type, JsonNode body) {
     return switch (type) {
-      case "match_all" -> parseOptions(type, body, _ -> QueryNode.MATCH_ALL);
+      case "match_all" -> parseOptions(type, body, _ -> new QueryNode.MatchAll());
       case "match_none" -> parseOptions(type, body, _ -> new QueryNode.MatchNone());
       case "bool" -> parseOptions(type, body, this::parseBool);
       case "dis_max" -> parseOptions(type, body, this::parseDisMax);

@@ -8,6 +8,7 @@ import io.cedarline.common.codec.CorruptDataException;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.json.Json;
+import io.cedarline.search.aggregation.Aggregations;
 import io.cedarline.search.fetch.SourceFilter;
 import io.cedarline.search.query.QueryNode;
 import io.cedarline.search.sort.SortClause;
@@ -31,6 +32,7 @@ public record SearchRequest(
     int queryHash,
     @Nullable QueryNode postFilter,
     @Nullable Float minScore,
+    @Nullable Aggregations aggregations,
     List<SortClause> sort,
     List<JsonNode> searchAfter,
     int from,

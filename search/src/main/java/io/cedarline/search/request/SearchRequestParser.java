@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.runtime.TimeValues;
+import io.cedarline.search.aggregation.Aggregations;
 import io.cedarline.search.fetch.SourceFilter;
 import io.cedarline.search.parse.JsonOptions;
 import io.cedarline.search.query.QueryLimits;
@@ -15,6 +16,7 @@ import io.cedarline.search.sort.SortParser;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Parses and validates the body of a search, without reference to any index. */
 final class SearchRequestParser {
@@ -48,10 +50,11 @@ final class SearchRequestParser {
             json,
             nowMillis,
             Objects.requireNonNullElse(
-                options.find("query", QueryParser::parse), QueryNode.MATCH_ALL),
+                options.find("query", QueryParser::parse), new QueryNode.MatchAll()),
             body.path("query").hashCode(),
             options.find("post_filter", QueryParser::parse),
             minScore == null ? null : minScore.floatValue(),
+            parseAggregations(options, nowMillis),
             sort,
             parseSearchAfter(options, sort, from),
             from,
@@ -65,6 +68,18 @@ final class SearchRequestParser {
             parseTimeout(options));
     options.rejectUnreadKeys();
     return request;
+  }
+
+  private static @Nullable Aggregations parseAggregations(JsonOptions options, long nowMillis) {
+    JsonNode shortForm = options.find("aggs");
+    JsonNode longForm = options.find("aggregations");
+    if (shortForm != null && longForm != null) {
+      throw options.createError("accepts [aggs] or [aggregations], but not both");
+    }
+    JsonNode aggregations = shortForm != null ? shortForm : longForm;
+    return aggregations == null || (aggregations.isObject() && aggregations.isEmpty())
+        ? null
+        : Aggregations.parse(aggregations, nowMillis);
   }
 
   private static List<JsonNode> parseSearchAfter(

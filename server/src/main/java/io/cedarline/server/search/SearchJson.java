@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.cedarline.cluster.search.SearchResponse;
 import io.cedarline.http.ErrorResponses;
+import io.cedarline.search.aggregation.Aggregations;
 import io.cedarline.search.request.SearchRequest;
 import io.cedarline.shard.Document;
 import io.cedarline.shard.mutation.Precondition;
@@ -30,6 +31,11 @@ final class SearchJson {
     }
     json.writeEndArray();
     json.writeEndObject();
+    Aggregations aggregations = request.aggregations();
+    if (aggregations != null && !response.aggregations().isEmpty()) {
+      json.writeObjectField(
+          "aggregations", aggregations.render(response.aggregations(), format.typedKeys()));
+    }
   }
 
   static void writeCount(JsonGenerator json, SearchResponse response) throws IOException {

@@ -99,6 +99,8 @@ public final class SearchRoutes {
       RestRequest request, SearchCall call, Function<SearchResponse, RestResponse> renderer) {
     CompletableFuture<SearchResponse> result =
         searches.search(call.indices()::resolve, call.request(), call.options());
-    return result.thenApplyAsync(renderer, request.getExecutor());
+    return call.request().aggregations() == null
+        ? result.thenApplyAsync(renderer, request.getExecutor())
+        : result.thenCompose(response -> searches.finishSearch(() -> renderer.apply(response)));
   }
 }
