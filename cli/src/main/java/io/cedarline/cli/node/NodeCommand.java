@@ -6,5 +6,5 @@ import picocli.CommandLine.Command;
 @Command(
     name = "node",
     description = "Runs or administers one node.",
-    subcommands = {})
+    subcommands = {NodeStartCommand.class})
 public final class NodeCommand {}

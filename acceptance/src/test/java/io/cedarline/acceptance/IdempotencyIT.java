@@ -1,0 +1,136 @@
+package io.cedarline.acceptance;
+
+import static io.cedarline.acceptance.fixture.ApiAssertions.assertError;
+import static io.cedarline.acceptance.fixture.ApiAssertions.assertStatus;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cedarline.acceptance.fixture.TestCluster;
+import io.cedarline.cli.launcher.ManagedProcess;
+import io.cedarline.cli.support.ApiResponse;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** The rules of idempotency keys. Retries go through another node than the original. */
+class IdempotencyIT {
+  @RegisterExtension static final TestCluster cluster = new TestCluster(3);
+
+  private static final String KEY_REUSED = "idempotency_key_reused_exception";
+
+  @BeforeAll
+  static void createIndices() throws Exception {
+    cluster.createIndex("items", "{\"settings\":{\"number_of_shards\":3}}");
+    cluster.createIndex("single", "{\"settings\":{\"number_of_shards\":1}}");
+  }
+
+  private static ApiResponse post(int node, String path, String key, String body)
+      throws IOException {
+    Map<String, String> headers = key == null ? Map.of() : Map.of("Idempotency-Key", key);
+    return cluster.getNode(node).getClient().send("POST", path, body.getBytes(UTF_8), headers);
+  }
+
+  private static int readVersion(String path) throws IOException {
+    return assertStatus(cluster.getClient().get(path), 200).get("_version").asInt();
+  }
+
+  @Test
+  void aRetryReturnsTheOriginalResponseEvenAfterLaterWrites() throws IOException {
+    ApiResponse original = post(0, "/items/_doc/a", "k", "{\"n\":1}");
+    assertStatus(post(1, "/items/_doc/a", null, "{\"n\":2}"), 200);
+    ApiResponse retry = post(2, "/items/_doc/a", "k", "{\"n\":1}");
+    assertThat(assertStatus(retry, 201)).isEqualTo(assertStatus(original, 201));
+    assertThat(readVersion("/items/_doc/a")).isEqualTo(2);
+  }
+
+  @Test
+  void aKeyBelongsToOneRequestForOneDocument() throws IOException {
+    assertStatus(post(0, "/items/_doc/b", "k", "{\"n\":1}"), 201);
+    assertError(post(1, "/items/_doc/b", "k", "{\"n\":2}"), 422, KEY_REUSED);
+    assertError(post(1, "/items/_create/b", "k", "{\"n\":1}"), 422, KEY_REUSED);
+    assertError(
+        post(1, "/items/_doc/b?if_seq_no=0&if_primary_term=1", "k", "{\"n\":1}"), 422, KEY_REUSED);
+    assertStatus(post(1, "/items/_doc/b2", "k", "{\"n\":2}"), 201);
+  }
+
+  @Test
+  void aFailedWriteStaysFailed() throws IOException {
+    assertStatus(post(0, "/items/_update/c", "k", "{\"doc\":{\"n\":1}}"), 404);
+    assertStatus(post(0, "/items/_doc/c", null, "{}"), 201);
+    assertStatus(post(1, "/items/_update/c", "k", "{\"doc\":{\"n\":1}}"), 404);
+    assertThat(readVersion("/items/_doc/c")).isEqualTo(1);
+  }
+
+  @Test
+  void concurrentAttemptsWithoutAnIdCreateOneDocument() throws Exception {
+    List<Future<ApiResponse>> attempts = new ArrayList<>();
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (int i = 0; i < 30; i++) {
+        int node = i % 3;
+        attempts.add(threads.submit(() -> post(node, "/items/_doc", "derived", "{\"n\":1}")));
+      }
+    }
+    Set<JsonNode> results = new HashSet<>();
+    for (Future<ApiResponse> attempt : attempts) {
+      results.add(assertStatus(attempt.get(), 201));
+    }
+    assertThat(results).hasSize(1);
+    assertThat(readVersion("/items/_doc/" + results.iterator().next().get("_id").asText())).isOne();
+    assertError(post(0, "/items/_doc", "derived", "{\"n\":2}"), 422, KEY_REUSED);
+  }
+
+  @Test
+  void oneHeaderCoversABulkRequestAndAnyRegroupingOfItsDocuments() throws IOException {
+    String repeatedId = "{\"index\":{\"_id\":\"d\"}}\n{\"n\":1}\n".repeat(2);
+    String withoutIds = "{\"index\":{}}\n{\"n\":1}\n".repeat(2);
+    String ownKey = "{\"index\":{\"_id\":\"e\",\"idempotency_key\":\"own\"}}\n{\"n\":1}\n";
+    JsonNode original = postBulk(0, "bulk", repeatedId + withoutIds + ownKey);
+    assertThat(original.findValuesAsText("_event_id")).hasSize(5).doesNotHaveDuplicates();
+    assertThat(postBulk(1, "bulk", repeatedId + withoutIds + ownKey)).isEqualTo(original);
+    assertThat(postBulk(2, "bulk", withoutIds)).containsExactly(original.get(2), original.get(3));
+    assertThat(postBulk(2, "another", ownKey)).containsExactly(original.get(4));
+    assertThat(readVersion("/items/_doc/d")).isEqualTo(2);
+  }
+
+  private static JsonNode postBulk(int node, String key, String body) throws IOException {
+    return assertStatus(post(node, "/items/_bulk", key, body), 200).get("items");
+  }
+
+  @Test
+  void refusesAUuidV7KeyThatIsOlderThanTheRetention() throws IOException {
+    String keyFrom2022 = "017f22e2-79b0-7cc3-98c4-dc0c0c07398f";
+    assertError(
+        post(0, "/items/_doc/f", keyFrom2022, "{}"), 422, "idempotency_key_expired_exception");
+    assertStatus(cluster.getClient().get("/items/_doc/f"), 404);
+  }
+
+  @Test
+  void anIndexCanRequireKeys() throws Exception {
+    cluster.createIndex("strict", "{\"settings\":{\"index.idempotency.required\":true}}");
+    assertStatus(post(0, "/strict/_doc/1", null, "{}"), 400);
+    assertStatus(post(0, "/strict/_doc/1", "k", "{}"), 201);
+  }
+
+  @Test
+  void anOutcomeSurvivesTheLeaderThatLoggedIt() throws Exception {
+    ManagedProcess leader = cluster.awaitLeader("single", 0);
+    int leaderIndex = cluster.getNodes().indexOf(leader);
+    JsonNode original = assertStatus(post(leaderIndex, "/single/_doc/g", "k", "{}"), 201);
+    leader.kill();
+    ApiResponse retry = post((leaderIndex + 1) % 3, "/single/_doc/g?timeout=50s", "k", "{}");
+    cluster.restart(List.of(leader));
+    cluster.awaitGreen();
+    assertThat(assertStatus(retry, 201)).isEqualTo(original);
+    assertThat(readVersion("/single/_doc/g")).isOne();
+  }
+}

@@ -1,0 +1,157 @@
+package io.cedarline.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import io.cedarline.acceptance.fixture.TestCluster;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.apache.hc.core5.http.HttpHost;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.opensearch.client.json.jackson.JacksonJsonpMapper;
+import org.opensearch.client.opensearch.OpenSearchClient;
+import org.opensearch.client.opensearch._types.FieldValue;
+import org.opensearch.client.opensearch._types.HealthStatus;
+import org.opensearch.client.opensearch._types.OpenSearchException;
+import org.opensearch.client.opensearch._types.Refresh;
+import org.opensearch.client.opensearch._types.Result;
+import org.opensearch.client.opensearch._types.SortOrder;
+import org.opensearch.client.opensearch.core.BulkRequest;
+import org.opensearch.client.opensearch.core.BulkResponse;
+import org.opensearch.client.opensearch.core.IndexResponse;
+import org.opensearch.client.opensearch.core.SearchResponse;
+import org.opensearch.client.opensearch.core.bulk.BulkResponseItem;
+import org.opensearch.client.opensearch.core.search.Hit;
+import org.opensearch.client.transport.OpenSearchTransport;
+import org.opensearch.client.transport.httpclient5.ApacheHttpClient5TransportBuilder;
+
+/** The official OpenSearch Java client, which fails on any missing response field. */
+class JavaClientIT {
+  @RegisterExtension static final TestCluster cluster = new TestCluster(3);
+
+  private static OpenSearchTransport transport;
+  private static OpenSearchClient client;
+
+  record Listing(String title, String category, int price) {}
+
+  @BeforeAll
+  static void connect() {
+    HttpHost[] hosts =
+        cluster.getNodes().stream().map(n -> HttpHost.create(n.getUrl())).toArray(HttpHost[]::new);
+    transport =
+        ApacheHttpClient5TransportBuilder.builder(hosts)
+            .setMapper(new JacksonJsonpMapper())
+            .setCompressionEnabled(true)
+            .build();
+    client = new OpenSearchClient(transport);
+  }
+
+  @AfterAll
+  static void disconnect() throws IOException {
+    transport.close();
+  }
+
+  private static void createIndex(String name) throws IOException {
+    client
+        .indices()
+        .create(
+            index ->
+                index
+                    .index(name)
+                    .settings(settings -> settings.numberOfShards(2))
+                    .mappings(
+                        mappings ->
+                            mappings
+                                .properties("title", field -> field.text(text -> text))
+                                .properties("category", field -> field.keyword(keyword -> keyword))
+                                .properties("price", field -> field.integer(integer -> integer))));
+  }
+
+  @Test
+  void readsClusterAndIndexInformation() throws IOException {
+    createIndex("described");
+    assertThat(client.ping().value()).isTrue();
+    assertThat(client.info().clusterName()).isEqualTo("cedarline");
+    assertThat(client.cluster().health(h -> h.waitForStatus(HealthStatus.Green)).numberOfNodes())
+        .isEqualTo(3);
+    assertThat(client.nodes().info().nodes()).containsOnlyKeys("n0", "n1", "n2");
+    assertThat(client.cat().shards(shards -> shards.index("described")).valueBody()).hasSize(6);
+    assertThat(
+            client
+                .indices()
+                .get(g -> g.index("described"))
+                .get("described")
+                .mappings()
+                .properties())
+        .containsOnlyKeys("title", "category", "price");
+    assertThat(client.indices().refresh(r -> r.index("described")).shards().total()).isEqualTo(6);
+    assertThat(client.indices().delete(d -> d.index("described")).acknowledged()).isTrue();
+    assertThat(client.indices().exists(e -> e.index("described")).value()).isFalse();
+  }
+
+  @Test
+  void writesAndReadsDocuments() throws IOException {
+    createIndex("edited");
+    Listing lamp = new Listing("Desk lamp", "home", 20);
+    IndexResponse created = client.index(i -> i.index("edited").id("a/1").document(lamp));
+    assertThat(created.result()).isEqualTo(Result.Created);
+    client.<Listing, Map<String, Integer>>update(
+        update ->
+            update
+                .index("edited")
+                .id("a/1")
+                .ifSeqNo(created.seqNo())
+                .ifPrimaryTerm(created.primaryTerm())
+                .doc(Map.of("price", 15)),
+        Listing.class);
+    assertThat(client.get(g -> g.index("edited").id("a/1"), Listing.class).source())
+        .isEqualTo(new Listing("Desk lamp", "home", 15));
+    assertThat(client.mget(m -> m.index("edited").ids("a/1", "absent"), Listing.class).docs())
+        .extracting(item -> item.result().found())
+        .containsExactly(true, false);
+    assertThat(client.delete(d -> d.index("edited").id("a/1")).result()).isEqualTo(Result.Deleted);
+    assertThat(client.delete(d -> d.index("edited").id("a/1")).result()).isEqualTo(Result.NotFound);
+    assertThat(client.exists(e -> e.index("edited").id("a/1")).value()).isFalse();
+    assertThatExceptionOfType(OpenSearchException.class)
+        .isThrownBy(() -> client.index(i -> i.index("edited").document(Map.of("price", "low"))))
+        .satisfies(e -> assertThat(e.error().type()).isEqualTo("mapper_parsing_exception"));
+  }
+
+  @Test
+  void loadsInBulkAndSearches() throws IOException {
+    createIndex("searched");
+    List<Listing> listings =
+        List.of(
+            new Listing("Red bicycle", "sport", 90),
+            new Listing("Bicycle helmet", "sport", 15),
+            new Listing("Red sofa", "home", 200));
+    BulkRequest.Builder bulk = new BulkRequest.Builder().index("searched").refresh(Refresh.WaitFor);
+    listings.forEach(listing -> bulk.operations(o -> o.index(i -> i.document(listing))));
+    bulk.operations(o -> o.update(u -> u.id("absent").document(Map.of("price", 1))));
+    BulkResponse loaded = client.bulk(bulk.build());
+    assertThat(loaded.items())
+        .extracting(BulkResponseItem::status)
+        .containsExactly(201, 201, 201, 404);
+
+    SearchResponse<Listing> found =
+        client.search(
+            search ->
+                search
+                    .index("searched")
+                    .query(q -> q.match(m -> m.field("title").query(FieldValue.of("bicycle"))))
+                    .sort(sort -> sort.field(field -> field.field("price").order(SortOrder.Asc)))
+                    .aggregations("categories", a -> a.terms(terms -> terms.field("category"))),
+            Listing.class);
+    assertThat(found.hits().hits())
+        .extracting(Hit::source)
+        .containsExactly(listings.get(1), listings.get(0));
+    assertThat(found.aggregations().get("categories").sterms().buckets().array())
+        .extracting(bucket -> bucket.key() + "=" + bucket.docCount())
+        .containsExactly("sport=2");
+    assertThat(client.count(count -> count.index("searched")).count()).isEqualTo(3);
+  }
+}

@@ -1,0 +1,154 @@
+package io.cedarline.server.node;
+
+import io.cedarline.cluster.ClusterConfig;
+import io.cedarline.cluster.ClusterNode;
+import io.cedarline.cluster.NodePorts;
+import io.cedarline.cluster.transport.HostAndPort;
+import io.cedarline.cluster.transport.NettyTransport;
+import io.cedarline.cluster.transport.TransportConfig;
+import io.cedarline.common.runtime.Futures;
+import io.cedarline.common.runtime.ThreadedRuntime;
+import io.cedarline.feed.push.HttpSinkClient;
+import io.cedarline.http.HttpServer;
+import io.cedarline.http.HttpServerConfig;
+import io.cedarline.http.Router;
+import io.cedarline.replication.ReplicationSettings;
+import io.cedarline.search.index.LuceneOptions;
+import io.cedarline.search.index.LuceneSearchIndexStore;
+import io.cedarline.shard.ShardOptions;
+import io.cedarline.storage.disk.Disk;
+import io.cedarline.storage.disk.FileSystemDisk;
+import io.cedarline.storage.document.RocksDocumentStore;
+import io.cedarline.storage.log.DurableLogStore;
+import io.cedarline.storage.log.LogStoreOptions;
+import io.cedarline.storage.log.RestartMarker;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The node of this process: a {@link ClusterNode} on the production ports, behind the HTTP API. It
+ * owns the process: the caller exits if the start fails, and a fatal error halts the JVM.
+ */
+public final class Node implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(Node.class);
+  private static final int FATAL_ERROR_EXIT_CODE = 70;
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(15);
+
+  private final HttpServer httpServer;
+  private final ClusterNode clusterNode;
+
+  private Node(HttpServer httpServer, ClusterNode clusterNode) {
+    this.httpServer = httpServer;
+    this.clusterNode = clusterNode;
+  }
+
+  /** Recovers the data directory, then listens on both ports. */
+  public static Node start(NodeConfig config) throws IOException, InterruptedException {
+    int processorCount = Runtime.getRuntime().availableProcessors();
+    // This refuses a host other than loopback, for both ports, before anything is created.
+    HttpServerConfig httpConfig =
+        HttpServerConfig.of(
+            new HostAndPort(config.host(), config.httpPort()).resolve(),
+            config.insecure(),
+            Math.ceilDiv(processorCount, 2));
+    ThreadedRuntime runtime = new ThreadedRuntime(processorCount, Node::haltProcess);
+    NettyTransport transport =
+        new NettyTransport(
+            TransportConfig.of(
+                config.clusterName(), config.name(), Math.ceilDiv(processorCount, 4)));
+    ClusterNode clusterNode =
+        new ClusterNode(
+            createClusterConfig(config, runtime), openPorts(config, runtime, transport));
+    Router router = Routes.createRouter(config, clusterNode, runtime.getClock());
+    try {
+      clusterNode.start().get();
+    } catch (ExecutionException e) {
+      throw new IllegalStateException(
+          "cannot recover [" + config.dataDirectory() + "]", Futures.unwrap(e));
+    }
+    transport.listen(new HostAndPort(config.host(), config.transportPort()).resolve());
+    Node node = new Node(new HttpServer(httpConfig, router), clusterNode);
+    logger.info(
+        "node [{}] serves http://{}, and other nodes on {}",
+        config.name(),
+        config.getPublishedHttpAddress(),
+        config.getPublishedTransportAddress());
+    return node;
+  }
+
+  private static ClusterConfig createClusterConfig(NodeConfig config, ThreadedRuntime runtime) {
+    return new ClusterConfig(
+        config.getPublishedTransportAddress().toString(),
+        config.getPublishedHttpAddress().toString(),
+        config.zone(),
+        config.seeds(),
+        config.dataDirectory(),
+        ReplicationSettings.createDefault(runtime.getProcessorCount()),
+        ShardOptions.DEFAULT,
+        getHeapBytes() / 8);
+  }
+
+  private static NodePorts openPorts(
+      NodeConfig config, ThreadedRuntime runtime, NettyTransport transport) throws IOException {
+    Disk disk = new FileSystemDisk();
+    Path directory = config.dataDirectory();
+    // The log comes first, because its lock keeps a second process out of the whole directory.
+    DurableLogStore logStore =
+        DurableLogStore.open(
+            runtime,
+            disk,
+            directory.resolve("log"),
+            new RestartMarker(disk, RuntimeDirectory.prepareMarkerFile(config)),
+            LogStoreOptions.forMemoryBudget(getHeapBytes() / 8));
+    RocksDocumentStore documentStore =
+        RocksDocumentStore.open(
+            directory.resolve("documents"),
+            config.nativeMemoryBytes(),
+            Math.max(2, runtime.getProcessorCount() / 4));
+    LuceneOptions luceneOptions =
+        new LuceneOptions(
+            Math.clamp((double) (getHeapBytes() >> 20) / 128, 2, 64),
+            LuceneOptions.DEFAULT.mergeThreadCount(),
+            LuceneOptions.DEFAULT.mergeMegabytesPerSecond());
+    return new NodePorts(
+        runtime,
+        transport,
+        disk,
+        logStore,
+        documentStore,
+        new LuceneSearchIndexStore(directory.resolve("search"), luceneOptions),
+        new HttpSinkClient());
+  }
+
+  private static long getHeapBytes() {
+    return Runtime.getRuntime().maxMemory();
+  }
+
+  /** Skips the shutdown hooks, which would write state that can no longer be trusted. */
+  private static void haltProcess(String message, Throwable cause) {
+    try {
+      logger.error("stopping the node: {}", message, cause);
+    } finally {
+      Runtime.getRuntime().halt(FATAL_ERROR_EXIT_CODE);
+    }
+  }
+
+  /** Stops serving and closes the replicas. No acknowledged write depends on this. */
+  @Override
+  public void close() throws IOException {
+    httpServer.close();
+    try {
+      clusterNode.close().get(CLOSE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (ExecutionException | TimeoutException e) {
+      throw new IOException("the replicas did not close; the next start replays their logs", e);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

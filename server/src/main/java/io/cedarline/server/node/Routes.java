@@ -1,0 +1,43 @@
+package io.cedarline.server.node;
+
+import io.cedarline.cluster.ClusterNode;
+import io.cedarline.common.runtime.Clock;
+import io.cedarline.http.Router;
+import io.cedarline.server.document.BulkRoutes;
+import io.cedarline.server.document.GetRoutes;
+import io.cedarline.server.document.WriteRoutes;
+import io.cedarline.server.feed.FeedRoutes;
+import io.cedarline.server.index.IndexChangeRoutes;
+import io.cedarline.server.index.IndexInfoRoutes;
+import io.cedarline.server.index.RefreshRoutes;
+import io.cedarline.server.monitoring.CatRoutes;
+import io.cedarline.server.monitoring.HealthRoutes;
+import io.cedarline.server.monitoring.NodeInfoRoutes;
+import io.cedarline.server.operations.AliasRoutes;
+import io.cedarline.server.operations.BootstrapRoutes;
+import io.cedarline.server.operations.TaskRoutes;
+import io.cedarline.server.search.SearchRoutes;
+
+/** Lists every group of endpoints that a node serves. */
+final class Routes {
+  private Routes() {}
+
+  static Router createRouter(NodeConfig config, ClusterNode node, Clock clock) {
+    Router router = new Router();
+    new WriteRoutes(node.getDocuments()).register(router);
+    new BulkRoutes(node.getDocuments()).register(router);
+    new GetRoutes(node.getDocuments()).register(router);
+    new IndexChangeRoutes(node.getIndices()).register(router);
+    new IndexInfoRoutes(node.getMetadata()).register(router);
+    new RefreshRoutes(node.getMetadata(), node.getDocuments()).register(router);
+    new NodeInfoRoutes(config.clusterName(), config.name(), node.getMetadata()).register(router);
+    new HealthRoutes(config.clusterName(), node.getHealth()).register(router);
+    new CatRoutes(config.clusterName(), node.getHealth()).register(router);
+    new SearchRoutes(node.getSearch(), clock).register(router);
+    new FeedRoutes(node.getFeed()).register(router);
+    new AliasRoutes(node.getIndices(), node.getMetadata()).register(router);
+    new TaskRoutes(node.getTasks()).register(router);
+    new BootstrapRoutes(node).register(router);
+    return router;
+  }
+}
