@@ -8,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
 /**
  * The state that one replica derives from its log. Every method is called on the group's loop. An
  * exception from {@link #apply} stops the replica, as {@link ReplicatedGroup#reportCorruption}
- * does.
+ * does. After a {@code DiskFullException}, the replica is opened again some seconds later.
  */
 public interface StateMachine {
   /** Called once, after opening. Replay starts after this index; 0 means an empty state. */

@@ -23,6 +23,7 @@ import io.cedarline.replication.ReplicaStatus;
 import io.cedarline.replication.ReplicatedGroup;
 import io.cedarline.replication.StateMachine;
 import io.cedarline.replication.StateMachineFactory;
+import io.cedarline.storage.disk.DiskFullException;
 import io.cedarline.storage.log.GroupLog;
 import io.cedarline.storage.log.LogTrimmedException;
 import java.util.List;
@@ -168,11 +169,17 @@ public final class Replica implements ReplicatedGroup {
   }
 
   private void fail(Throwable cause) {
-    if (!stopped) {
-      LOGGER.error("replica {} of [{}] has failed and stops", getReplicaId(), getShardId(), cause);
-      stopNow();
-      status = ReplicaStatus.ofInactive(getShardId(), getReplicaId(), ReplicaState.FAILED);
-      listener.onStatusChange();
+    if (stopped) {
+      return;
+    }
+    LOGGER.error("replica {} of [{}] has failed and stops", getReplicaId(), getShardId(), cause);
+    stopNow();
+    boolean isDiskFull = Futures.unwrap(cause) instanceof DiskFullException;
+    ReplicaState state = isDiskFull ? ReplicaState.OPENING : ReplicaState.FAILED;
+    status = ReplicaStatus.ofInactive(getShardId(), getReplicaId(), state);
+    listener.onStatusChange();
+    if (isDiskFull) {
+      listener.onDiskFull(this);
     }
   }
 

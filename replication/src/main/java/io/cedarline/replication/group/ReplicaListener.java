@@ -12,6 +12,9 @@ public interface ReplicaListener {
   /** {@code parent} has applied its split entry and stopped. */
   void onSplit(Replica parent, long splitIndex, HardState childHardState, boolean wasLeader);
 
+  /** {@code replica} has stopped for lack of disk space. Its data is intact. */
+  void onDiskFull(Replica replica);
+
   /** {@code follower} lacks entries that {@code leader} has trimmed. */
   void offerCopy(Replica leader, ReplicaId follower);
 

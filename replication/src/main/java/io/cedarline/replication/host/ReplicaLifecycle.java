@@ -21,6 +21,7 @@ import io.cedarline.storage.log.GroupLog;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -40,6 +41,7 @@ final class ReplicaLifecycle implements ReplicaListener {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaLifecycle.class);
   private static final Duration CLAIM_RETRY_DELAY = Duration.ofMillis(50);
+  private static final Duration REOPEN_DELAY = Duration.ofSeconds(5);
 
   private final NodeContext context;
   private final EventLoop controlLoop;
@@ -245,14 +247,9 @@ final class ReplicaLifecycle implements ReplicaListener {
   public void onSplit(
       Replica parent, long splitIndex, HardState childHardState, boolean wasLeader) {
     controlLoop.execute(
-        () -> {
-          ReplicaSlot slot = table.getSlot(parent.getShardId());
-          // An operation that has claimed the slot deletes the parent, or reopens it to split
-          // again.
-          if (slot != null && parent.equals(slot.replica) && !slot.claimed) {
-            forkSlot(slot, parent, splitIndex, childHardState, wasLeader);
-          }
-        });
+        () ->
+            findUnclaimedSlot(parent)
+                .ifPresent(slot -> forkSlot(slot, parent, splitIndex, childHardState, wasLeader)));
   }
 
   /** The children hold their elections while the parent's state machine is still closing. */
@@ -282,6 +279,22 @@ final class ReplicaLifecycle implements ReplicaListener {
               context.runtime().reportFatalError("could not split [" + slot.shardId + "]", failure);
               return null;
             });
+  }
+
+  @Override
+  public void onDiskFull(Replica replica) {
+    controlLoop.schedule(
+        REOPEN_DELAY,
+        () ->
+            findUnclaimedSlot(replica)
+                .ifPresent(
+                    slot -> runOperation(slot, () -> CompletableFuture.completedFuture(null))));
+  }
+
+  /** An operation that has claimed the slot deletes the replica, or reopens it by itself. */
+  private Optional<ReplicaSlot> findUnclaimedSlot(Replica replica) {
+    return Optional.ofNullable(table.getSlot(replica.getShardId()))
+        .filter(slot -> replica.equals(slot.replica) && !slot.claimed);
   }
 
   @Override

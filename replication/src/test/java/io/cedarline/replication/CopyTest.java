@@ -1,0 +1,197 @@
+package io.cedarline.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cedarline.common.id.ReplicaId;
+import io.cedarline.raft.LogEntry;
+import io.cedarline.raft.Membership;
+import io.cedarline.raft.RaftConfig;
+import io.cedarline.replication.testing.TestNode;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+class CopyTest extends ListClusterFixture {
+  private static final int MEBIBYTE = 1 << 20;
+
+  private final AtomicInteger chunkRequestCount = new AtomicInteger();
+
+  /** Makes {@code n0} lead and serve copies of eight chunks, at one chunk a second. */
+  private void slowDownCopies() {
+    n0.kill();
+    n0.setSettings(new ReplicationSettings(1, RaftConfig.DEFAULT, MEBIBYTE));
+    restart(n0);
+    cluster.transferLeadership(SHARD, n0);
+    n0.getFactory().setExportPaddingBytes(8 * MEBIBYTE);
+    cluster
+        .getNetwork()
+        .setDropFilter(
+            packet -> {
+              chunkRequestCount.addAndGet(
+                  packet.rpcName().endsWith("copy/read") && !packet.isResponse() ? 1 : 0);
+              return false;
+            });
+  }
+
+  private static List<Path> listCopyFiles(TestNode<ListStore> node) {
+    return node.getDisk().listAllFiles().stream()
+        .filter(path -> path.startsWith(TestNode.REPLICATION_DIRECTORY) && path.getNameCount() > 3)
+        .toList();
+  }
+
+  @Test
+  void followerBehindTheTrimmedLogGetsCopyUnderItsIdentity() {
+    n2.kill();
+    appendValues(SHARD, 20);
+    trimLog(SHARD);
+    n0.kill();
+    restart(n2);
+    appendValues(SHARD, 1);
+    awaitAllValues(n2);
+    assertThat(n2.getFactory().getInstallCount()).isEqualTo(1);
+    assertThat(getStatus(n2, SHARD).replicaId().number()).isZero();
+    cluster.runFor(Duration.ofSeconds(1));
+    assertThat(listCopyFiles(n1)).isEmpty();
+    assertThat(listCopyFiles(n2)).isEmpty();
+  }
+
+  @Test
+  void crashAtAnyMomentOfAnInstallLosesNothing() {
+    for (int stepCount = 0; stepCount < 60; stepCount++) {
+      n2.kill();
+      appendValues(SHARD, 1);
+      trimLog(SHARD);
+      restart(n2);
+      cluster.runUntil(() -> !listCopyFiles(n2).isEmpty());
+      for (int step = 0; step < stepCount && !listCopyFiles(n2).isEmpty(); step++) {
+        long operationCount = n2.getDisk().getOperationCount();
+        cluster.runUntil(() -> n2.getDisk().getOperationCount() > operationCount);
+      }
+      n2.killAndDropUnsyncedWrites();
+      restart(n2);
+      awaitAllValues(n2);
+      cluster.runFor(Duration.ofSeconds(100));
+      assertThat(listCopyFiles(n2)).isEmpty();
+      assertThat(listCopyFiles(n0)).isEmpty();
+    }
+  }
+
+  /** Failure mode: a rebuilt replica lacks unread history. */
+  @Test
+  void retainedLogSurvivesReplacementOfEveryReplica() {
+    appendValues(SHARD, 100);
+    long lastIndex = getStatus(n0, SHARD).appliedIndex();
+    List<LogEntry> expected =
+        n0.getFactory().getMachine(SHARD).getGroup().readCommittedEntries(1, lastIndex, MEBIBYTE);
+    for (int i = 0; i < 3; i++) {
+      cluster.addVoter(SHARD, cluster.getNode(i + 3));
+      cluster.removeMember(SHARD, cluster.getNode(i));
+      appendValues(SHARD, 5);
+    }
+    ReplicatedGroup leader = cluster.awaitLeader(SHARD).getFactory().getMachine(SHARD).getGroup();
+    assertThat(leader.readCommittedEntries(1, lastIndex, MEBIBYTE))
+        .isEqualTo(expected)
+        .hasSizeGreaterThan(100);
+    assertThat(n0.getLogStore().getGroups()).isEmpty();
+    assertThat(n0.getFactory().listSnapshots()).isEmpty();
+  }
+
+  @Test
+  void slowCopyIsThrottledAndHoldsTheLog() {
+    slowDownCopies();
+    CompletableFuture<Void> join = n3.getHost().joinGroup(SHARD, n0.getId());
+    for (int i = 0; i < 6; i++) {
+      appendValues(SHARD, 2);
+      trimLog(SHARD);
+    }
+    assertThat(join).isNotDone();
+    cluster.awaitResult(join);
+    awaitAllValues(n3);
+    assertThat(n3.getFactory().getInstallCount()).isEqualTo(1);
+    cluster.runUntil(() -> n0.getLogStore().getGroups().get(SHARD).getFirstIndex() > 30);
+  }
+
+  @Test
+  void copyResumesAfterRestartUnderNewIdentity() {
+    slowDownCopies();
+    n3.getHost().joinGroup(SHARD, n0.getId());
+    cluster.runFor(Duration.ofSeconds(6));
+    ReplicaId abandoned = getStatus(n3, SHARD).replicaId();
+    n3.killAndDropUnsyncedWrites();
+    restart(n3);
+    assertThat(n3.getHost().getStatuses()).isEmpty();
+    cluster.removeMember(SHARD, n3);
+
+    chunkRequestCount.set(0);
+    cluster.addVoter(SHARD, n3);
+    assertThat(chunkRequestCount.get()).isBetween(1, 4);
+    assertThat(getStatus(n3, SHARD).replicaId().number()).isGreaterThan(abandoned.number());
+  }
+
+  @Test
+  void damagedCopyIsNotInstalled() {
+    slowDownCopies();
+    CompletableFuture<Void> join = n3.getHost().joinGroup(SHARD, n0.getId());
+    cluster.runFor(Duration.ofSeconds(3));
+    Path padding =
+        listCopyFiles(n0).stream()
+            .filter(path -> path.endsWith("padding"))
+            .findFirst()
+            .orElseThrow();
+    n0.getDisk().flipBit(padding, 8L * 7 * MEBIBYTE);
+    assertThatThrownBy(() -> cluster.awaitResult(join)).hasMessageContaining("checksum mismatch");
+    assertThat(n3.getHost().getStatuses()).isEmpty();
+    cluster.removeMember(SHARD, n3);
+    cluster.addVoter(SHARD, n3);
+  }
+
+  @Test
+  void copyThatDoesNotFitIsRefused() {
+    n0.getFactory().setExportPaddingBytes(2 * MEBIBYTE);
+    n3.getDisk().setCapacity(MEBIBYTE);
+    cluster.runFor(Duration.ofSeconds(2));
+    assertThatThrownBy(() -> cluster.awaitResult(n3.getHost().joinGroup(SHARD, n0.getId())))
+        .hasMessageContaining("are usable");
+  }
+
+  @Test
+  void learnerIsPromotedOnlyAfterItsCopyAndOneAtATime() {
+    slowDownCopies();
+    n3.getHost().joinGroup(SHARD, n0.getId());
+    cluster.runFor(Duration.ofSeconds(2));
+    Membership membership = getStatus(n0, SHARD).membership();
+    Membership promoted = membership.withVoter(membership.learners().getFirst());
+    assertThatThrownBy(
+            () -> cluster.awaitResult(n0.getHost().changeMembership(SHARD, membership, promoted)))
+        .hasMessageContaining("has not caught up");
+    assertThatThrownBy(
+            () -> cluster.awaitResult(cluster.getNode(4).getHost().joinGroup(SHARD, n0.getId())))
+        .hasMessageContaining("already has a learner");
+  }
+
+  @Test
+  void removalThatLeavesNoCurrentQuorumIsRefused() {
+    n2.kill();
+    cluster.runFor(Duration.ofSeconds(1));
+    Membership membership = getStatus(n0, SHARD).membership();
+    Membership updated = membership.without(getStatus(n1, SHARD).replicaId());
+    assertThatThrownBy(
+            () -> cluster.awaitResult(n0.getHost().changeMembership(SHARD, membership, updated)))
+        .hasMessageContaining("too few of the voters");
+  }
+
+  @Test
+  void joinOverAnOwnedRangeIsRefused() {
+    n2.kill();
+    splitGroup(SHARD);
+    cluster.removeMember(LOWER, n2);
+    cluster.removeMember(UPPER, n2);
+    restart(n2);
+    assertThatThrownBy(() -> cluster.awaitResult(n2.getHost().joinGroup(LOWER, n0.getId())))
+        .hasMessageContaining("its range is in use");
+  }
+}
