@@ -3,6 +3,7 @@ package io.cedarline.cli;
 import io.cedarline.cli.cluster.ClusterCommand;
 import io.cedarline.cli.cluster.ReshardCommand;
 import io.cedarline.cli.cluster.StatusCommand;
+import io.cedarline.cli.feed.FeedCommand;
 import io.cedarline.cli.node.NodeCommand;
 import io.cedarline.cli.node.QueueCommand;
 import io.cedarline.common.error.CedarlineException;
@@ -27,6 +28,7 @@ import picocli.CommandLine.ScopeType;
     versionProvider = Main.VersionProvider.class,
     subcommands = {
       ClusterCommand.class,
+      FeedCommand.class,
       NodeCommand.class,
       QueueCommand.class,
       ReshardCommand.class,

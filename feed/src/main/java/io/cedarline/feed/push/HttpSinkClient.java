@@ -22,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
-/** Speaks the append protocol over HTTP. It follows no redirects. Thread-safe. */
+/** Speaks the append protocol over HTTP. It uses no proxy and follows no redirects. Thread-safe. */
 public final class HttpSinkClient implements SinkClient, AutoCloseable {
   private static final ErrorType SINK_FAILED = new ErrorType(502, "sink_exception");
   private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(20);
@@ -35,6 +35,7 @@ public final class HttpSinkClient implements SinkClient, AutoCloseable {
       HttpClient.newBuilder()
           .version(HttpClient.Version.HTTP_1_1)
           .followRedirects(HttpClient.Redirect.NEVER)
+          .proxy(HttpClient.Builder.NO_PROXY)
           .connectTimeout(CONNECT_TIMEOUT)
           .build();
 

@@ -1,0 +1,2 @@
+/** The {@code feed} commands. */
+package io.cedarline.cli.feed;
