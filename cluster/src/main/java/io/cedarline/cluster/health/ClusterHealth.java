@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * The health of the cluster at one moment, as one node sees it.
  *
  * @param reachableNodes the nodes that answered, in name order
- * @param metadataProblem why the metadata group has no leader, or null
+ * @param metadataProblem why the metadata group has no leader, or which running voters lag, or null
  * @param shards the shards of the requested indices, by index name and range
  */
 public record ClusterHealth(
@@ -21,7 +21,11 @@ public record ClusterHealth(
     List<ShardHealth> shards) {
 
   public HealthStatus getStatus() {
-    return metadataLeader == null ? HealthStatus.RED : getWorstStatus(shards);
+    if (metadataLeader == null) {
+      return HealthStatus.RED;
+    }
+    HealthStatus status = getWorstStatus(shards);
+    return status == HealthStatus.GREEN && metadataProblem != null ? HealthStatus.YELLOW : status;
   }
 
   public static HealthStatus getWorstStatus(List<ShardHealth> shards) {

@@ -45,14 +45,29 @@ final class HealthEvaluator {
         shards.add(evaluateShard(index.name(), routes.get(i), i, copyCount));
       }
     }
-    NodeId leader =
-        groups
-            .findLeader(ShardId.METADATA)
-            .map(each -> each.replica().replicaId().node())
-            .orElse(null);
     ShardRoute route = Objects.requireNonNull(state.routes().get(ShardId.METADATA));
-    return new ClusterHealth(
-        state, reachableNodes, leader, leader == null ? explainNoLeader(route) : null, shards);
+    ReplicaStatus leader =
+        groups.findLeader(ShardId.METADATA).map(GroupReports.Entry::replica).orElse(null);
+    return leader == null
+        ? new ClusterHealth(state, reachableNodes, null, explainNoLeader(route), shards)
+        : new ClusterHealth(
+            state,
+            reachableNodes,
+            leader.replicaId().node(),
+            findLaggingVoters(route, leader),
+            shards);
+  }
+
+  /** Green tells an operator that the next node may stop, so it must cover the metadata voters. */
+  private @Nullable String findLaggingVoters(ShardRoute route, ReplicaStatus leader) {
+    List<NodeId> lagging =
+        leader.followers().stream()
+            .filter(
+                follower -> !follower.current() && route.membership().isVoter(follower.replicaId()))
+            .map(follower -> follower.replicaId().node())
+            .filter(reachableNodes::contains)
+            .toList();
+    return lagging.isEmpty() ? null : "the voters on nodes " + lagging + " have not caught up";
   }
 
   private ShardHealth evaluateShard(

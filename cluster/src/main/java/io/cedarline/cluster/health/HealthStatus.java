@@ -6,7 +6,9 @@ import java.util.Locale;
 public enum HealthStatus {
   /** Every shard has a leader and all its replicas. */
   GREEN,
-  /** Every shard has a leader, but a replica is missing or not serving. */
+  /**
+   * Every shard has a leader, but a replica is missing or not serving, or a metadata voter lags.
+   */
   YELLOW,
   /** A shard or the metadata group has no leader. */
   RED;

@@ -1,5 +1,7 @@
 package io.cedarline.cluster.index;
 
+import static java.util.Comparator.comparing;
+
 import io.cedarline.cluster.metadata.MetadataCommand;
 import io.cedarline.cluster.state.Alias;
 import io.cedarline.cluster.state.ClusterState;
@@ -11,7 +13,10 @@ import io.cedarline.common.error.ErrorType;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Applies alias actions in order, as one change, and validates only the final result. */
+/**
+ * Applies alias actions as one change: first index deletions, so that an alias can take over the
+ * name, then the rest in order. Only the final result is validated.
+ */
 public record UpdateAliases(List<AliasAction> actions) implements MetadataCommand {
   private static final ErrorType ALIASES_NOT_FOUND =
       new ErrorType(404, "aliases_not_found_exception");
@@ -20,7 +25,10 @@ public record UpdateAliases(List<AliasAction> actions) implements MetadataComman
   @Override
   public ClusterState apply(ClusterState state, long epochMillis) {
     ClusterState next = state;
-    for (AliasAction action : actions) {
+    for (AliasAction action :
+        actions.stream()
+            .sorted(comparing(each -> each.type() != AliasAction.Type.REMOVE_INDEX))
+            .toList()) {
       next =
           switch (action.type()) {
             case ADD -> addAlias(next, action);

@@ -1,0 +1,96 @@
+package io.cedarline.cluster.document;
+
+import static io.cedarline.cluster.simulation.SimulatedCluster.TIMEOUT;
+import static io.cedarline.cluster.simulation.TestDocuments.createIndexItem;
+import static io.cedarline.cluster.simulation.TestDocuments.write;
+import static io.cedarline.cluster.simulation.TestSearches.countDocuments;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cedarline.cluster.health.HealthStatus;
+import io.cedarline.cluster.simulation.SimulatedCluster;
+import io.cedarline.cluster.simulation.SimulatedNode;
+import io.cedarline.cluster.state.IndexMetadata;
+import io.cedarline.common.id.HashRange;
+import io.cedarline.common.id.ShardId;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RefreshTest {
+  private static IndexMetadata createIndex(SimulatedCluster cluster, String refreshInterval) {
+    IndexMetadata index =
+        cluster.createIndex(
+            "items", "{\"settings\": {\"refresh_interval\": \"" + refreshInterval + "\"}}");
+    cluster.awaitStatus(HealthStatus.GREEN);
+    return index;
+  }
+
+  @ParameterizedTest
+  @CsvSource({"IMMEDIATE, -1", "WAIT_FOR, 1s", "WAIT_FOR, -1"})
+  void writeIsSearchableOnEveryNodeWhenItReturns(RefreshPolicy policy, String refreshInterval) {
+    SimulatedCluster cluster = SimulatedCluster.start(1, 3);
+    createIndex(cluster, refreshInterval);
+
+    WriteResult result =
+        cluster.await(
+            cluster
+                .getProcess(1)
+                .getDocuments()
+                .write(createIndexItem("items", "a", "{}", null), policy, TIMEOUT));
+
+    assertThat(result.refreshed()).isTrue();
+    assertThat(
+            cluster.getNodes().stream()
+                .map(node -> countDocuments(node.getProcess(), "items"))
+                .toList())
+        .map(cluster::await)
+        .containsExactly(1L, 1L, 1L);
+  }
+
+  @Test
+  void isolatedReplicaServesNothingOlderOnceTheRefreshReturns() {
+    SimulatedCluster cluster = SimulatedCluster.start(1, 3);
+    IndexMetadata index = createIndex(cluster, "1s");
+    SimulatedNode leader = cluster.awaitLeader(new ShardId(index.uuid(), HashRange.ALL));
+    SimulatedNode isolated =
+        cluster.getNodes().stream().filter(node -> node != leader).findFirst().orElseThrow();
+    cluster.getNetwork().isolate(isolated.getId());
+    cluster.await(write(leader.getProcess(), createIndexItem("items", "a", "{}", null)));
+    assertThat(cluster.await(countDocuments(isolated.getProcess(), "items"))).isZero();
+
+    assertThat(cluster.await(leader.getProcess().getDocuments().refresh(index, TIMEOUT)))
+        .isEqualTo(2);
+
+    assertThat(isolated.getProcess().getLocalShards().acquireViews(index.uuid(), 1, HashRange.ALL))
+        .isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void refreshHoldsWhileShardsSplit(long seed) {
+    SimulatedCluster cluster = SimulatedCluster.start(seed, 3);
+    createIndex(cluster, "-1");
+    cluster.await(cluster.getProcess(0).getTasks().startReshard("items", 4, TIMEOUT));
+
+    long writeCount = 0;
+    while (!cluster.getState().tasks().firstEntry().getValue().isCompleted()) {
+      WriteItem item = createIndexItem("items", "d" + writeCount, "{}", null);
+      assertThat(
+              cluster
+                  .await(
+                      cluster
+                          .getProcess(1)
+                          .getDocuments()
+                          .write(item, RefreshPolicy.IMMEDIATE, TIMEOUT))
+                  .refreshed())
+          .isTrue();
+      writeCount++;
+      CompletableFuture<Long> count =
+          countDocuments(cluster.getProcess((int) (writeCount % 3)), "items");
+      assertThat(cluster.await(count)).isEqualTo(writeCount);
+    }
+    assertThat(writeCount).isPositive();
+  }
+}

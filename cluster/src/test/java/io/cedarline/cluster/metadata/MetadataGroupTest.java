@@ -1,0 +1,228 @@
+package io.cedarline.cluster.metadata;
+
+import static io.cedarline.cluster.simulation.SimulatedCluster.TIMEOUT;
+import static io.cedarline.cluster.simulation.SimulatedCluster.parseJson;
+import static io.cedarline.cluster.simulation.TestDocuments.createIndexItem;
+import static io.cedarline.cluster.simulation.TestDocuments.getStatus;
+import static io.cedarline.cluster.simulation.TestDocuments.write;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cedarline.cluster.ClusterNode;
+import io.cedarline.cluster.health.HealthStatus;
+import io.cedarline.cluster.index.AliasAction;
+import io.cedarline.cluster.routing.Failures;
+import io.cedarline.cluster.simulation.EditWorkload;
+import io.cedarline.cluster.simulation.SimulatedCluster;
+import io.cedarline.cluster.simulation.SimulatedNode;
+import io.cedarline.cluster.state.ClusterState;
+import io.cedarline.cluster.state.IndexMetadata;
+import io.cedarline.cluster.state.IndexNames;
+import io.cedarline.common.id.NodeId;
+import io.cedarline.common.id.ShardId;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class MetadataGroupTest {
+  record MarkDraining(NodeId node) implements MetadataCommand {
+    @Override
+    public ClusterState apply(ClusterState state, long epochMillis) {
+      return state.toBuilder().putNode(state.nodes().get(node).withDraining(true)).build();
+    }
+  }
+
+  @Test
+  void everyNodeSeesACreationAndADeletionOnceAcknowledged() {
+    SimulatedCluster cluster = SimulatedCluster.start(1, 6);
+    IndexMetadata index = cluster.createIndex("items", 4);
+    assertThat(cluster.getNodes())
+        .allMatch(node -> node.getProcess().getMetadata().getState().containsName("items"));
+
+    cluster.await(cluster.getProcess(5).getIndices().deleteIndices("items", false, TIMEOUT));
+
+    assertThat(cluster.getNodes())
+        .noneMatch(node -> node.getProcess().getMetadata().getState().containsName("items"));
+    cluster.runFor(Duration.ofSeconds(2));
+    assertThat(cluster.getNodes())
+        .flatMap(node -> node.getProcess().getReplication().getStatuses())
+        .isNotEmpty()
+        .noneMatch(status -> status.shardId().indexUuid().equals(index.uuid()));
+  }
+
+  @Test
+  void nodeThatMissedACreationAsksTheLeaderBeforeAnswering404() {
+    SimulatedCluster cluster = SimulatedCluster.start(1, 4);
+    SimulatedNode lagging = cluster.getNode(3);
+    cluster.getNetwork().isolate(lagging.getId());
+    cluster.createIndex("items", 1);
+    MetadataClient metadata = lagging.getProcess().getMetadata();
+    assertThat(metadata.getState().containsName("items")).isFalse();
+
+    cluster.getNetwork().heal();
+
+    assertThat(
+            cluster
+                .await(metadata.resolve(state -> IndexNames.resolveSingle(state, "items")))
+                .name())
+        .isEqualTo("items");
+  }
+
+  @Test
+  void nodeThatWasDownDeletesTheReplicasOfADeletedIndex() {
+    SimulatedCluster cluster = SimulatedCluster.start(1, 3);
+    cluster.createIndex("items", 2);
+    cluster.getNode(2).kill();
+    cluster.await(cluster.getProcess(0).getIndices().deleteIndices("items", false, TIMEOUT));
+
+    cluster.getNode(2).start();
+    cluster.awaitAllNodes();
+    cluster.runFor(Duration.ofSeconds(2));
+
+    assertThat(cluster.getProcess(2).getReplication().getStatuses())
+        .extracting(status -> status.shardId())
+        .containsExactly(ShardId.METADATA);
+  }
+
+  @Test
+  void commandWhoseAnswerIsLostWithItsLeaderTakesEffectOnce() {
+    SimulatedCluster cluster = SimulatedCluster.start(1, 4);
+    cluster.createIndex("items", 1);
+    SimulatedNode leader = cluster.awaitLeader(ShardId.METADATA);
+    cluster
+        .getNetwork()
+        .setDropFilter(
+            packet ->
+                packet.rpcName().equals("metadata.submit")
+                    && packet.isResponse()
+                    && packet.sender().equals(leader.getId()));
+
+    CompletableFuture<Void> deletion =
+        cluster.getProcess(3).getIndices().deleteIndices("items", false, TIMEOUT);
+    cluster.awaitState(state -> !state.containsName("items"));
+    cluster.getProcess(3).getIndices().createIndex("items", parseJson("{}"), TIMEOUT);
+    cluster.awaitState(state -> state.containsName("items"));
+    assertThat(deletion).isNotDone();
+    leader.kill();
+
+    cluster.await(deletion);
+    assertThat(
+            cluster
+                .await(cluster.getProcess(3).getMetadata().readLatestState(TIMEOUT))
+                .containsName("items"))
+        .isTrue();
+  }
+
+  @Test
+  void shardsAndFeedsCarryOnWithoutAMetadataMajorityAcrossARestart() {
+    SimulatedCluster cluster = SimulatedCluster.start(1, 6);
+    List<SimulatedNode> voters = cluster.getNodes().subList(0, 2);
+    // Placed while two voters drain, the shards do not depend on them.
+    cluster
+        .getNodes()
+        .forEach(node -> node.getProcess().getMetadata().registerCommand(MarkDraining.class));
+    for (SimulatedNode voter : voters) {
+      cluster.await(
+          cluster.getAnyProcess().getMetadata().submit(new MarkDraining(voter.getId()), TIMEOUT));
+    }
+    IndexMetadata index =
+        cluster.createIndex(
+            "items",
+            "{\"settings\": {\"number_of_shards\": 4}, \"mappings\": {\"dynamic\": false}}");
+    EditWorkload workload = EditWorkload.start(cluster, "items");
+    voters.forEach(SimulatedNode::kill);
+
+    List<SimulatedNode> others = cluster.getRunningNodes();
+    others.forEach(SimulatedNode::kill);
+    others.forEach(SimulatedNode::start);
+    workload.awaitMoreEdits(50);
+    ShardId shard = cluster.getState().getRoutes(index.uuid()).getFirst().shardId();
+    cluster.await(cluster.getAnyProcess().getRouter().splitShard(shard, TIMEOUT));
+    cluster.awaitLeader(shard.getChildren().getFirst()).kill();
+    workload.awaitMoreEdits(50);
+
+    workload.stopAndVerify();
+    assertThat(cluster.findLeader(ShardId.METADATA)).isEmpty();
+    assertThat(cluster.getState().routes()).containsKey(shard);
+    assertThat(
+            getStatus(
+                cluster.await(
+                    write(cluster.getAnyProcess(), createIndexItem("other", "a", "{}", null)))))
+        .isEqualTo(503);
+    assertThatThrownBy(
+            () ->
+                cluster.await(
+                    cluster
+                        .getAnyProcess()
+                        .getIndices()
+                        .deleteIndices("items", false, Duration.ofSeconds(3))))
+        .matches(failure -> Failures.hasType(failure, MetadataClient.NO_LEADER));
+  }
+
+  @Test
+  void stateSurvivesSnapshotsALaggingVoterAndAPowerLoss() {
+    SimulatedCluster cluster = SimulatedCluster.start(1, 3);
+    cluster.createIndex("items", 1);
+    cluster.getNode(2).kill();
+    ClusterNode client = cluster.getProcess(0);
+    int aliasCount = 3 * MetadataStateMachine.SNAPSHOT_INTERVAL_ENTRIES;
+    for (int i = 0; i < aliasCount; i++) {
+      AliasAction action = new AliasAction(AliasAction.Type.ADD, "items", "alias" + i, null, false);
+      cluster.await(client.getIndices().updateAliases(List.of(action), TIMEOUT));
+    }
+    assertThat(cluster.getNode(0).getDisk().exists(Path.of("/data/metadata/snapshot"))).isTrue();
+    cluster.getNode(2).start();
+    cluster.awaitStatus(HealthStatus.GREEN);
+
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.awaitAllNodes();
+    cluster.awaitStatus(HealthStatus.GREEN);
+    cluster.getNode(0).kill();
+
+    ClusterState state =
+        cluster.await(cluster.getProcess(2).getMetadata().readLatestState(TIMEOUT));
+    assertThat(state.aliases()).hasSize(aliasCount);
+    cluster.awaitState(each -> !each.isLive(cluster.getNode(0).getId()));
+    assertThat(cluster.getProcess(1).getMetadata().getState())
+        .isEqualTo(cluster.getProcess(2).getMetadata().getState());
+  }
+
+  @Test
+  void nodeWithADamagedStateFileFetchesTheStateAgain() {
+    SimulatedCluster cluster = SimulatedCluster.start(1, 3);
+    cluster.createIndex("items", 1);
+    SimulatedNode node = cluster.getNode(1);
+    node.kill();
+    Path file = Path.of("/data/metadata/cluster-state");
+    node.getDisk().flipBit(file, 100);
+    node.getDisk().flipBit(file, node.getDisk().getFileSize(file) * 8 - 100);
+
+    node.start();
+
+    assertThat(node.getProcess().getMetadata().getState().isFormed()).isFalse();
+    cluster.awaitState(state -> state.containsName("items"));
+    cluster.awaitStatus(HealthStatus.GREEN);
+  }
+
+  @Test
+  void healthNamesTheNodeThatASuspectReplicaWaitsFor() {
+    SimulatedCluster cluster = SimulatedCluster.start(1, 3);
+    cluster.createIndex("items", 1);
+    cluster.getNode(2).kill();
+    cluster.awaitStatus(HealthStatus.YELLOW);
+
+    cluster.getNode(1).losePower();
+    cluster.getNode(1).start();
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(cluster.awaitStatus(HealthStatus.RED).shards().getFirst().problem())
+        .contains(
+            "node [n1] may have restarted on an old disk, and waits for nodes [n2]",
+            "node [n2] is unreachable");
+    cluster.await(cluster.getProcess(1).getReplication().trustDisk());
+    cluster.awaitStatus(HealthStatus.YELLOW);
+  }
+}
