@@ -33,6 +33,7 @@ public final class SimulatedNode {
   private SimulatedDisk markerDisk;
   private InMemorySearchIndexStore searchIndices;
   private @Nullable SimulatedRuntime runtime;
+  private @Nullable InMemoryDocumentStore documentStore;
   private @Nullable ClusterNode process;
   private @Nullable CompletableFuture<Void> startup;
 
@@ -53,6 +54,9 @@ public final class SimulatedNode {
     requireStopped();
     runtime = new SimulatedRuntime(cluster.getScheduler(), id.name());
     markerDisk.createDirectories(RUNTIME_DIRECTORY);
+    documentStore =
+        new InMemoryDocumentStore(
+            disk, DATA_DIRECTORY.resolve("documents"), runtime.createRandom());
     NodePorts ports =
         new NodePorts(
             runtime,
@@ -64,8 +68,7 @@ public final class SimulatedNode {
                 DATA_DIRECTORY.resolve("log"),
                 new RestartMarker(markerDisk, RUNTIME_DIRECTORY.resolve("marker")),
                 LogStoreOptions.createMinimal()),
-            new InMemoryDocumentStore(
-                disk, DATA_DIRECTORY.resolve("documents"), runtime.createRandom()),
+            documentStore,
             searchIndices,
             cluster.getSink().createClient(runtime));
     process = new ClusterNode(config, ports);
@@ -139,6 +142,11 @@ public final class SimulatedNode {
 
   public SimulatedRuntime getRuntime() {
     return runtime;
+  }
+
+  /** Returns the document store of the latest process. */
+  public InMemoryDocumentStore getDocumentStore() {
+    return documentStore;
   }
 
   public SimulatedDisk getDisk() {

@@ -124,6 +124,18 @@ final class LocalReplica implements ShardReplica, ShardStateMachine.Observer {
    */
   @Override
   public CompletableFuture<Void> execute(ShardCommand command) {
+    // A deposed leader may lack the consumer or the events that a valid acknowledgement names.
+    return evaluateCommand(command)
+        .exceptionallyCompose(
+            failure ->
+                command instanceof ShardCommand.Acknowledge
+                        && Futures.unwrap(failure) instanceof CedarlineException error
+                        && error.getType().status() < 500
+                    ? awaitCommittedState().thenCompose(_ -> evaluateCommand(command))
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private CompletableFuture<Void> evaluateCommand(ShardCommand command) {
     return callOnLoop(
         () -> {
           Leadership leadership = requireLeadership();

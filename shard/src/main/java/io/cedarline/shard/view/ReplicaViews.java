@@ -168,9 +168,25 @@ public final class ReplicaViews {
                   new Confirmation(
                       requestNanos,
                       context.getState().generations().getSettings().getMaxStaleness());
+              if (!refreshes && isLeaseRenewedByRefreshes()) {
+                return;
+              }
               lastConfirmation = confirmation;
               maintainers.values().forEach(each -> each.confirm(confirmation, refreshes));
             });
+  }
+
+  /**
+   * With a short refresh interval only refreshes renew the lease, so the staleness bound covers the
+   * view itself. With a longer one it covers the replica, and the interval adds to the view's age.
+   */
+  private boolean isLeaseRenewedByRefreshes() {
+    IndexSettings settings = context.getState().generations().getSettings();
+    Duration limit = settings.getMaxStaleness().dividedBy(2);
+    return settings
+        .getRefreshInterval()
+        .filter(interval -> interval.compareTo(limit) <= 0)
+        .isPresent();
   }
 
   /** See {@code ShardReplica.awaitSearchable}. */

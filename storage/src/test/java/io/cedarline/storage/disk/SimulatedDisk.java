@@ -79,6 +79,12 @@ public final class SimulatedDisk implements Disk {
     nextForceFails = true;
   }
 
+  /** Cancels a crash and a failure of fsync that have not occurred yet. */
+  public synchronized void cancelFaults() {
+    crashOperationNumber = NEVER;
+    nextForceFails = false;
+  }
+
   /** Limits the total size of all files. */
   public synchronized void setCapacity(long byteCount) {
     capacity = byteCount;

@@ -1,0 +1,46 @@
+package io.cedarline.shard;
+
+import static io.cedarline.shard.ShardCluster.CONSUMER_UUID;
+import static io.cedarline.shard.ShardCluster.ROOT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cedarline.common.id.RangePositions;
+import io.cedarline.replication.NotLeaderException;
+import io.cedarline.replication.testing.TestNode;
+import io.cedarline.shard.command.ShardCommand;
+import io.cedarline.shard.event.Origin;
+import io.cedarline.shard.host.ShardHost;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A replica that is cut off gives no answer that its outdated state would make wrong. */
+class StaleReplicaTest {
+  @Test
+  void isolatedLeaderDoesNotCallAnAcknowledgementInvalid() {
+    ShardCluster cluster = new ShardCluster();
+    cluster.addConsumer(Origin.CLIENT);
+    cluster.nodes.getNetwork().isolate(cluster.nodes.awaitLeader(ROOT).getId());
+    ShardCommand command =
+        new ShardCommand.Acknowledge(CONSUMER_UUID, RangePositions.of(ROOT.range(), 5));
+    assertThatThrownBy(() -> cluster.execute(ROOT, command))
+        .hasCauseInstanceOf(NotLeaderException.class);
+  }
+
+  @Test
+  void confirmationWithoutRefreshDoesNotExtendTheStalenessBound() {
+    ShardCluster cluster = new ShardCluster();
+    TestNode<ShardHost> follower = cluster.getFollowerNode(ROOT);
+    ShardReplica replica = follower.getFactory().findReplica(ROOT).orElseThrow();
+    cluster.nodes.awaitResult(replica.awaitSearchable(true));
+    cluster.write(Mutations.index("d0", "key", "{'price':1}"));
+    cluster.nodes.runFor(Duration.ofMillis(100));
+    replica.awaitSearchable(false);
+    cluster.nodes.runFor(Duration.ofMillis(10));
+    cluster.nodes.getNetwork().isolate(follower.getId());
+    assertThat(ShardCluster.findSearchableIds(follower, 1)).contains(List.of());
+    cluster.nodes.runFor(Duration.ofMillis(4900));
+    assertThat(ShardCluster.findSearchableIds(follower, 1)).isEmpty();
+  }
+}

@@ -1,0 +1,27 @@
+package io.cedarline.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cedarline.common.simulation.SeedRange;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class ClusterSimulationTest {
+  private static final Set<String> EXCLUDED_ACTIONS =
+      Set.of(System.getProperty("without", "empty-disk,old-disk,destroy-machine").split(","));
+
+  @Test
+  void invariantsHoldUnderRandomFaults() {
+    SeedRange.fromProperty("1..2000")
+        .runAll(seed -> new ClusterSimulation(seed, EXCLUDED_ACTIONS).run());
+  }
+
+  @Test
+  void seedDeterminesTheExecution() {
+    new SeedRange(1, 16)
+        .runAll(
+            seed ->
+                assertThat(new ClusterSimulation(seed, EXCLUDED_ACTIONS).run())
+                    .isEqualTo(new ClusterSimulation(seed, EXCLUDED_ACTIONS).run()));
+  }
+}

@@ -1,0 +1,199 @@
+package io.cedarline.simulation.cluster;
+
+import static io.cedarline.common.simulation.InvariantViolation.check;
+
+import io.cedarline.cluster.state.ClusterState;
+import io.cedarline.cluster.state.IndexMetadata;
+import io.cedarline.cluster.state.ShardRoute;
+import io.cedarline.cluster.state.Task;
+import io.cedarline.common.id.ReplicaId;
+import io.cedarline.common.id.ShardId;
+import io.cedarline.replication.ReplicaState;
+import io.cedarline.replication.ReplicaStatus;
+import io.cedarline.shard.Document;
+import io.cedarline.shard.ShardReplica;
+import io.cedarline.shard.ShardView;
+import io.cedarline.shard.store.StoredValue;
+import io.cedarline.shard.store.TableKey;
+import io.cedarline.simulation.history.Invariant;
+import io.cedarline.storage.document.StoreEntry;
+import io.cedarline.storage.document.Table;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** Looks inside all nodes at once, which no client can. */
+public final class ClusterInspector {
+  private static final int MIN_VOTER_COUNT = 3;
+
+  private final Environment environment;
+
+  public ClusterInspector(Environment environment) {
+    this.environment = environment;
+  }
+
+  private Machine getMachine(ReplicaId replica) {
+    return environment.getMachines().stream()
+        .filter(machine -> machine.getId().equals(replica.node()))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Returns why some group could not survive the loss of a disk, if that is so. */
+  public Optional<String> findReplicationProblem() {
+    ClusterState state = environment.getLatestState();
+    if (!state.routes().containsKey(ShardId.METADATA)) {
+      return Optional.of("no node has the cluster state");
+    }
+    for (ShardRoute route : state.routes().values()) {
+      List<ReplicaId> voters = route.membership().voters();
+      if (voters.size() < MIN_VOTER_COUNT
+          || !voters.stream().allMatch(voter -> isHealthy(route, voter))) {
+        return Optional.of("the voters of " + route + " are not all healthy");
+      }
+    }
+    return Optional.empty();
+  }
+
+  private boolean isHealthy(ShardRoute route, ReplicaId voter) {
+    Machine machine = getMachine(voter);
+    return machine.isReady()
+        && machine.getNode().getReplication().getStatuses().stream()
+            .anyMatch(
+                status ->
+                    status.shardId().equals(route.shardId())
+                        && status.replicaId().equals(voter)
+                        && (status.state() == ReplicaState.LEADER
+                            || status.state() == ReplicaState.FOLLOWER)
+                        && status.leader() != null
+                        && !status.suspect()
+                        && route.membership().equals(status.membership()));
+  }
+
+  /** Returns why the cluster is not at rest, if that is so. */
+  public Optional<String> findUnfinishedWork() {
+    ClusterState state = environment.getLatestState();
+    for (Task task : state.tasks().values()) {
+      if (!task.isCompleted()) {
+        return Optional.of(task + " is running");
+      }
+    }
+    for (Machine machine : environment.getReadyMachines()) {
+      for (ReplicaStatus status : machine.getNode().getReplication().getStatuses()) {
+        ShardRoute route = state.routes().get(status.shardId());
+        if (route == null || !route.membership().isVoter(status.replicaId())) {
+          return Optional.of(status.replicaId() + " of " + status.shardId() + " is not a voter");
+        }
+      }
+      for (ShardReplica replica : machine.getNode().getLocalShards().getReplicas()) {
+        if (replica.getStatus().cleanupPending() || !replica.getStatus().searchable()) {
+          return Optional.of(machine + " reports " + replica.getStatus());
+        }
+      }
+    }
+    return findReplicationProblem();
+  }
+
+  /** Returns the sum of the next sequence numbers of all replicas, which rises with each event. */
+  public long sumSequenceNumbers() {
+    return environment.getReadyMachines().stream()
+        .flatMap(machine -> machine.getNode().getLocalShards().getReplicas().stream())
+        .mapToLong(replica -> replica.getStatus().nextSequence())
+        .sum();
+  }
+
+  /** Checks the replicas of a cluster that is at rest against each other. */
+  public void checkConvergence(String indexName, boolean comparesOutcomes) {
+    ClusterState state = environment.getLatestState();
+    IndexMetadata index = state.indices().get(indexName);
+    for (ShardRoute route : state.getRoutes(index.uuid())) {
+      Machine first = getMachine(route.membership().voters().getFirst());
+      for (ReplicaId voter : route.membership().voters()) {
+        for (Table table : Table.values()) {
+          if (table != Table.OUTCOMES || comparesOutcomes) {
+            Map<String, String> expected = readTable(first, route.shardId(), table);
+            Map<String, String> actual = readTable(getMachine(voter), route.shardId(), table);
+            check(
+                actual.equals(expected),
+                Invariant.REPLICAS_CONVERGE,
+                "{} of {} is {} on {}, but {} on {}",
+                table,
+                route.shardId(),
+                actual,
+                voter,
+                expected,
+                first);
+          }
+        }
+        checkSearchIndex(getMachine(voter), route.shardId(), index.definition().generation());
+      }
+    }
+  }
+
+  private static List<StoreEntry> scanTable(Machine machine, ShardId shard, Table table) {
+    return machine
+        .getSimulatedNode()
+        .getDocumentStore()
+        .scan(table, shard, null, Integer.MAX_VALUE, Long.MAX_VALUE);
+  }
+
+  private static Map<String, String> readTable(Machine machine, ShardId shard, Table table) {
+    Map<String, String> values = new TreeMap<>();
+    for (StoreEntry entry : scanTable(machine, shard, table)) {
+      values.put(entry.key().toString(), HexFormat.of().formatHex(entry.value()));
+    }
+    return values;
+  }
+
+  private static void checkSearchIndex(Machine machine, ShardId shard, int generation) {
+    Map<String, List<Long>> expected = new TreeMap<>();
+    for (StoreEntry entry : scanTable(machine, shard, Table.DOCUMENTS)) {
+      if (StoredValue.CODEC.decode(entry.value()) instanceof StoredValue.Live(Document document)) {
+        String id = new TableKey(Table.DOCUMENTS, entry.key()).getDocumentId();
+        expected.put(id, List.of(document.sequence()));
+      }
+    }
+    Map<String, List<Long>> actual = new TreeMap<>();
+    List<ShardView> views =
+        machine
+            .getNode()
+            .getLocalShards()
+            .acquireViews(shard.indexUuid(), generation, shard.range());
+    for (ShardView view : views) {
+      try (view) {
+        view.getReader()
+            .scanDocuments(
+                shard.range(),
+                document ->
+                    actual
+                        .computeIfAbsent(document.id(), _ -> new ArrayList<>())
+                        .add(document.seqNo()));
+      }
+    }
+    check(
+        !views.isEmpty() && actual.equals(expected),
+        Invariant.P1_SAVED_WRITES_BECOME_SEARCHABLE,
+        "the search index of {} on {} holds {}, expected {}",
+        shard,
+        machine,
+        actual,
+        expected);
+  }
+
+  /** Describes every replica, for a failure message. */
+  public String describeReplicas() {
+    return environment.getMachines().stream()
+        .map(
+            machine ->
+                machine.isReady()
+                    ? machine.getNode().getReplication().getStatuses().stream()
+                        .map(status -> "  " + status + "\n")
+                        .collect(Collectors.joining("", machine + ":\n", ""))
+                    : machine + " is down\n")
+        .collect(Collectors.joining("", "\n", ""));
+  }
+}

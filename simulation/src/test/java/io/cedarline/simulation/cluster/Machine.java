@@ -1,0 +1,161 @@
+package io.cedarline.simulation.cluster;
+
+import io.cedarline.cluster.ClusterNode;
+import io.cedarline.cluster.simulation.SimulatedNode;
+import io.cedarline.common.id.NodeId;
+import io.cedarline.common.simulation.InvariantViolation;
+import io.cedarline.common.simulation.SimulatedRuntime;
+import io.cedarline.replication.ReplicaState;
+import io.cedarline.replication.ReplicaStatus;
+import io.cedarline.simulation.history.Invariant;
+import io.cedarline.storage.disk.SimulatedCrashError;
+import java.time.Duration;
+
+/**
+ * A simulated node with the faults that are armed on it. It fails the run if it stops otherwise.
+ */
+public final class Machine {
+  private final Environment environment;
+  private final SimulatedNode node;
+  private Duration wallClockOffset = Duration.ZERO;
+  private boolean retired;
+  private boolean fsyncFailureInjected;
+
+  /** {@code node} has just been started. */
+  Machine(Environment environment, SimulatedNode node) {
+    this.environment = environment;
+    this.node = node;
+    observeProcess();
+  }
+
+  public NodeId getId() {
+    return node.getId();
+  }
+
+  public boolean isRunning() {
+    return node.isRunning();
+  }
+
+  /** Returns whether the process has finished starting, and so takes client requests. */
+  public boolean isReady() {
+    return node.isStarted();
+  }
+
+  public SimulatedNode getSimulatedNode() {
+    return node;
+  }
+
+  public SimulatedRuntime getRuntime() {
+    return node.getRuntime();
+  }
+
+  public ClusterNode getNode() {
+    return node.getProcess();
+  }
+
+  public boolean isRetired() {
+    return retired;
+  }
+
+  /** Ends the process, and prevents any later start. */
+  public void retire() {
+    kill();
+    retired = true;
+  }
+
+  /** Starts a process, unless one is running. */
+  public void start() {
+    if (isRunning() || retired) {
+      return;
+    }
+    environment.trace("start {}", this);
+    try {
+      node.start();
+      observeProcess();
+    } catch (SimulatedCrashError _) {
+      environment.trace("{} crashed while it opened its stores", this);
+    } catch (RuntimeException e) {
+      handleFatalError("the node did not start", e);
+    }
+  }
+
+  private void observeProcess() {
+    getRuntime().shiftWallClock(wallClockOffset);
+    getRuntime().setFatalErrorHandler(this::handleFatalError);
+    getNode().getReplication().addStatusListener(this::checkForFailedReplicas);
+  }
+
+  /** A node confines an exception to one replica, which the cluster would rebuild unnoticed. */
+  private void checkForFailedReplicas() {
+    for (ReplicaStatus status : getNode().getReplication().getStatuses()) {
+      if (status.state() == ReplicaState.FAILED && !fsyncFailureInjected) {
+        getRuntime()
+            .reportFatalError("a replica failed", new IllegalStateException(status.toString()));
+      }
+    }
+  }
+
+  private void handleFatalError(String message, Throwable cause) {
+    environment.trace("{} stopped: {}", this, message);
+    kill();
+    if (!isCausedByFsync(cause)) {
+      throw new InvariantViolation(
+          Invariant.NO_UNEXPECTED_ERRORS, this + " stopped: " + message, cause);
+    }
+  }
+
+  private static boolean isCausedByFsync(Throwable failure) {
+    return failure != null
+        && (String.valueOf(failure.getMessage()).contains("fsync of")
+            || isCausedByFsync(failure.getCause()));
+  }
+
+  public void kill() {
+    node.kill();
+  }
+
+  /**
+   * Drops unsynced writes but keeps the restart marker. The node then restarts without being
+   * suspect, so only fsync protects what it acknowledged.
+   */
+  public void dropUnsyncedWrites() {
+    kill();
+    node.getDisk().losePower();
+  }
+
+  public void losePower() {
+    node.losePower();
+  }
+
+  /** Ends the process inside a task, after {@code operationCount} more disk operations. */
+  public void crashAtDiskOperation(int operationCount, Runnable afterCrash) {
+    node.getDisk()
+        .crashAfterOperations(
+            operationCount,
+            () -> {
+              if (isRunning()) {
+                getRuntime().crash();
+                environment.getScheduler().schedule(Duration.ZERO, afterCrash);
+              }
+            });
+  }
+
+  public void failNextFsync() {
+    fsyncFailureInjected = true;
+    node.getDisk().failNextForce();
+  }
+
+  public void cancelDiskFaults() {
+    node.getDisk().cancelFaults();
+  }
+
+  public void setWallClockOffset(Duration offset) {
+    getRuntime().shiftWallClock(offset.minus(wallClockOffset));
+    wallClockOffset = offset;
+  }
+
+  @Override
+  public String toString() {
+    return getId().name();
+  }
+}

@@ -1,0 +1,2 @@
+/** The simulated machines, their network, and the sink. The scheduler's thread owns all of it. */
+package io.cedarline.simulation.cluster;

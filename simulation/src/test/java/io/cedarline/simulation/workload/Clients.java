@@ -1,0 +1,259 @@
+package io.cedarline.simulation.workload;
+
+import static io.cedarline.common.simulation.InvariantViolation.check;
+import static io.cedarline.simulation.cluster.Environment.REQUEST_TIMEOUT;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.cluster.document.GetItem;
+import io.cedarline.cluster.document.GetResult;
+import io.cedarline.cluster.document.RefreshPolicy;
+import io.cedarline.cluster.document.WriteItem;
+import io.cedarline.cluster.search.SearchOptions;
+import io.cedarline.cluster.search.SearchResponse;
+import io.cedarline.cluster.state.IndexNames;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.json.Json;
+import io.cedarline.search.request.SearchRequest;
+import io.cedarline.shard.Document;
+import io.cedarline.shard.mutation.IdempotencyKey;
+import io.cedarline.shard.mutation.Operation;
+import io.cedarline.shard.mutation.Precondition;
+import io.cedarline.shard.mutation.WriteOutcome;
+import io.cedarline.simulation.cluster.Environment;
+import io.cedarline.simulation.history.DocumentChecker;
+import io.cedarline.simulation.history.History;
+import io.cedarline.simulation.history.Invariant;
+import io.cedarline.simulation.history.ReadRecord;
+import io.cedarline.simulation.history.WriteRecord;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Writes, retries, gets and searches over a few documents, some far busier than the rest. */
+public final class Clients {
+  public static final String INDEX = "listings";
+  public static final Duration MAX_STALENESS = Duration.ofSeconds(3);
+
+  private static final int MAX_ATTEMPTS = 4;
+  private static final int MAX_LIFETIME_MILLIS = 4000;
+  private static final int DYNAMIC_FIELD_COUNT = 6;
+
+  private final Environment environment;
+  private final RandomGenerator random;
+  private final History history;
+  private final List<String> documentIds;
+  private final boolean usesDatedKeys;
+  private final Map<String, Long> lastSeenSequences = new HashMap<>();
+  private int openWriteCount;
+
+  /** {@code usesDatedKeys} must be true if the index retains outcomes for less than the run. */
+  public Clients(Environment environment, History history, boolean usesDatedKeys) {
+    this.environment = environment;
+    this.history = history;
+    this.usesDatedKeys = usesDatedKeys;
+    random = environment.getRandom();
+    documentIds = IntStream.range(0, environment.pick(4, 16, 48)).mapToObj(i -> "L" + i).toList();
+  }
+
+  public List<String> getDocumentIds() {
+    return documentIds;
+  }
+
+  public boolean hasOpenWrites() {
+    return openWriteCount > 0;
+  }
+
+  private long getNanoTime() {
+    return environment.getScheduler().getNanoTime();
+  }
+
+  private String pickDocumentId() {
+    return documentIds.get((int) (Math.pow(random.nextDouble(), 2) * documentIds.size()));
+  }
+
+  /** Sends one write or a bulk request. Only writes with a key are retried. */
+  public void sendRandomWrites() {
+    boolean hasKeys = random.nextInt(4) > 0;
+    sendWrites(
+        Stream.generate(() -> createRandomWrite(hasKeys))
+            .limit(environment.pick(1, 1, 1, 3, 6))
+            .toList(),
+        hasKeys ? random.nextInt(1, MAX_ATTEMPTS + 1) : 1);
+  }
+
+  /** Repeats an earlier write that has a key, possibly after splits, moves and restarts. */
+  public void repeatOldWrite() {
+    if (!history.writes.isEmpty()) {
+      WriteRecord write = environment.pickFrom(history.writes);
+      if (write.item.idempotencyKey() != null) {
+        sendWrites(List.of(write), 1);
+      }
+    }
+  }
+
+  /** Updates every document once, and retries until each update has an outcome. */
+  public void updateAllDocuments() {
+    for (String id : documentIds) {
+      ObjectNode body = Json.MAPPER.createObjectNode();
+      WriteRecord write =
+          history.addWrite(
+              body,
+              getNanoTime(),
+              () -> new WriteItem(INDEX, id, createUpdate(body, false), null, createKey()));
+      sendWrites(List.of(write), Integer.MAX_VALUE);
+    }
+  }
+
+  private String createKey() {
+    return usesDatedKeys
+        ? IdempotencyKey.generate(environment.getEpochMillis(), random).text()
+        : "key-" + history.writes.size();
+  }
+
+  private static Operation createUpdate(ObjectNode body, boolean upserts) {
+    byte[] source = Json.toBytes(body);
+    return new Operation.Update(source, upserts ? source : null, false, false);
+  }
+
+  private WriteRecord createRandomWrite(boolean hasKey) {
+    String id = pickDocumentId();
+    String key = hasKey ? createKey() : null;
+    int kind = random.nextInt(hasKey ? 8 : 7);
+    Long seenSequence = lastSeenSequences.get(id);
+    Precondition precondition =
+        seenSequence != null && (kind == 0 || kind == 7) && random.nextBoolean()
+            ? new Precondition(seenSequence, Precondition.PRIMARY_TERM)
+            : null;
+    ObjectNode body = kind == 7 ? null : createBody();
+    return history.addWrite(
+        body,
+        getNanoTime(),
+        () -> {
+          Operation operation =
+              switch (kind) {
+                case 0, 1 -> new Operation.Index(Json.toBytes(body));
+                case 2 -> new Operation.Create(Json.toBytes(body));
+                case 3, 4 -> createUpdate(body, false);
+                case 5, 6 -> createUpdate(body, true);
+                default -> new Operation.Delete();
+              };
+          return new WriteItem(INDEX, id, operation, precondition, key);
+        });
+  }
+
+  private ObjectNode createBody() {
+    ObjectNode body = Json.MAPPER.createObjectNode();
+    body.put("field_" + random.nextInt(DYNAMIC_FIELD_COUNT), random.nextInt(200));
+    switch (random.nextInt(6)) {
+      case 0 ->
+          body.put(
+              DocumentChecker.EXPIRY_FIELD,
+              environment.getEpochMillis() + random.nextInt(MAX_LIFETIME_MILLIS));
+      case 1 -> body.putNull(DocumentChecker.EXPIRY_FIELD);
+      default -> {}
+    }
+    return body;
+  }
+
+  private void sendWrites(List<WriteRecord> writes, int attemptCount) {
+    List<WriteItem> items = writes.stream().map(write -> write.item).toList();
+    writes.forEach(WriteRecord::recordAttempt);
+    openWriteCount++;
+    environment.call(
+        node -> node.getDocuments().writeBulk(items, null, RefreshPolicy.NONE, REQUEST_TIMEOUT),
+        results -> {
+          for (int i = 0; i < writes.size(); i++) {
+            recordResponse(writes.get(i), results.get(i).outcome());
+          }
+          finishAttempt(writes, attemptCount);
+        },
+        _ -> finishAttempt(writes, attemptCount));
+  }
+
+  private void recordResponse(WriteRecord write, WriteOutcome outcome) {
+    environment.trace("write {} of {}: {}", write.number, write.item.documentId(), outcome);
+    write.recordResponse(outcome, getNanoTime());
+    if (outcome instanceof WriteOutcome.Saved saved) {
+      lastSeenSequences.put(write.item.documentId(), saved.eventId().sequence());
+    }
+  }
+
+  private void finishAttempt(List<WriteRecord> writes, int attemptCount) {
+    environment
+        .getScheduler()
+        .schedule(
+            environment.drawDelay(Duration.ofMillis(300)),
+            () -> {
+              openWriteCount--;
+              if (attemptCount > 1 && !writes.stream().allMatch(WriteRecord::isSettled)) {
+                sendWrites(writes, attemptCount - 1);
+              }
+            });
+  }
+
+  public void getRandomDocuments() {
+    getDocuments(List.of(pickDocumentId(), pickDocumentId()), Invariant.READS_ARE_LINEARIZABLE);
+  }
+
+  /** Reads documents and adds each answer to the history. */
+  public void getDocuments(List<String> ids, Invariant invariant) {
+    long startNanos = getNanoTime();
+    List<GetItem> items = ids.stream().map(id -> new GetItem(INDEX, id)).toList();
+    environment.call(
+        node -> node.getDocuments().getDocuments(items, REQUEST_TIMEOUT),
+        results -> {
+          for (GetResult result : results) {
+            if (result.failure() == null) {
+              recordRead(result.documentId(), result.document(), startNanos, invariant);
+            } else {
+              int status = result.failure().getType().status();
+              check(
+                  status == 429 || status == 503 || status == 504,
+                  Invariant.NO_UNEXPECTED_ERRORS,
+                  "a get failed with {}",
+                  result.failure().getReason());
+            }
+          }
+        },
+        _ -> {});
+  }
+
+  /** Searches for all documents and adds each one's presence or absence to the history. */
+  public void searchAllDocuments() {
+    long earliestNanos = getNanoTime() - MAX_STALENESS.toNanos();
+    SearchRequest request =
+        SearchRequest.parse(
+            Json.MAPPER.createObjectNode().put("size", 2 * documentIds.size()),
+            environment.getEpochMillis());
+    environment.call(
+        node ->
+            node.getSearch()
+                .search(
+                    state -> List.of(IndexNames.resolveSingle(state, INDEX)),
+                    request,
+                    SearchOptions.DEFAULT),
+        response -> recordSearch(response, earliestNanos),
+        _ -> {});
+  }
+
+  private void recordSearch(SearchResponse response, long earliestNanos) {
+    Invariant invariant = Invariant.P1_SAVED_WRITES_BECOME_SEARCHABLE;
+    Map<String, Document> documents = new HashMap<>();
+    for (SearchResponse.FetchedHit hit : response.hits()) {
+      String id = hit.hit().id();
+      check(documents.put(id, hit.document()) == null, invariant, "a search found {} twice", id);
+    }
+    documentIds.forEach(id -> recordRead(id, documents.get(id), earliestNanos, invariant));
+  }
+
+  private void recordRead(String id, Document document, long startNanos, Invariant invariant) {
+    JsonNode source =
+        document == null ? null : Json.parseObject(document.source(), ErrorType.INTERNAL, "source");
+    history.reads.add(new ReadRecord(id, source, startNanos, getNanoTime(), invariant));
+  }
+}

@@ -1,0 +1,149 @@
+package io.cedarline.simulation.workload;
+
+import static io.cedarline.common.simulation.InvariantViolation.check;
+import static io.cedarline.simulation.cluster.Environment.REQUEST_TIMEOUT;
+import static io.cedarline.simulation.workload.Clients.INDEX;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.cluster.ClusterNode;
+import io.cedarline.cluster.feed.ConsumerSpec;
+import io.cedarline.cluster.state.ClusterState;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.json.Json;
+import io.cedarline.feed.SinkConfig;
+import io.cedarline.shard.event.Origin;
+import io.cedarline.simulation.cluster.Environment;
+import io.cedarline.simulation.history.DocumentChecker;
+import io.cedarline.simulation.history.FeedRecord;
+import io.cedarline.simulation.history.History;
+import io.cedarline.simulation.history.Invariant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Creates the index and its consumers, and starts housekeeping. */
+public final class Operator {
+  private static final int MAX_SHARD_COUNT = 8;
+  private static final int MAX_CONSUMER_COUNT = 6;
+
+  private final Environment environment;
+  private final History history;
+
+  public Operator(Environment environment, History history) {
+    this.environment = environment;
+    this.history = history;
+  }
+
+  /** Creates the index. Its log keeps little beyond what consumers hold, so trims are frequent. */
+  public void createIndex(String outcomeRetention, Runnable onCreated) {
+    ObjectNode body = createDefinition();
+    body.putObject("settings")
+        .put("number_of_shards", environment.pick(1, 1, 2, 3))
+        .put("number_of_replicas", 2)
+        .put("search.max_staleness", Clients.MAX_STALENESS.toMillis() + "ms")
+        .put("idempotency.retention", outcomeRetention)
+        .put("expiry.field", DocumentChecker.EXPIRY_FIELD)
+        .put("expiry.interval", "2s")
+        .put("feed.retention_bytes", environment.pick(0, 0, 2000, 1 << 20) + "b");
+    environment.call(
+        node -> node.getIndices().createIndex(INDEX, body, REQUEST_TIMEOUT),
+        _ -> onCreated.run(),
+        error -> {
+          if (error.getType().name().equals("resource_already_exists_exception")) {
+            onCreated.run();
+          } else {
+            createIndex(outcomeRetention, onCreated);
+          }
+        });
+  }
+
+  private static ObjectNode createDefinition() {
+    ObjectNode body = Json.MAPPER.createObjectNode();
+    ObjectNode properties = body.putObject("mappings").putObject("properties");
+    properties.putObject(DocumentChecker.EXPIRY_FIELD).put("type", "date");
+    return body;
+  }
+
+  /** Creates the audit consumer, and a push and a pull consumer with the default origin. */
+  public void createInitialConsumers() {
+    createConsumer(List.of(Origin.values()), false, environment.getRandom().nextBoolean());
+    createConsumer(List.of(Origin.CLIENT), false, true);
+    createConsumer(List.of(Origin.CLIENT), false, false);
+  }
+
+  public void createRandomConsumer() {
+    if (history.feeds.size() < MAX_CONSUMER_COUNT) {
+      List<Origin> origins =
+          List.of(Origin.CLIENT, environment.pickFrom(List.of(Origin.values()))).stream()
+              .distinct()
+              .toList();
+      createConsumer(
+          origins, environment.getRandom().nextBoolean(), environment.getRandom().nextBoolean());
+    }
+  }
+
+  private void createConsumer(List<Origin> origins, boolean startsAtEarliest, boolean pushes) {
+    String name = (pushes ? "push-" : "pull-") + history.feeds.size();
+    SinkConfig sink = pushes ? new SinkConfig("http://sink.invalid", name) : null;
+    List<JsonNode> pulled = new ArrayList<>();
+    FeedRecord feed =
+        new FeedRecord(
+            new ConsumerSpec(name, INDEX, origins, startsAtEarliest, true, sink),
+            pushes ? environment.getSink().getTopic(name)::getEvents : () -> pulled);
+    history.feeds.add(feed);
+    environment.callUntilSuccess(
+        node -> node.getFeed().createConsumer(feed.spec, REQUEST_TIMEOUT),
+        _ -> {
+          environment.trace("created consumer {}", feed);
+          feed.creationNanos = environment.getScheduler().getNanoTime();
+          if (!pushes) {
+            new PullConsumer(environment, feed, pulled).readNextPage();
+          }
+        });
+  }
+
+  public void startReshard() {
+    ClusterState state = environment.getLatestState();
+    if (state.indices().containsKey(INDEX)) {
+      int shardCount =
+          state.getRoutes(state.indices().get(INDEX).uuid()).size() * environment.pick(2, 2, 4);
+      if (shardCount <= MAX_SHARD_COUNT) {
+        request(node -> node.getTasks().startReshard(INDEX, shardCount, REQUEST_TIMEOUT));
+      }
+    }
+  }
+
+  /**
+   * Rolls over to the same mappings, to the initial ones, or to ones that documents may violate.
+   */
+  public void startRollover() {
+    int kind = environment.pick(0, 0, 1, 1, 2);
+    ObjectNode body = kind == 0 ? Json.MAPPER.createObjectNode() : createDefinition();
+    if (kind == 2) {
+      body.withObject("/mappings/properties")
+          .putObject(DocumentChecker.NARROWED_FIELD)
+          .put("type", "byte");
+    }
+    request(node -> node.getTasks().startRollover(INDEX, body, REQUEST_TIMEOUT));
+  }
+
+  public void startRepair() {
+    request(node -> node.getTasks().startRepair(INDEX, REQUEST_TIMEOUT));
+  }
+
+  private <T> void request(Function<ClusterNode, CompletableFuture<T>> request) {
+    Consumer<CedarlineException> onError =
+        error -> {
+          environment.trace("an operation was refused: {}", error.getReason());
+          check(
+              error.getType().status() != 404,
+              Invariant.NO_UNEXPECTED_ERRORS,
+              "an operation failed: {}",
+              error.getReason());
+        };
+    environment.call(request, result -> environment.trace("started {}", result), onError);
+  }
+}
