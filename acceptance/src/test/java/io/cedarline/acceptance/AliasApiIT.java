@@ -1,0 +1,96 @@
+package io.cedarline.acceptance;
+
+import static io.cedarline.acceptance.fixture.ApiAssertions.assertError;
+import static io.cedarline.acceptance.fixture.ApiAssertions.assertStatus;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cedarline.acceptance.fixture.TestCluster;
+import io.cedarline.cli.support.ApiResponse;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Aliases, changed through one node and read through another. */
+class AliasApiIT {
+  @RegisterExtension static final TestCluster cluster = new TestCluster(2);
+
+  private static ApiResponse change(String method, String path, String body) throws IOException {
+    return cluster
+        .getNode(0)
+        .getClient()
+        .send(method, path, body == null ? null : body.replace('\'', '"'));
+  }
+
+  private static ApiResponse read(String method, String path) throws IOException {
+    return cluster.getNode(1).getClient().send(method, path, null);
+  }
+
+  @Test
+  void swapMovesReadsAndWritesAtOnce() throws Exception {
+    change("PUT", "/blue/_doc/1?refresh=true", "{'color': 'blue'}").requireSuccess();
+    change("PUT", "/green/_doc/1?refresh=true", "{'color': 'green'}").requireSuccess();
+    assertStatus(change("PUT", "/blue/_alias/live", null), 200);
+    assertThat(read("GET", "/live/_search").requireSuccess().findValuesAsText("color"))
+        .containsExactly("blue");
+
+    assertStatus(
+        change(
+            "POST",
+            "/_aliases",
+            "{'actions': [{'remove': {'index': '*', 'alias': 'live'}}, {'add': {'index': 'green',"
+                + " 'alias': 'live'}}]}"),
+        200);
+
+    assertThat(read("GET", "/live/_search").requireSuccess().findValuesAsText("color"))
+        .containsExactly("green");
+    assertThat(read("GET", "/live/_doc/1").requireSuccess().get("_index").asText())
+        .isEqualTo("green");
+    assertThat(change("PUT", "/live/_doc/2", "{}").requireSuccess().get("_index").asText())
+        .isEqualTo("green");
+  }
+
+  @Test
+  void aliasesAreListedAndRemoved() throws Exception {
+    change("PUT", "/listed", "{'aliases': {'first': {'is_write_index': true}, 'second': {}}}")
+        .requireSuccess();
+
+    assertThat(read("GET", "/_alias/first").getText())
+        .isEqualTo("{\"listed\":{\"aliases\":{\"first\":{\"is_write_index\":true}}}}");
+    assertThat(read("GET", "/listed/_alias/s*").getText())
+        .isEqualTo("{\"listed\":{\"aliases\":{\"second\":{}}}}");
+    assertThat(read("HEAD", "/_alias/second").status()).isEqualTo(200);
+
+    assertStatus(change("DELETE", "/listed/_alias/first,second", null), 200);
+
+    assertThat(read("GET", "/listed/_alias").getText()).isEqualTo("{\"listed\":{\"aliases\":{}}}");
+    assertThat(read("HEAD", "/_alias/second").status()).isEqualTo(404);
+    assertThat(read("HEAD", "/_alias/sec*").status()).isEqualTo(404);
+    assertError(change("DELETE", "/listed/_alias/first", null), 404, "aliases_not_found_exception");
+  }
+
+  @Test
+  void invalidActionFailsTheWholeUpdate() throws Exception {
+    change("PUT", "/strict", null).requireSuccess();
+
+    for (String action :
+        List.of(
+            "{'add': {'index': 'strict', 'alias': 'b', 'filter': {'match_all': {}}}}",
+            "{'add': {'index': 'strict', 'alias': 'b', 'routing': '1'}}",
+            "{'add': {'index': 'strict'}}",
+            "{'add': {'index': 'strict', 'alias': 'strict'}}",
+            "{'add': {'index': 'strict', 'alias': '_b'}}",
+            "{'add': {'index': 7, 'alias': 'b'}}",
+            "{'rename': {}}",
+            "[]")) {
+      assertStatus(
+          change(
+              "POST",
+              "/_aliases",
+              "{'actions': [{'add': {'index': 'strict', 'alias': 'a'}}, " + action + "]}"),
+          400);
+    }
+
+    assertThat(read("HEAD", "/_alias/a").status()).isEqualTo(404);
+  }
+}

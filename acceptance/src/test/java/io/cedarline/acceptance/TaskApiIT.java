@@ -1,0 +1,162 @@
+package io.cedarline.acceptance;
+
+import static io.cedarline.acceptance.fixture.ApiAssertions.assertError;
+import static io.cedarline.acceptance.fixture.ApiAssertions.assertFields;
+import static io.cedarline.acceptance.fixture.ApiAssertions.assertStatus;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cedarline.acceptance.fixture.Polling;
+import io.cedarline.acceptance.fixture.TestCluster;
+import io.cedarline.cli.Main;
+import io.cedarline.cli.support.ApiResponse;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** The task endpoints and {@code cedarline reshard}. */
+class TaskApiIT {
+  @RegisterExtension static final TestCluster cluster = new TestCluster(3);
+
+  private static final String TWO_SHARDS = "{\"settings\": {\"number_of_shards\": 2}}";
+
+  private static ApiResponse send(String method, String path, String body) throws IOException {
+    return cluster.getClient().send(method, path, body);
+  }
+
+  private static String startTask(String path, String body) throws IOException {
+    return assertStatus(send("POST", path, body), 200).get("task").asText();
+  }
+
+  /** Asks a node that did not start the task. */
+  private static JsonNode awaitTask(String taskId) throws Exception {
+    String path = "/_tasks/" + taskId + "?wait_for_completion=true&timeout=5s";
+    Polling.waitUntil(
+        "task " + taskId + " completes",
+        () ->
+            assertStatus(cluster.getNode(2).getClient().get(path), 200)
+                .get("completed")
+                .asBoolean());
+    return cluster.getNode(2).getClient().get(path).requireSuccess();
+  }
+
+  private static int countMatches(String index, String query) throws IOException {
+    return assertStatus(send("POST", "/" + index + "/_count", "{\"query\": " + query + "}"), 200)
+        .get("count")
+        .asInt();
+  }
+
+  private static int runReshard(StringWriter output, String index, String shardCount) {
+    return Main.createCommandLine()
+        .setOut(new PrintWriter(output))
+        .setErr(new PrintWriter(output))
+        .execute(
+            "reshard",
+            index,
+            "--shards",
+            shardCount,
+            "--url",
+            cluster.getNode(1).getUrl().toString());
+  }
+
+  @Test
+  void invalidRequestsStartNoTask() throws Exception {
+    cluster.createIndex("invalid", TWO_SHARDS);
+
+    for (String count :
+        List.of("2", "6", "0", "-4", "4.5", "2048", "\"many\"", "[4]", "null", "99999999999")) {
+      assertError(
+          send("POST", "/invalid/_reshard", "{\"number_of_shards\": " + count + "}"),
+          400,
+          "illegal_argument_exception");
+    }
+    assertStatus(send("POST", "/invalid/_reshard", null), 400);
+    assertStatus(
+        send("POST", "/invalid/_reshard", "{\"number_of_shards\": 4, \"force\": true}"), 400);
+    assertStatus(send("POST", "/invalid/_repair", "{\"full\": true}"), 400);
+    assertStatus(send("POST", "/invalid/_rollover", "{\"conditions\": {\"max_docs\": 1}}"), 400);
+    assertStatus(send("POST", "/invalid/_rollover", "{\"mappings\": 1}"), 400);
+    assertStatus(send("POST", "/invalid/_rollover", "{\"settings\": []}"), 400);
+    assertStatus(
+        send(
+            "POST",
+            "/invalid/_rollover",
+            "{\"mappings\": {\"properties\": {\"a\": {\"type\": \"text\", \"analyzer\":"
+                + " \"none\"}}}}"),
+        400);
+    assertError(send("POST", "/missing/_repair", null), 404, "index_not_found_exception");
+    assertError(send("GET", "/_tasks/unknown", null), 404, "resource_not_found_exception");
+
+    assertThat(assertStatus(send("GET", "/_tasks", null), 200).findValuesAsText("index"))
+        .doesNotContain("invalid");
+  }
+
+  @Test
+  void reshardCommandSplitsTheIndexAndShowsProgress() throws Exception {
+    cluster.createIndex("split", TWO_SHARDS);
+    send("POST", "/split/_bulk?refresh=true", "{\"index\": {}}\n{\"price\": 1}\n".repeat(500))
+        .requireSuccess();
+    StringWriter output = new StringWriter();
+
+    assertThat(runReshard(output, "split", "3")).isEqualTo(1);
+    assertThat(output.toString()).contains("power of two");
+    assertThat(runReshard(output, "split", "8")).as("%s", output).isZero();
+
+    assertThat(output.toString()).contains("100/100", "has 8 shards");
+    assertThat(assertStatus(send("GET", "/_cat/shards/split?format=json", null), 200))
+        .hasSize(8 * 3);
+    assertThat(
+            assertStatus(send("GET", "/split/_settings", null), 200)
+                .at("/split/settings/index/number_of_shards")
+                .asInt())
+        .isEqualTo(8);
+    assertThat(countMatches("split", "{\"match_all\": {}}")).isEqualTo(500);
+  }
+
+  @Test
+  void rolloverExcludesOtherChangesAndSwitchesTheAnalyzer() throws Exception {
+    cluster.createIndex("rolled", TWO_SHARDS);
+    send("PUT", "/rolled/_doc/1?refresh=true", "{\"title\": \"running shoes\"}").requireSuccess();
+    String stemQuery = "{\"match\": {\"title\": \"run\"}}";
+    assertThat(countMatches("rolled", stemQuery)).isZero();
+
+    // The task cannot complete within the grace period of its switch.
+    String taskId =
+        startTask(
+            "/rolled/_rollover",
+            "{\"mappings\": {\"properties\": {\"title\": {\"type\": \"text\", \"analyzer\":"
+                + " \"english\"}}}}");
+    assertError(
+        send("POST", "/rolled/_reshard", "{\"number_of_shards\": 4}"),
+        409,
+        "task_conflict_exception");
+    JsonNode task = awaitTask(taskId);
+
+    assertThat(task.has("error")).isFalse();
+    assertFields(task.get("task"), "{\"action\": \"rollover\", \"index\": \"rolled\"}");
+    assertFields(
+        task.get("progress"), "{\"phase\": \"done\", \"percent\": 100, \"total_shards\": 2}");
+    assertThat(countMatches("rolled", stemQuery)).isEqualTo(1);
+  }
+
+  @Test
+  void failedRolloverNamesTheDocumentAndKeepsTheMappings() throws Exception {
+    cluster.createIndex("aborted", TWO_SHARDS);
+    send("PUT", "/aborted/_doc/shirt?refresh=true", "{\"size\": \"large\"}").requireSuccess();
+
+    JsonNode task =
+        awaitTask(
+            startTask(
+                "/aborted/_rollover",
+                "{\"mappings\": {\"properties\": {\"size\": {\"type\": \"long\"}}}}"));
+
+    assertThat(task.at("/error/reason").asText()).contains("shirt", "size");
+    assertThat(countMatches("aborted", "{\"match\": {\"size\": \"large\"}}")).isEqualTo(1);
+    assertFields(
+        awaitTask(startTask("/aborted/_repair", null)).get("progress"),
+        "{\"repaired\": 0, \"unresolved\": 0}");
+  }
+}
