@@ -54,8 +54,7 @@ final class BucketTable {
       // Each report of a term is a copy, and every owner may report the same long term.
       int keyBytes = key instanceof BucketKey.TermKey term ? term.value().length : 0;
       context.reserveBytes(keyBytes + BYTES_PER_REPORTED_OBJECT * (1L + children.members().size()));
-      long count = getDocumentCount();
-      return new Bucket(key, count, count == 0 ? List.of() : children.buildPartials(ordinal));
+      return new Bucket(key, getDocumentCount(), children.buildPartials(ordinal));
     }
   }
 

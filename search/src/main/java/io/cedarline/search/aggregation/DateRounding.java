@@ -29,6 +29,10 @@ record DateRounding(
     String calendarInterval = options.findString("calendar_interval");
     String fixedInterval = options.findString("fixed_interval");
     long offsetMillis = parseOffset(options.getString("offset", "0"));
+    if (options.find("interval") != null) {
+      throw options.createError(
+          "does not support [interval]; use [calendar_interval] or [fixed_interval]");
+    }
     if (calendarInterval != null && fixedInterval == null) {
       CalendarUnit unit = parseUnit(calendarInterval, options);
       long usualMillis = unit.toTemporalUnit().getDuration().toMillis();

@@ -64,12 +64,29 @@ record HistogramAggregation(
     return bound == null ? defaultCode : rounding.findBucket(format.parseBound(bound));
   }
 
+  /** A histogram drops a bucket that starts below the minimum; a date histogram keeps it. */
+  private long findFirstAllowedCode(ValueFormat format) {
+    JsonNode minimum = hardBounds.minimum();
+    long code = findBucket(minimum, Long.MIN_VALUE, format);
+    boolean isDropped =
+        minimum != null
+            && rounding instanceof NumberRounding
+            && rounding.getStart(code) < format.parseBound(minimum);
+    return isDropped ? rounding.getNextBucket(code) : code;
+  }
+
+  /** A histogram keeps the bucket that contains the maximum; a date histogram drops it. */
+  private long findLastAllowedCode(ValueFormat format) {
+    long code = findBucket(hardBounds.maximum(), Long.MAX_VALUE, format);
+    return rounding instanceof DateRounding ? code - 1 : code;
+  }
+
   @Override
   public Aggregator createAggregator(CollectionContext context) {
     ValueSource source = new ValueSource(values, context);
     BucketTable buckets = new BucketTable(context, children);
-    long firstCode = findBucket(hardBounds.minimum(), Long.MIN_VALUE, source.getFormat());
-    long lastCode = findBucket(hardBounds.maximum(), Long.MAX_VALUE, source.getFormat());
+    long firstCode = findFirstAllowedCode(source.getFormat());
+    long lastCode = findLastAllowedCode(source.getFormat());
     return new Aggregator() {
       @Override
       public Leaf openLeaf(LeafReaderContext leaf) throws IOException {
@@ -126,8 +143,8 @@ record HistogramAggregation(
         Math.min(codes.getMin(), findBucket(extendedBounds.minimum(), Long.MAX_VALUE, format));
     long last =
         Math.max(codes.getMax(), findBucket(extendedBounds.maximum(), Long.MIN_VALUE, format));
-    first = Math.max(first, findBucket(hardBounds.minimum(), Long.MIN_VALUE, format));
-    last = Math.min(last, findBucket(hardBounds.maximum(), Long.MAX_VALUE, format));
+    first = Math.max(first, findFirstAllowedCode(format));
+    last = Math.min(last, findLastAllowedCode(format));
     for (long code = first; code <= last; code = rounding.getNextBucket(code)) {
       merged.computeIfAbsent(new LongKey(code), MergedBucket::new);
       if (merged.size() > AggregationLimits.MAX_BUCKETS) {

@@ -33,9 +33,7 @@ final class MergedBucket implements BucketOrder.Candidate {
             merged.computeIfAbsent(keyConverter.apply(bucket.key()), MergedBucket::new);
         target.documentCount += bucket.documentCount();
         target.excludedError += report.maxOmittedCount();
-        if (!bucket.children().isEmpty()) {
-          target.childResults.add(bucket.children());
-        }
+        target.childResults.add(bucket.children());
       }
     }
     return merged;

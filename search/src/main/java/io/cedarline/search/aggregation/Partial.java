@@ -69,7 +69,7 @@ sealed interface Partial {
     }
   }
 
-  /** {@code children} has one partial for each sub-aggregation, or none if the count is zero. */
+  /** {@code children} has one partial for each sub-aggregation. */
   record Bucket(BucketKey key, long documentCount, List<Partial> children) {
     static Bucket read(BinaryReader input, int depth) {
       return new Bucket(

@@ -67,7 +67,15 @@ record RangeAggregation(
   public Aggregator createAggregator(CollectionContext context) {
     ValueSource source = new ValueSource(values, context);
     BucketTable buckets = new BucketTable(context, children);
-    Bounds[] sortedBounds = resolveBounds(source.getFormat()).toArray(Bounds[]::new);
+    Bounds[] sortedBounds =
+        resolveBounds(source.getFormat()).stream()
+            .map(
+                bounds ->
+                    new Bounds(
+                        bounds.index(),
+                        source.roundToPrecision(bounds.from()),
+                        source.roundToPrecision(bounds.to())))
+            .toArray(Bounds[]::new);
     return new Aggregator() {
       @Override
       public Leaf openLeaf(LeafReaderContext leaf) throws IOException {

@@ -2,6 +2,7 @@ package io.cedarline.search.aggregation;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.search.mapping.FieldType;
+import io.cedarline.search.mapping.NumberFieldType;
 import io.cedarline.search.mapping.NumericFieldType;
 import java.io.IOException;
 import java.util.function.ToLongFunction;
@@ -52,6 +53,11 @@ final class ValueSource {
     JsonNode missing = options.missing();
     missingNumber =
         missing == null || format.getKind() == ValueKind.KEYWORD ? 0 : format.parseValue(missing);
+  }
+
+  /** Rounds {@code bound} as the field rounded its values, so that 0.1 equals a float's 0.1. */
+  double roundToPrecision(double bound) {
+    return field instanceof NumberFieldType number ? number.roundToPrecision(bound) : bound;
   }
 
   ValueFormat getFormat() {

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Merges mapping definitions into their canonical JSON: dotted names expanded, properties sorted
@@ -37,15 +38,26 @@ final class MappingNormalizer {
 
   private static final Map<String, String> DEFAULTS =
       Map.of(
-          "index", "true",
-          "doc_values", "true",
-          "store", "false",
-          "fielddata", "false",
-          "eager_global_ordinals", "false",
-          "term_vector", "no",
-          "similarity", "BM25",
-          "ignore_z_value", "true",
-          "format", DateFormat.DEFAULT.getPattern());
+          "index",
+          "true",
+          "coerce",
+          "true",
+          "ignore_malformed",
+          "false",
+          "store",
+          "false",
+          "fielddata",
+          "false",
+          "eager_global_ordinals",
+          "false",
+          "term_vector",
+          "no",
+          "similarity",
+          "BM25",
+          "ignore_z_value",
+          "true",
+          "format",
+          DateFormat.DEFAULT.getPattern());
 
   private final IndexSettings settings;
   private final ObjectNode root;
@@ -137,11 +149,14 @@ final class MappingNormalizer {
     ObjectNode parameters = Json.MAPPER.createObjectNode().put(TYPE, getType(update));
     update.forEachEntry(
         (key, value) -> {
-          if (!value.isNull() && !value.asText().equals(DEFAULTS.get(key))) {
+          if (!value.isNull() && !value.asText().equals(findDefault(getType(update), key))) {
             parameters.set(key, value.deepCopy());
           }
         });
     parameters.remove(FIELDS);
+    if (update.path("copy_to").isTextual()) {
+      parameters.putArray("copy_to").add(update.get("copy_to"));
+    }
     if (exists) {
       requireSameFixedParameters(path, target, parameters);
     }
@@ -154,6 +169,16 @@ final class MappingNormalizer {
       requireObject(update.get(FIELDS), "[fields] of field [" + path + "]");
       update.get(FIELDS).forEachEntry((name, value) -> mergeMultiField(path, target, name, value));
     }
+  }
+
+  private static @Nullable String findDefault(String type, String key) {
+    boolean isText = type.equals("text");
+    return switch (key) {
+      case "doc_values" -> Boolean.toString(!isText);
+      case "norms" -> Boolean.toString(isText);
+      case "index_options" -> isText ? "positions" : "docs";
+      default -> DEFAULTS.get(key);
+    };
   }
 
   private void mergeMultiField(String parentPath, ObjectNode parent, String name, JsonNode update) {

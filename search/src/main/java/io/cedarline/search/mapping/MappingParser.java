@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Turns the output of {@link MappingNormalizer} into {@link MappingNode}s. Immutable. */
 final class MappingParser {
@@ -69,15 +70,14 @@ final class MappingParser {
 
   private FieldType parseType(String path, JsonOptions parameters) {
     String typeName = parameters.requireString("type");
-    FieldType type =
-        switch (typeName) {
-          case "text" -> new TextFieldType(path, parameters, analyzers);
-          case "keyword" -> new KeywordFieldType(path, parameters, analyzers);
-          case "boolean" -> new BooleanFieldType(path, parameters);
-          case "date" -> new DateFieldType(path, parameters);
-          case "geo_point" -> new GeoPointFieldType(path, parameters);
-          default -> NumberFieldType.create(path, typeName, parameters);
-        };
+    FieldType type;
+    try {
+      type = createType(path, typeName, parameters);
+    } catch (CedarlineException e) {
+      throw e.getType().equals(ErrorType.MAPPER_PARSING)
+          ? e
+          : parameters.createError(e.getReason());
+    }
     if (type == null) {
       throw parameters.createError("unsupported type [" + typeName + "]");
     }
@@ -86,6 +86,17 @@ final class MappingParser {
     }
     validateNullValue(type, parameters);
     return type;
+  }
+
+  private @Nullable FieldType createType(String path, String typeName, JsonOptions parameters) {
+    return switch (typeName) {
+      case "text" -> new TextFieldType(path, parameters, analyzers);
+      case "keyword" -> new KeywordFieldType(path, parameters, analyzers);
+      case "boolean" -> new BooleanFieldType(path, parameters);
+      case "date" -> new DateFieldType(path, parameters);
+      case "geo_point" -> new GeoPointFieldType(path, parameters);
+      default -> NumberFieldType.create(path, typeName, parameters);
+    };
   }
 
   private static void validateNullValue(FieldType type, JsonOptions parameters) {

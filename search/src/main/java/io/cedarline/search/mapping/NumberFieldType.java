@@ -57,6 +57,13 @@ public final class NumberFieldType extends NumericFieldType {
     return encoding.decode(encoded);
   }
 
+  /** Returns the nearest float or half float if the field is one, otherwise {@code value}. */
+  public double roundToPrecision(double value) {
+    return encoding instanceof FloatingPoint && Double.isFinite(value)
+        ? decode(encoding.encode(BigDecimal.valueOf(value)))
+        : value;
+  }
+
   @Override
   public JsonNode formatSortValue(long encoded) {
     return encoding.format(encoded);

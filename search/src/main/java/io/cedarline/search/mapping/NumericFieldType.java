@@ -120,7 +120,7 @@ public abstract sealed class NumericFieldType extends FieldType
     try {
       long _ = encodeValue(value);
     } catch (CedarlineException e) {
-      if (!ignoresMalformed || value.isObject()) {
+      if (!ignoresMalformed) {
         throw e;
       }
     }

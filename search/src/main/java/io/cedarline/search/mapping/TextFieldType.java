@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Analysed text. It has no doc values. */
 public final class TextFieldType extends StringFieldType {
+  static final int DEFAULT_POSITION_GAP = 100;
+
   // No query reads offsets, so "offsets" indexes the same as "positions".
   private static final Map<String, IndexOptions> INDEX_OPTIONS =
       Map.of(
@@ -36,7 +38,7 @@ public final class TextFieldType extends StringFieldType {
     searchAnalyzer = analyzers.getAnalyzer(searchName);
     searchQuoteAnalyzer =
         analyzers.getAnalyzer(parameters.getString("search_quote_analyzer", searchName));
-    positionGap = parameters.getInt("position_increment_gap", 100, 0, 1_000_000);
+    positionGap = parameters.getInt("position_increment_gap", DEFAULT_POSITION_GAP, 0, 1_000_000);
     luceneType =
         createLuceneType(
             parameters.getChoice("index_options", "positions", INDEX_OPTIONS),
@@ -65,7 +67,7 @@ public final class TextFieldType extends StringFieldType {
   }
 
   /** Returns the positions left empty between two values of an array. */
-  public int getPositionGap() {
+  int getPositionGap() {
     return positionGap;
   }
 

@@ -7,6 +7,7 @@ import io.cedarline.server.document.BulkRoutes;
 import io.cedarline.server.document.GetRoutes;
 import io.cedarline.server.document.WriteRoutes;
 import io.cedarline.server.feed.FeedRoutes;
+import io.cedarline.server.index.AnalyzeRoutes;
 import io.cedarline.server.index.IndexChangeRoutes;
 import io.cedarline.server.index.IndexInfoRoutes;
 import io.cedarline.server.index.RefreshRoutes;
@@ -29,6 +30,7 @@ final class Routes {
     new GetRoutes(node.getDocuments()).register(router);
     new IndexChangeRoutes(node.getIndices()).register(router);
     new IndexInfoRoutes(node.getMetadata()).register(router);
+    new AnalyzeRoutes(node.getMetadata()).register(router);
     new RefreshRoutes(node.getMetadata(), node.getDocuments()).register(router);
     new NodeInfoRoutes(config.clusterName(), config.name(), node.getMetadata()).register(router);
     new HealthRoutes(config.clusterName(), node.getHealth()).register(router);

@@ -1,0 +1,76 @@
+package io.cedarline.search.aggregation;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.search.mapping.IndexSchema;
+import io.cedarline.search.mapping.TestSchemas;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.apache.lucene.index.DirectoryReader;
+import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.index.IndexWriter;
+import org.apache.lucene.index.IndexWriterConfig;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.NoMergePolicy;
+import org.apache.lucene.search.LeafCollector;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.store.ByteBuffersDirectory;
+
+/** Aggregates all documents of several nodes, each with several segments. Filters are terms. */
+final class TestNodes {
+  private record Node(IndexSchema schema, IndexReader reader) {}
+
+  private final List<Node> nodes = new ArrayList<>();
+
+  TestNodes addNode(IndexSchema schema, List<ObjectNode> sources) {
+    IndexWriterConfig config = new IndexWriterConfig().setMergePolicy(NoMergePolicy.INSTANCE);
+    config.setMaxBufferedDocs(2 + sources.size() / 3);
+    try (IndexWriter writer = new IndexWriter(new ByteBuffersDirectory(), config)) {
+      for (ObjectNode source : sources) {
+        writer.addDocument(schema.createLuceneFields(source));
+      }
+      nodes.add(new Node(schema, DirectoryReader.open(writer)));
+      return this;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  TestNodes addNode(String mappings, String... sources) {
+    return addNode(
+        TestSchemas.createSchema("{'properties': " + mappings + "}"),
+        Arrays.stream(sources).map(TestSchemas::parseJson).toList());
+  }
+
+  /** Returns the response as a client would parse it. */
+  ObjectNode aggregate(String request, boolean typedKeys) {
+    Aggregations aggregations = Aggregations.parse(TestSchemas.parseJson(request), 0);
+    List<byte[]> results = nodes.stream().map(node -> collect(aggregations, node)).toList();
+    return TestSchemas.parseJson(aggregations.render(results, typedKeys).toString());
+  }
+
+  private static byte[] collect(Aggregations aggregations, Node node) {
+    AggregationCollector collector =
+        aggregations.createCollector(node.schema(), query -> parseTermQuery(query, node.schema()));
+    try {
+      for (LeafReaderContext leaf : node.reader().leaves()) {
+        LeafCollector leafCollector = collector.getLeafCollector(leaf);
+        for (int doc = 0; doc < leaf.reader().maxDoc(); doc++) {
+          leafCollector.collect(doc);
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return collector.finish();
+  }
+
+  private static Query parseTermQuery(JsonNode query, IndexSchema schema) {
+    Map.Entry<String, JsonNode> term = query.get("term").properties().iterator().next();
+    return schema.findField(term.getKey()).createTermQuery(term.getValue(), 0);
+  }
+}

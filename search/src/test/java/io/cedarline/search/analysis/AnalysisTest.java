@@ -1,0 +1,91 @@
+package io.cedarline.search.analysis;
+
+import static io.cedarline.search.mapping.TestSchemas.createSchema;
+import static io.cedarline.search.mapping.TestSchemas.parseJson;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.search.mapping.AnalyzeRequest;
+import io.cedarline.search.mapping.IndexSchema;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class AnalysisTest {
+  private static final IndexSchema SCHEMA =
+      createSchema(
+          """
+          {'analysis': {
+            'char_filter': {'and': {'type': 'mapping', 'mappings': ['& => and']}},
+            'filter': {'bikes': {'type': 'synonym_graph', 'synonyms': ['Bikes => bicycle']}},
+            'analyzer': {'listing': {'char_filter': ['html_strip', 'and'], 'tokenizer': 'standard',
+                                     'filter': ['lowercase', 'porter_stem', 'bikes']}},
+            'normalizer': {'folded': {'filter': ['lowercase', 'asciifolding']}}}}
+          """,
+          """
+          {'properties': {'title': {'type': 'text', 'analyzer': 'listing'},
+                          'brand': {'type': 'keyword', 'normalizer': 'folded'}}}
+          """);
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          'analyzer': 'standard'   | The Wi-Fi 5G         | the,wi,fi,5g
+          'analyzer': 'simple'     | The Wi-Fi 5G         | the,wi,fi,g
+          'analyzer': 'stop'       | The red car          | red,car
+          'analyzer': 'english'    | The running shoes    | run,shoe
+          'analyzer': 'german'     | die Häuser           | haus
+          'analyzer': 'cjk'        | 東京都               | 東京,京都
+          'field': 'title'         | <b>BIKE</b> & lights | bicycl,and,light
+          'field': 'brand'         | Citroën DS           | citroen ds
+          'filter': ['edge_ngram'] | abc                  | a,ab
+          'filter': ['word_delimiter_graph']               | PowerShot500 | Power,Shot,500
+          'tokenizer': 'whitespace', 'filter': ['shingle'] | a b          | a,a b,b
+          'tokenizer': 'whitespace', 'filter': ['unique']  | a b a        | a,b
+          'tokenizer': {'type': 'ngram', 'min_gram': 2, 'token_chars': ['digit']} | a123 | 12,23
+          """)
+  void producesTokens(String selector, String text, String expectedTokens) {
+    JsonNode response =
+        AnalyzeRequest.execute(parseJson("{" + selector + ", 'text': '" + text + "'}"), SCHEMA);
+
+    assertThat(response.findValuesAsText("token")).containsExactly(expectedTokens.split(",", -1));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          'filter': {'f': {'type': 'synonym', 'synonyms_path': 'a.txt'}}   | synonyms_path
+          'filter': {'f': {'type': 'stop', 'stopwords_path': 'a.txt'}}     | stopwords_path
+          'filter': {'f': {'type': 'hunspell'}}                            | hunspell
+          'filter': {'f': {'type': 'ngram', 'max_gram': 9}}                | index.max_ngram_diff
+          'filter': {'f': {'type': 'edge_ngram', 'min_gram': 3}}           | min_gram
+          'filter': {'f': {'type': 'stemmer', 'language': 'klingon'}}      | klingon
+          'filter': {'f': {'type': 'synonym', 'synonyms': ['a => b => c']}} | a => b => c
+          'tokenizer': {'t': {'type': 'pattern', 'pattern': '('}}          | Unclosed group
+          'char_filter': {'c': {'type': 'pattern_replace', 'pattern': 'a', 'replacement': '$1'}} | replacement
+          'analyzer': {'a': {'tokenizer': 'absent'}}                       | absent
+          'normalizer': {'n': {'filter': ['shingle']}}                     | shingle
+          'analyser': {'a': {'type': 'simple'}}                            | analyser
+          """)
+  void namesTheInvalidComponent(String section, String expectedText) {
+    assertThatThrownBy(() -> createSchema("{'analysis': {" + section + "}}", "{}"))
+        .isInstanceOf(CedarlineException.class)
+        .hasMessageContaining(expectedText);
+  }
+
+  @Test
+  void limitsTokensOfAnalyzeRequest() {
+    assertThatThrownBy(
+            () ->
+                AnalyzeRequest.execute(parseJson("{'text': '" + "a ".repeat(10_001) + "'}"), null))
+        .hasMessageContaining("more than 10000 tokens");
+  }
+}

@@ -1,0 +1,132 @@
+package io.cedarline.search.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cedarline.common.codec.CorruptDataException;
+import io.cedarline.common.id.ShardId;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+class LuceneSearchIndexStoreTest extends SearchIndexStoreContract {
+  private static final ShardId CHILD = SHARD.getChildren().getFirst();
+  private static final SearchIndexId CHILD_ID = new SearchIndexId(CHILD, 1);
+
+  @Override
+  SearchIndexStore createStore() {
+    return new LuceneSearchIndexStore(directory.resolve("store"), LuceneOptions.DEFAULT);
+  }
+
+  private void commitDocuments(int count) {
+    try (SearchIndex index = store.open(ID)) {
+      upsertDocuments(index, 0, count);
+      index.commit(1, USER_DATA);
+    }
+  }
+
+  @Test
+  @Timeout(120)
+  void dropsSiblingDocumentsFromDisk() throws InterruptedException {
+    commitDocuments(1000);
+    store.fork(ID, CHILD);
+
+    try (SearchIndex index = store.open(CHILD_ID)) {
+      List<IndexedDocument> expected = scanAll(index);
+      index.dropDeletedDocuments();
+      while (holdsSiblingDocuments(index)) {
+        Thread.sleep(10);
+      }
+      index.commit(1, USER_DATA);
+      assertThat(scanAll(index)).containsExactlyInAnyOrderElementsOf(expected);
+    }
+    try (SearchIndex child = store.open(CHILD_ID);
+        SearchIndex parent = store.open(ID)) {
+      assertThat(holdsSiblingDocuments(child)).isFalse();
+      assertThat(holdsSiblingDocuments(parent)).isTrue();
+      assertThat(scanAll(parent)).hasSize(1000);
+    }
+  }
+
+  private static boolean holdsSiblingDocuments(SearchIndex index) {
+    SearchReader reader = index.refresh();
+    try {
+      return reader.holdsDocumentsOutside(CHILD.range());
+    } finally {
+      reader.release();
+    }
+  }
+
+  @Test
+  void forksConsistentCommitWhileAncestorCommits() {
+    commitDocuments(1);
+    CompletableFuture<Void> committer =
+        CompletableFuture.runAsync(
+            () -> {
+              try (SearchIndex index = store.open(ID)) {
+                for (int count = 2; count <= 40; count++) {
+                  upsertDocuments(index, 0, count);
+                  index.commit(count, USER_DATA);
+                }
+              }
+            });
+
+    do {
+      store.fork(ID, CHILD);
+      try (SearchIndex child = store.open(CHILD_ID)) {
+        long count = child.getCommittedLogIndex();
+        assertThat(scanAll(child))
+            .allMatch(document -> document.seqNo() == count + Long.parseLong(document.id()));
+      }
+    } while (!committer.isDone());
+    committer.join();
+  }
+
+  @Test
+  void removesLeftoversOfCrashAtStart() throws IOException {
+    commitDocuments(1);
+    Path root = directory.resolve("store");
+    for (String suffix : List.of(".staging", ".deleted")) {
+      CommitFiles.link(root.resolve(ID.toString()), root.resolve(CHILD_ID + suffix));
+    }
+
+    assertThat(createStore().list()).containsExactly(ID);
+    try (Stream<Path> paths = Files.list(root)) {
+      assertThat(paths).hasSize(1);
+    }
+  }
+
+  @Test
+  void reportsDamageToAnyFileAsCorruption() throws IOException {
+    commitDocuments(100);
+    List<Path> files;
+    try (Stream<Path> paths = Files.list(directory.resolve("store").resolve(ID.toString()))) {
+      files = paths.filter(path -> !path.endsWith("write.lock")).toList();
+    }
+
+    assertThat(files).hasSizeGreaterThan(2);
+    for (Path file : files) {
+      byte[] original = Files.readAllBytes(file);
+      for (int offset = 0; offset < original.length; offset += 1 + original.length / 200) {
+        byte[] damaged = original.clone();
+        damaged[offset] ^= 0x41;
+        Files.write(file, damaged);
+        assertThatThrownBy(this::openAndVerify, "%s at %d", file.getFileName(), offset)
+            .isInstanceOf(CorruptDataException.class);
+      }
+      Files.write(file, original);
+    }
+    openAndVerify();
+  }
+
+  private void openAndVerify() {
+    try (SearchIndex index = store.open(ID)) {
+      index.verifyChecksums();
+    }
+  }
+}

@@ -1,0 +1,57 @@
+package io.cedarline.server.index;
+
+import static io.cedarline.http.Method.GET;
+import static io.cedarline.http.Method.POST;
+
+import io.cedarline.cluster.metadata.MetadataClient;
+import io.cedarline.cluster.state.IndexMetadata;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.http.RestRequest;
+import io.cedarline.http.RestResponse;
+import io.cedarline.http.Route;
+import io.cedarline.http.Router;
+import io.cedarline.search.mapping.AnalyzeRequest;
+import io.cedarline.search.mapping.IndexSchema;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The {@code _analyze} endpoint. */
+public final class AnalyzeRoutes {
+  private final MetadataClient metadata;
+
+  public AnalyzeRoutes(MetadataClient metadata) {
+    this.metadata = metadata;
+  }
+
+  public void register(Router router) {
+    router.add(
+        Route.of(GET, POST)
+            .at("/_analyze", "/{index}/_analyze")
+            .withBody()
+            .handledBy(this::handleAnalyze));
+  }
+
+  private CompletableFuture<RestResponse> handleAnalyze(RestRequest request) {
+    if (request.findPathParameter("index") == null) {
+      return CompletableFuture.supplyAsync(() -> analyzeText(request, null), request.getExecutor());
+    }
+    return metadata
+        .resolve(IndexSelection.parse(request)::resolve)
+        .thenApplyAsync(indices -> analyzeText(request, getSchema(indices)), request.getExecutor());
+  }
+
+  private static IndexSchema getSchema(List<IndexMetadata> indices) {
+    if (indices.size() != 1) {
+      throw new CedarlineException(
+          ErrorType.ILLEGAL_ARGUMENT,
+          "[_analyze] needs exactly one index, found " + indices.size());
+    }
+    return IndexSchema.of(indices.getFirst().definition());
+  }
+
+  private static RestResponse analyzeText(RestRequest request, @Nullable IndexSchema schema) {
+    return RestResponse.ofJson(200, AnalyzeRequest.execute(request.parseJsonBody(), schema));
+  }
+}
