@@ -1,0 +1,187 @@
+package io.cedarline.cluster.feed;
+
+import static io.cedarline.cluster.simulation.SimulatedCluster.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cedarline.cluster.ClusterNode;
+import io.cedarline.cluster.feed.ConsumerStatus.State;
+import io.cedarline.cluster.simulation.SimulatedCluster;
+import io.cedarline.cluster.simulation.SimulatedNode;
+import io.cedarline.cluster.simulation.TestDocuments;
+import io.cedarline.cluster.state.ShardRoute;
+import io.cedarline.cluster.state.Task;
+import io.cedarline.common.id.HashRange;
+import io.cedarline.common.id.RangePositions;
+import io.cedarline.common.id.ShardId;
+import io.cedarline.feed.SinkConfig;
+import io.cedarline.feed.pull.PullRequest;
+import io.cedarline.feed.pull.PullResult;
+import io.cedarline.shard.event.Origin;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** The feed on whole simulated nodes, with real consensus, metadata and routing. */
+class FeedServiceTest {
+  private static final Duration SETTLE_DURATION = Duration.ofSeconds(5);
+  private static final String INDEX = "listings";
+
+  private SimulatedCluster cluster;
+  private int writeCount;
+
+  private void startCluster(int nodeCount, String indexSettings) {
+    cluster = SimulatedCluster.start(1, nodeCount);
+    cluster.createIndex(INDEX, "{\"settings\":{" + indexSettings + "}}");
+  }
+
+  private FeedService getFeed() {
+    return cluster.getAnyProcess().getFeed();
+  }
+
+  private static ConsumerSpec createPushSpec(String name, Origin origin) {
+    SinkConfig sink = new SinkConfig("http://127.0.0.1", name);
+    return new ConsumerSpec(name, INDEX, List.of(origin), false, false, sink);
+  }
+
+  private void createPushConsumer(String name, Origin origin) {
+    cluster.await(getFeed().createConsumer(createPushSpec(name, origin), TIMEOUT));
+  }
+
+  private void writeDocuments(int count) {
+    ClusterNode node = cluster.getAnyProcess();
+    for (int i = 0; i < count; i++) {
+      String id = "L" + writeCount++;
+      CompletableFuture<Integer> status =
+          TestDocuments.write(node, TestDocuments.createIndexItem(INDEX, id, "{}", null))
+              .thenApply(TestDocuments::getStatus);
+      assertThat(cluster.await(status)).isEqualTo(200);
+    }
+  }
+
+  private List<JsonNode> awaitTopicEvents(String topic) {
+    cluster.runFor(SETTLE_DURATION);
+    return cluster.getSink().getTopic(topic).getEvents();
+  }
+
+  private void reshardIndex(int shardCount) {
+    Task task =
+        cluster.await(cluster.getAnyProcess().getTasks().startReshard(INDEX, shardCount, TIMEOUT));
+    assertThat(cluster.await(cluster.getAnyProcess().getTasks().awaitTask(task.id(), TIMEOUT)))
+        .matches(Task::isCompleted);
+  }
+
+  private List<ShardRoute> getRoutes() {
+    return cluster.getState().getRoutes(cluster.getState().indices().get(INDEX).uuid());
+  }
+
+  @Test
+  void creationFinishesWhenItsCoordinatorDiesAfterTheMetadataCommit() {
+    startCluster(3, "\"number_of_shards\":4");
+    SimulatedNode metadataLeader = cluster.awaitLeader(ShardId.METADATA);
+    SimulatedNode coordinator =
+        cluster.getNodes().stream()
+            .filter(node -> !node.equals(metadataLeader))
+            .findFirst()
+            .orElseThrow();
+    CompletableFuture<Void> creation =
+        coordinator
+            .getProcess()
+            .getFeed()
+            .createConsumer(createPushSpec("pricing", Origin.CLIENT), TIMEOUT);
+    cluster
+        .getScheduler()
+        .runUntil(
+            () -> !metadataLeader.getProcess().getMetadata().getState().consumers().isEmpty());
+    coordinator.kill();
+    cluster.runFor(SETTLE_DURATION);
+
+    assertThat(creation).isNotDone();
+    assertThat(cluster.await(getFeed().getStatus("pricing")).state()).isEqualTo(State.RUNNING);
+    writeDocuments(20);
+    assertThat(awaitTopicEvents("pricing")).hasSize(20);
+  }
+
+  @Test
+  void creationIsNotConfirmedWhileAShardIsDown() {
+    startCluster(3, "\"number_of_shards\":3,\"number_of_replicas\":0");
+    SimulatedNode victim = cluster.awaitLeader(getRoutes().getFirst().shardId());
+    victim.kill();
+    ConsumerSpec spec = createPushSpec("pricing", Origin.CLIENT);
+    assertThatThrownBy(() -> cluster.await(getFeed().createConsumer(spec, SETTLE_DURATION)))
+        .hasMessageContaining("not yet logged by every shard");
+    assertThat(cluster.await(getFeed().getStatus("pricing")).lag()).isNull();
+
+    victim.start();
+    cluster.awaitStartup();
+    createPushConsumer("pricing", Origin.CLIENT);
+    writeDocuments(20);
+    assertThat(awaitTopicEvents("pricing")).hasSize(20);
+  }
+
+  @Test
+  void commitSurvivesTheLossOfPowerOnAllNodesAndASplit() {
+    startCluster(3, "\"number_of_shards\":2,\"feed.retention_bytes\":\"0b\"");
+    ConsumerSpec spec =
+        new ConsumerSpec("audit", INDEX, List.of(Origin.CLIENT), false, false, null);
+    cluster.await(getFeed().createConsumer(spec, TIMEOUT));
+    writeDocuments(50);
+    PullResult first = cluster.await(getFeed().readEvents("audit", createRead(20)));
+    reshardIndex(4);
+    cluster.await(getFeed().commitCursor("audit", first.cursor(), TIMEOUT));
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.awaitStartup();
+    writeDocuments(10);
+    cluster.runFor(SETTLE_DURATION);
+
+    PullResult rest = cluster.await(getFeed().readEvents("audit", createRead(1000)));
+    assertThat(rest.events()).hasSize(40).doesNotContainAnyElementsOf(first.events());
+  }
+
+  private static PullRequest createRead(int maxEventCount) {
+    return new PullRequest(null, null, maxEventCount, Duration.ZERO);
+  }
+
+  @Test
+  void laggingConsumerGetsEachSplitMarkerOnceAndDefaultConsumersGetNone() {
+    startCluster(3, "\"number_of_shards\":2,\"feed.retention_bytes\":\"0b\"");
+    writeDocuments(30);
+    createPushConsumer("pricing", Origin.CLIENT);
+    createPushConsumer("mirror", Origin.RESHARD);
+    cluster.getSink().getTopic("mirror").setReachable(false);
+    reshardIndex(4);
+    reshardIndex(8);
+    cluster.getSink().getTopic("mirror").setReachable(true);
+
+    List<JsonNode> events = awaitTopicEvents("mirror");
+    assertThat(events)
+        .filteredOn(event -> event.get("op").asText().equals("marker"))
+        .hasSize(2 + 4);
+    assertThat(events).filteredOn(event -> event.get("op").asText().equals("copy")).hasSize(2 * 30);
+    assertThat(events).extracting(event -> event.get("event_id")).doesNotHaveDuplicates();
+    assertThat(awaitTopicEvents("pricing")).isEmpty();
+  }
+
+  @Test
+  void sinkBelowTheTrimFloorFailsTheConsumer() {
+    startCluster(3, "\"number_of_shards\":1,\"feed.retention_bytes\":\"0b\"");
+    createPushConsumer("pricing", Origin.CLIENT);
+    writeDocuments(30);
+    cluster.runFor(Duration.ofMinutes(1));
+    cluster
+        .getSink()
+        .getTopic("pricing")
+        .restore(
+            cluster.getState().consumers().get("pricing").toFeedId(),
+            RangePositions.of(HashRange.ALL, 1));
+    writeDocuments(1);
+
+    assertThat(awaitTopicEvents("pricing")).isEmpty();
+    ConsumerStatus status = cluster.await(getFeed().getStatus("pricing"));
+    assertThat(status.state()).isEqualTo(State.FAILED);
+    assertThat(status.lastError()).contains("retains events only from");
+  }
+}
