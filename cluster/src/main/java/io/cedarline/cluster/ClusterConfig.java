@@ -1,5 +1,6 @@
 package io.cedarline.cluster;
 
+import io.cedarline.cluster.placement.PlacementSettings;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.replication.ReplicationSettings;
 import io.cedarline.shard.ShardOptions;
@@ -29,6 +30,7 @@ public record ClusterConfig(
     Path dataDirectory,
     ReplicationSettings replication,
     ShardOptions shards,
+    PlacementSettings placement,
     long maxInFlightWriteBytes) {
 
   public ClusterConfig {

@@ -19,6 +19,7 @@ import io.cedarline.cluster.metadata.MetadataClient;
 import io.cedarline.cluster.metadata.MetadataGroup;
 import io.cedarline.cluster.metadata.NodeReport;
 import io.cedarline.cluster.metadata.RoutedMetadataClient;
+import io.cedarline.cluster.placement.PlacementService;
 import io.cedarline.cluster.routing.LeaderDirectory;
 import io.cedarline.cluster.routing.LeaderEndpoint;
 import io.cedarline.cluster.routing.RetryingShardRouter;
@@ -67,6 +68,7 @@ public final class ClusterNode {
   private final DocumentCoordinator documents;
   private final HealthService health;
   private final TaskService tasks;
+  private final PlacementService placement;
   private final FeedService feed;
   private final SearchService search;
 
@@ -139,6 +141,9 @@ public final class ClusterNode {
     search = new SearchService(runtime, transport, metadata, shards::acquireViews);
     tasks = new TaskService(clock, timers, editor);
     metadataGroup.addController(new TaskController(clock, controlLoop, metadata, router));
+    placement =
+        new PlacementService(clock, transport, metadata, replication, shards, config.placement());
+    metadataGroup.addController(placement.getController());
   }
 
   /**
@@ -214,6 +219,10 @@ public final class ClusterNode {
 
   public HealthService getHealth() {
     return health;
+  }
+
+  public PlacementService getPlacement() {
+    return placement;
   }
 
   public TaskService getTasks() {

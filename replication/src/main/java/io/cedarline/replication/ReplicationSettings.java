@@ -10,6 +10,13 @@ import io.cedarline.raft.RaftConfig;
  */
 public record ReplicationSettings(int loopCount, RaftConfig raft, long copyBytesPerSecond) {
 
+  /** At a lower rate, the chunk requests of concurrent copies would time out. */
+  public static final long MIN_COPY_BYTES_PER_SECOND = 2 << 20;
+
+  public ReplicationSettings withCopyRate(long bytesPerSecond) {
+    return new ReplicationSettings(loopCount, raft, bytesPerSecond);
+  }
+
   public static ReplicationSettings createDefault(int processorCount) {
     return new ReplicationSettings(
         Math.clamp(processorCount / 2, 1, 8), RaftConfig.DEFAULT, 100L << 20);

@@ -2,13 +2,11 @@ package io.cedarline.cli.cluster;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.cli.support.ApiClient;
-import io.cedarline.cli.support.ApiResponse;
 import io.cedarline.cli.support.ConnectionOptions;
 import io.cedarline.cli.support.ProgressBar;
 import io.cedarline.common.json.Json;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -28,8 +26,6 @@ import picocli.CommandLine.Spec;
     })
 public final class ReshardCommand implements Callable<Integer> {
   private static final int FULL_PERCENT = 100;
-  private static final int MAX_CONSECUTIVE_FAILURE_COUNT = 60;
-  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
   @Spec private CommandSpec command;
   @Mixin private ConnectionOptions connection;
@@ -65,38 +61,19 @@ public final class ReshardCommand implements Callable<Integer> {
 
   private JsonNode followTask(ApiClient client, String taskId)
       throws IOException, InterruptedException {
+    String path =
+        "/_tasks/" + ApiClient.encodeComponent(taskId) + "?wait_for_completion=true&timeout=500ms";
     try (ProgressBar bar =
         new ProgressBar(command.commandLine().getErr(), "reshard", FULL_PERCENT)) {
       int shownPercent = 0;
       JsonNode task;
       do {
-        task = pollTask(client, taskId).requireSuccess();
+        task = client.getWithRetries(path).requireSuccess();
         int percent = Math.max(shownPercent, task.path("progress").path("percent").asInt());
         bar.advance(percent - shownPercent);
         shownPercent = percent;
       } while (!task.path("completed").asBoolean());
       return task;
-    }
-  }
-
-  /** The task survives the loss of any node, so a failed poll is repeated. */
-  private static ApiResponse pollTask(ApiClient client, String taskId)
-      throws IOException, InterruptedException {
-    String path =
-        "/_tasks/" + ApiClient.encodeComponent(taskId) + "?wait_for_completion=true&timeout=500ms";
-    for (int failureCount = 1; ; failureCount++) {
-      boolean lastAttempt = failureCount == MAX_CONSECUTIVE_FAILURE_COUNT;
-      try {
-        ApiResponse response = client.get(path);
-        if (response.status() < 500 || lastAttempt) {
-          return response;
-        }
-      } catch (IOException e) {
-        if (lastAttempt) {
-          throw e;
-        }
-      }
-      Thread.sleep(RETRY_DELAY);
     }
   }
 }

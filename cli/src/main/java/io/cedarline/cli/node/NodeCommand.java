@@ -6,5 +6,10 @@ import picocli.CommandLine.Command;
 @Command(
     name = "node",
     description = "Runs or administers one node.",
-    subcommands = {NodeStartCommand.class})
+    subcommands = {
+      NodeStartCommand.class,
+      NodeDrainCommand.class,
+      NodeRemoveCommand.class,
+      NodeTrustDiskCommand.class
+    })
 public final class NodeCommand {}

@@ -3,6 +3,7 @@ package io.cedarline.cli.node;
 import io.cedarline.cli.support.ByteSizeConverter;
 import io.cedarline.cluster.transport.HostAndPort;
 import io.cedarline.common.id.NodeId;
+import io.cedarline.common.runtime.TimeValues;
 import io.cedarline.server.node.NodeConfig;
 import java.nio.file.Path;
 import java.util.Map;
@@ -85,6 +86,21 @@ final class NodeOptions {
               + " Default: a directory in /dev/shm.")
   private @Nullable Path runtimeDirectory;
 
+  @Option(
+      names = "--dead-node-timeout",
+      paramLabel = "TIME",
+      defaultValue = "60s",
+      description = "How long a node may be silent before its replicas are rebuilt on others.")
+  private String deadNodeTimeout;
+
+  @Option(
+      names = "--copy-rate",
+      paramLabel = "SIZE",
+      defaultValue = "100mb",
+      converter = ByteSizeConverter.class,
+      description = "The bytes per second at which this node serves replica copies.")
+  private long copyBytesPerSecond;
+
   NodeConfig createConfig() {
     if (dataDirectory == null) {
       throw new IllegalArgumentException(
@@ -112,6 +128,8 @@ final class NodeOptions {
         seedAddresses,
         zone,
         Objects.requireNonNullElse(nativeMemoryBytes, defaultNativeBytes),
+        TimeValues.parse("dead-node-timeout", deadNodeTimeout),
+        copyBytesPerSecond,
         listen.insecure);
   }
 }

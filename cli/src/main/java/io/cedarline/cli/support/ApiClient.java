@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ApiClient {
   private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(60);
+  private static final int MAX_GET_ATTEMPT_COUNT = 60;
+  private static final Duration GET_RETRY_DELAY = Duration.ofSeconds(1);
   private static final HttpClient HTTP_CLIENT =
       HttpClient.newBuilder()
           .version(HttpClient.Version.HTTP_1_1)
@@ -55,6 +57,24 @@ public final class ApiClient {
 
   public ApiResponse get(String path) throws IOException {
     return send("GET", path, null);
+  }
+
+  /** Repeats a GET through node failures and 5xx responses, to follow work that survives them. */
+  public ApiResponse getWithRetries(String path) throws IOException, InterruptedException {
+    for (int attempt = 1; ; attempt++) {
+      boolean lastAttempt = attempt == MAX_GET_ATTEMPT_COUNT;
+      try {
+        ApiResponse response = get(path);
+        if (response.status() < 500 || lastAttempt) {
+          return response;
+        }
+      } catch (IOException e) {
+        if (lastAttempt) {
+          throw e;
+        }
+      }
+      Thread.sleep(GET_RETRY_DELAY);
+    }
   }
 
   public ApiResponse send(String method, String path, @Nullable String json) throws IOException {

@@ -7,6 +7,7 @@ import io.cedarline.cluster.ClusterConfig;
 import io.cedarline.cluster.ClusterNode;
 import io.cedarline.cluster.health.ClusterHealth;
 import io.cedarline.cluster.health.HealthStatus;
+import io.cedarline.cluster.placement.PlacementSettings;
 import io.cedarline.cluster.state.ClusterState;
 import io.cedarline.cluster.state.IndexMetadata;
 import io.cedarline.common.error.ErrorType;
@@ -35,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  * the metadata voters. Methods that wait run the scheduler. The test's thread owns an instance.
  */
 public final class SimulatedCluster {
+  public static final Duration DEAD_NODE_TIMEOUT = Duration.ofSeconds(60);
   public static final Duration TIMEOUT = Duration.ofSeconds(60);
 
   /** The settings that all nodes share. */
@@ -99,6 +101,7 @@ public final class SimulatedCluster {
             SimulatedNode.DATA_DIRECTORY,
             options.replication,
             options.shards,
+            PlacementSettings.createForSeeds(DEAD_NODE_TIMEOUT, options.seedCount),
             options.maxInFlightWriteBytes);
     SimulatedNode node = new SimulatedNode(this, new NodeId(name), config);
     nodes.add(node);

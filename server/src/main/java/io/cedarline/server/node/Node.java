@@ -3,6 +3,7 @@ package io.cedarline.server.node;
 import io.cedarline.cluster.ClusterConfig;
 import io.cedarline.cluster.ClusterNode;
 import io.cedarline.cluster.NodePorts;
+import io.cedarline.cluster.placement.PlacementSettings;
 import io.cedarline.cluster.transport.HostAndPort;
 import io.cedarline.cluster.transport.NettyTransport;
 import io.cedarline.cluster.transport.TransportConfig;
@@ -89,8 +90,10 @@ public final class Node implements AutoCloseable {
         config.zone(),
         config.seeds(),
         config.dataDirectory(),
-        ReplicationSettings.createDefault(runtime.getProcessorCount()),
+        ReplicationSettings.createDefault(runtime.getProcessorCount())
+            .withCopyRate(config.copyBytesPerSecond()),
         ShardOptions.DEFAULT,
+        PlacementSettings.createForSeeds(config.deadNodeTimeout(), config.seeds().size()),
         getHeapBytes() / 8);
   }
 

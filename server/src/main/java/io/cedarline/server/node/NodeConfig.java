@@ -2,7 +2,9 @@ package io.cedarline.server.node;
 
 import io.cedarline.cluster.transport.HostAndPort;
 import io.cedarline.common.id.NodeId;
+import io.cedarline.replication.ReplicationSettings;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.SortedMap;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,8 @@ public record NodeConfig(
     SortedMap<NodeId, String> seeds,
     @Nullable String zone,
     long nativeMemoryBytes,
+    Duration deadNodeTimeout,
+    long copyBytesPerSecond,
     boolean insecure) {
   public static final long MIN_NATIVE_MEMORY_BYTES = 32 << 20;
 
@@ -50,6 +54,12 @@ public record NodeConfig(
     if (nativeMemoryBytes < MIN_NATIVE_MEMORY_BYTES) {
       throw new IllegalArgumentException(
           "[native-memory] must be at least " + (MIN_NATIVE_MEMORY_BYTES >> 20) + "mb");
+    }
+    if (copyBytesPerSecond < ReplicationSettings.MIN_COPY_BYTES_PER_SECOND) {
+      throw new IllegalArgumentException(
+          "[copy-rate] must be at least "
+              + (ReplicationSettings.MIN_COPY_BYTES_PER_SECOND >> 20)
+              + "mb");
     }
     dataDirectory = dataDirectory.toAbsolutePath().normalize();
     if (runtimeDirectory != null

@@ -17,6 +17,7 @@ import io.cedarline.server.monitoring.NodeInfoRoutes;
 import io.cedarline.server.operations.AliasRoutes;
 import io.cedarline.server.operations.BootstrapRoutes;
 import io.cedarline.server.operations.TaskRoutes;
+import io.cedarline.server.placement.NodeRoutes;
 import io.cedarline.server.search.SearchRoutes;
 
 /** Lists every group of endpoints that a node serves. */
@@ -39,6 +40,7 @@ final class Routes {
     new FeedRoutes(node.getFeed()).register(router);
     new AliasRoutes(node.getIndices(), node.getMetadata()).register(router);
     new TaskRoutes(node.getTasks()).register(router);
+    new NodeRoutes(node.getPlacement()).register(router);
     new BootstrapRoutes(node).register(router);
     return router;
   }

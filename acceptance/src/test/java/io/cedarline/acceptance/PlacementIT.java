@@ -1,0 +1,86 @@
+package io.cedarline.acceptance;
+
+import static io.cedarline.acceptance.fixture.ApiAssertions.assertError;
+import static io.cedarline.acceptance.fixture.ApiAssertions.assertStatus;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cedarline.acceptance.fixture.Polling;
+import io.cedarline.acceptance.fixture.RecordedWrites;
+import io.cedarline.acceptance.fixture.TestCluster;
+import io.cedarline.cli.Main;
+import io.cedarline.cli.launcher.ManagedProcess;
+import io.cedarline.cli.support.ApiClient;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Replicas move between real processes while writes continue and the sink is down. */
+class PlacementIT {
+  @RegisterExtension static final TestCluster cluster = new TestCluster(6);
+
+  private static List<String> listReplicaNodes() throws IOException {
+    return cluster
+        .getClient()
+        .get("/_cat/shards/items?format=json")
+        .requireSuccess()
+        .findValuesAsText("node");
+  }
+
+  private static int runNodeCommand(
+      String command, ManagedProcess node, ManagedProcess coordinator) {
+    return Main.createCommandLine()
+        .execute("node", command, node.getName(), "--url", coordinator.getUrl().toString());
+  }
+
+  @Test
+  void sinkGetsEverythingOnceAfterAllReplicasWereReplacedAndSplitTwice() throws Exception {
+    RecordedWrites writes = new RecordedWrites(cluster, "items", 1);
+    writes.writeDocuments(50);
+    cluster.getQueue().kill();
+    writes.writeDocuments(200);
+    List<String> originalNames = listReplicaNodes();
+    List<ManagedProcess> originals =
+        cluster.getNodes().stream().filter(node -> originalNames.contains(node.getName())).toList();
+    ManagedProcess coordinator =
+        cluster.getNodes().stream()
+            .filter(node -> !originals.contains(node))
+            .findFirst()
+            .orElseThrow();
+    ApiClient client = coordinator.getClient();
+
+    for (ManagedProcess node : originals.subList(0, 2)) {
+      CompletableFuture<Integer> drain =
+          CompletableFuture.supplyAsync(() -> runNodeCommand("drain", node, coordinator));
+      writes.writeUntil("node " + node.getName() + " is drained", drain::isDone);
+      assertThat(drain.get()).isZero();
+      node.kill();
+      Polling.waitUntil(
+          "the node is removed", () -> runNodeCommand("remove", node, coordinator) == 0);
+    }
+    originals.getLast().kill();
+    writes.writeUntil(
+        "the dead node is replaced",
+        () -> listReplicaNodes().stream().noneMatch(originalNames::contains));
+    cluster.awaitGreen();
+
+    String task =
+        client
+            .send("POST", "/items/_reshard", "{\"number_of_shards\":4}")
+            .requireSuccess()
+            .path("task")
+            .asText();
+    writes.writeUntil(
+        "the shard has split twice",
+        () -> client.get("/_tasks/" + task).requireSuccess().path("completed").asBoolean());
+    cluster.restart(List.of(cluster.getQueue()));
+    writes.checkTopicAndDocuments();
+
+    assertError(
+        client.send("POST", "/_nodes/" + coordinator.getName() + "/_drain", null),
+        409,
+        "node_in_use_exception");
+    assertStatus(client.send("POST", "/_nodes/unknown/_drain", null), 404);
+  }
+}

@@ -1,0 +1,18 @@
+package io.cedarline.cli.node;
+
+import io.cedarline.cli.support.ApiClient;
+import io.cedarline.cli.support.ConnectionOptions;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** The node that a command administers and the cluster to ask, as a picocli mixin. */
+final class NodeTarget {
+  @Mixin ConnectionOptions connection;
+
+  @Parameters(paramLabel = "NODE", description = "The node's name.")
+  String name;
+
+  String getPath() {
+    return "/_nodes/" + ApiClient.encodeComponent(name);
+  }
+}

@@ -1,0 +1,102 @@
+package io.cedarline.cluster.placement;
+
+import io.cedarline.cluster.metadata.ClusterController;
+import io.cedarline.cluster.metadata.MetadataClient;
+import io.cedarline.common.codec.Codec;
+import io.cedarline.common.codec.Empty;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.id.NodeId;
+import io.cedarline.common.id.ShardId;
+import io.cedarline.common.runtime.Clock;
+import io.cedarline.common.runtime.Futures;
+import io.cedarline.common.transport.Lane;
+import io.cedarline.common.transport.Rpc;
+import io.cedarline.common.transport.Transport;
+import io.cedarline.common.transport.TransportException;
+import io.cedarline.replication.ReplicationHost;
+import io.cedarline.shard.LocalShards;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The operator's actions on nodes, and this node's part in placement. Thread-safe. */
+public final class PlacementService {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PlacementService.class);
+  private static final ErrorType NODE_UNREACHABLE =
+      new ErrorType(503, "node_not_connected_exception");
+  private static final Rpc<Empty, List<ShardId>> TRUST_DISK =
+      new Rpc<>(
+          "placement/trust-disk",
+          Lane.CONTROL,
+          Empty.CODEC,
+          new Codec<>(ShardId::write, ShardId::read).toListCodec());
+
+  private final Transport transport;
+  private final MetadataClient metadata;
+  private final ClusterController controller;
+
+  public PlacementService(
+      Clock clock,
+      Transport transport,
+      MetadataClient metadata,
+      ReplicationHost replication,
+      LocalShards shards,
+      PlacementSettings settings) {
+    this.transport = transport;
+    this.metadata = metadata;
+    PlacementAgent agent = new PlacementAgent(transport, replication, shards);
+    agent.registerHandlers();
+    controller = new PlacementController(clock, settings, agent::sendAction);
+    metadata.registerCommand(NodeCommands.SetDraining.class);
+    metadata.registerCommand(NodeCommands.RemoveNode.class);
+    transport.register(
+        TRUST_DISK,
+        (_, _) -> {
+          LOGGER.warn("an operator has declared that this node's disk is current");
+          return replication.trustDisk();
+        });
+  }
+
+  /** Returns the controller to run while this node leads the metadata group. */
+  public ClusterController getController() {
+    return controller;
+  }
+
+  public CompletableFuture<DrainStatus> setDraining(
+      NodeId node, boolean draining, Duration timeout) {
+    return metadata
+        .submit(new NodeCommands.SetDraining(node, draining), timeout)
+        .thenApply(state -> DrainStatus.of(state, node));
+  }
+
+  public CompletableFuture<DrainStatus> getDrainStatus(NodeId node, Duration timeout) {
+    return metadata.readLatestState(timeout).thenApply(state -> DrainStatus.of(state, node));
+  }
+
+  public CompletableFuture<Void> removeNode(NodeId node, Duration timeout) {
+    return metadata.submit(new NodeCommands.RemoveNode(node), timeout).thenAccept(_ -> {});
+  }
+
+  /**
+   * Clears the suspect flag of every replica on {@code node}, and yields their groups. It needs no
+   * metadata leader, because the metadata group itself may be waiting.
+   */
+  public CompletableFuture<List<ShardId>> trustDisk(NodeId node, Duration timeout) {
+    if (!node.equals(transport.getLocalNode())) {
+      NodeCommands.requireNode(metadata.getState(), node);
+    }
+    return transport
+        .request(node, TRUST_DISK, Empty.INSTANCE, timeout)
+        .exceptionallyCompose(
+            failure ->
+                CompletableFuture.failedFuture(
+                    Futures.unwrap(failure) instanceof TransportException cause
+                        ? new CedarlineException(
+                            NODE_UNREACHABLE,
+                            "node [" + node + "] did not answer: " + cause.getMessage())
+                        : failure));
+  }
+}

@@ -1,0 +1,86 @@
+package io.cedarline.server.placement;
+
+import static io.cedarline.http.Method.DELETE;
+import static io.cedarline.http.Method.GET;
+import static io.cedarline.http.Method.POST;
+import static io.cedarline.server.index.IndexChangeRoutes.TIMEOUT_PARAMETERS;
+import static io.cedarline.server.index.IndexChangeRoutes.parseTimeout;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.cluster.placement.DrainStatus;
+import io.cedarline.cluster.placement.PlacementService;
+import io.cedarline.common.id.NodeId;
+import io.cedarline.common.id.ShardId;
+import io.cedarline.common.json.Json;
+import io.cedarline.http.Method;
+import io.cedarline.http.RestResponse;
+import io.cedarline.http.Route;
+import io.cedarline.http.Router;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+
+/** Drains and removes nodes, and overrides the suspicion of a disk. */
+public record NodeRoutes(PlacementService placement) {
+  private static final String NODE_PATH = "/_nodes/{node}";
+  private static final String DRAIN_PATH = NODE_PATH + "/_drain";
+
+  public void register(Router router) {
+    router.add(
+        createRoute(
+            POST,
+            DRAIN_PATH,
+            (node, timeout) -> placement.setDraining(node, true, timeout),
+            NodeRoutes::renderDrain));
+    router.add(
+        createRoute(
+            DELETE,
+            DRAIN_PATH,
+            (node, timeout) -> placement.setDraining(node, false, timeout),
+            NodeRoutes::renderDrain));
+    router.add(createRoute(GET, DRAIN_PATH, placement::getDrainStatus, NodeRoutes::renderDrain));
+    router.add(createRoute(DELETE, NODE_PATH, placement::removeNode, _ -> createAcknowledgement()));
+    router.add(
+        createRoute(
+            POST, NODE_PATH + "/_trust_disk", placement::trustDisk, NodeRoutes::renderTrusted));
+  }
+
+  private static <T> Route createRoute(
+      Method method,
+      String path,
+      BiFunction<NodeId, Duration, CompletableFuture<T>> action,
+      Function<T, ObjectNode> renderer) {
+    return Route.of(method)
+        .at(path)
+        .withParameters(TIMEOUT_PARAMETERS)
+        .handledBy(
+            request ->
+                action
+                    .apply(new NodeId(request.getPathParameter("node")), parseTimeout(request))
+                    .thenApply(result -> RestResponse.ofJson(200, renderer.apply(result))));
+  }
+
+  private static ObjectNode createAcknowledgement() {
+    return Json.MAPPER.createObjectNode().put("acknowledged", true);
+  }
+
+  private static ObjectNode renderDrain(DrainStatus status) {
+    return Json.MAPPER
+        .createObjectNode()
+        .put("node", status.node().name())
+        .put("draining", status.draining())
+        .put("replicas", status.replicaCount())
+        .put("completed", status.isCompleted());
+  }
+
+  private static ObjectNode renderTrusted(List<ShardId> groups) {
+    ObjectNode body = createAcknowledgement();
+    ArrayNode trusted = body.putArray("trusted");
+    groups.forEach(
+        group -> trusted.add(group.equals(ShardId.METADATA) ? "metadata" : group.toString()));
+    return body;
+  }
+}
