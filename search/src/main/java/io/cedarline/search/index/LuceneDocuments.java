@@ -2,6 +2,7 @@ package io.cedarline.search.index;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.json.Json;
@@ -18,16 +19,17 @@ import org.apache.lucene.index.IndexableField;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.util.BytesRef;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Builds Lucene documents with the layout that {@link MetadataFields} describes. */
 final class LuceneDocuments {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LuceneDocuments.class);
+
   private LuceneDocuments() {}
 
   static List<IndexableField> create(IndexSchema schema, IndexedDocument document, byte[] source) {
-    List<IndexableField> fields =
-        new ArrayList<>(
-            schema.createLuceneFields(
-                Json.parseObject(source, ErrorType.MAPPER_PARSING, "source")));
+    List<IndexableField> fields = new ArrayList<>(createSourceFields(schema, source));
     BytesRef id = encodeId(document.id());
     fields.add(new StringField(MetadataFields.ID, id, Field.Store.NO));
     fields.add(new BinaryDocValuesField(MetadataFields.ID, id));
@@ -37,6 +39,19 @@ final class LuceneDocuments {
     fields.add(new NumericDocValuesField(MetadataFields.VERSION, document.version()));
     fields.add(new NumericDocValuesField(MetadataFields.CHECKSUM, document.checksum()));
     return fields;
+  }
+
+  /**
+   * A committed source that does not parse is indexed by id only, so that replicas keep running.
+   */
+  private static List<IndexableField> createSourceFields(IndexSchema schema, byte[] source) {
+    try {
+      return schema.createLuceneFields(
+          Json.parseObject(source, ErrorType.MAPPER_PARSING, "source"));
+    } catch (CedarlineException e) {
+      LOGGER.warn("A source of {} bytes is not searchable: {}", source.length, e.getType().name());
+      return List.of();
+    }
   }
 
   static Term createIdTerm(String id) {

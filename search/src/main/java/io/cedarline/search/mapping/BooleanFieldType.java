@@ -1,7 +1,6 @@
 package io.cedarline.search.mapping;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.LongNode;
 import io.cedarline.search.parse.JsonOptions;
 import java.util.Arrays;
 import java.util.stream.LongStream;
@@ -19,21 +18,6 @@ import org.apache.lucene.util.BytesRef;
 public final class BooleanFieldType extends NumericFieldType {
   BooleanFieldType(String name, JsonOptions parameters) {
     super(name, parameters);
-  }
-
-  @Override
-  public boolean isIntegral() {
-    return true;
-  }
-
-  @Override
-  public double decode(long encoded) {
-    return (double) encoded;
-  }
-
-  @Override
-  public JsonNode formatSortValue(long encoded) {
-    return LongNode.valueOf(encoded);
   }
 
   @Override

@@ -1,7 +1,6 @@
 package io.cedarline.search.mapping;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.LongNode;
 import io.cedarline.search.date.DateFormat;
 import io.cedarline.search.parse.JsonOptions;
 import java.time.ZoneId;
@@ -25,21 +24,6 @@ public final class DateFieldType extends NumericFieldType {
   /** Parses a date or date math with the field's format, in UTC, rounding down. */
   public long parseDateMath(JsonNode value, long nowMillis) {
     return format.parseMath(getScalarText(value), nowMillis, ZoneOffset.UTC, false);
-  }
-
-  @Override
-  public boolean isIntegral() {
-    return true;
-  }
-
-  @Override
-  public double decode(long encoded) {
-    return (double) encoded;
-  }
-
-  @Override
-  public JsonNode formatSortValue(long encoded) {
-    return LongNode.valueOf(encoded);
   }
 
   @Override

@@ -13,7 +13,6 @@ import io.cedarline.common.index.IndexSettings;
 import io.cedarline.common.json.Json;
 import io.cedarline.common.text.Wildcards;
 import io.cedarline.search.analysis.IndexAnalyzers;
-import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -135,7 +134,7 @@ public final class IndexSchema {
     if (field != null) {
       return field.createExistsQuery();
     }
-    Collection<FieldType> fields = findFields(path.contains("*") ? path : path + ".*");
+    List<FieldType> fields = findFields(path.contains("*") ? path : path + ".*");
     BooleanQuery.Builder union = new BooleanQuery.Builder();
     fields.forEach(type -> union.add(type.createExistsQuery(), Occur.SHOULD));
     return new ConstantScoreQuery(union.build());

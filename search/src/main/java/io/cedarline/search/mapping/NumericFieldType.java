@@ -1,6 +1,7 @@
 package io.cedarline.search.mapping;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.LongNode;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.search.parse.JsonOptions;
 import java.util.List;
@@ -32,13 +33,19 @@ public abstract sealed class NumericFieldType extends FieldType
   }
 
   /** Returns whether the encoded long is the value itself. */
-  public abstract boolean isIntegral();
+  public boolean isIntegral() {
+    return true;
+  }
 
   /** Returns the value that {@code encoded} stands for; a date is in epoch milliseconds. */
-  public abstract double decode(long encoded);
+  public double decode(long encoded) {
+    return (double) encoded;
+  }
 
   /** Returns what a hit's {@code sort} array shows for {@code encoded}. */
-  public abstract JsonNode formatSortValue(long encoded);
+  public JsonNode formatSortValue(long encoded) {
+    return LongNode.valueOf(encoded);
+  }
 
   /** Encodes a {@code search_after} or {@code missing} value. Inverts {@link #formatSortValue}. */
   public abstract long parseSortValue(JsonNode value, long nowMillis);

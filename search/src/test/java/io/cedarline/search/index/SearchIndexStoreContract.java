@@ -128,6 +128,15 @@ abstract class SearchIndexStoreContract {
   }
 
   @Test
+  void indexesUnparsableSourceByIdOnly() {
+    try (SearchIndex index = store.open(ID)) {
+      index.upsert(SCHEMA, "a", RoutingHash.compute("a"), 0, 1, "{".getBytes(UTF_8));
+
+      assertThat(scanAll(index)).extracting(IndexedDocument::id).containsExactly("a");
+    }
+  }
+
+  @Test
   void readerOutlivesItsIndex() {
     SearchReader reader;
     try (SearchIndex index = store.open(ID)) {
