@@ -103,7 +103,7 @@ public final class ClusterNode {
     LeaderEndpoint endpoint = new LeaderEndpoint(transport, replication);
     CommandTypes commandTypes = new CommandTypes();
     RoutedMetadataClient client =
-        new RoutedMetadataClient(runtime, localState, leaders, commandTypes);
+        new RoutedMetadataClient(runtime, timers, localState, leaders, commandTypes);
     metadata = client;
     metadataGroup =
         new MetadataGroup(

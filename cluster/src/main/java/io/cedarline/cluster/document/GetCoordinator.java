@@ -9,6 +9,7 @@ import io.cedarline.cluster.state.IndexNames;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.RoutingHash;
+import io.cedarline.common.index.Limits;
 import io.cedarline.shard.Document;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,7 +25,7 @@ import java.util.concurrent.CompletableFuture;
 record GetCoordinator(MetadataClient metadata, LeaderDirectory directory) {
   /** One document of a request, which stores its answer in {@code results[position]}. */
   private record PendingGet(IndexMetadata index, String id, GetResult[] results, int position)
-      implements ShardBatches.Part<String, Optional<Document>> {
+      implements ShardBatches.Part<DocumentProtocol.Get, Optional<Document>> {
 
     @Override
     public UUID getIndexUuid() {
@@ -37,8 +38,8 @@ record GetCoordinator(MetadataClient metadata, LeaderDirectory directory) {
     }
 
     @Override
-    public String getRequest() {
-      return id;
+    public DocumentProtocol.Get getRequest() {
+      return new DocumentProtocol.Get(id, Limits.MAX_REQUEST_BYTES / results.length);
     }
 
     @Override

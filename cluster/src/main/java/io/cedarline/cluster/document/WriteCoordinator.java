@@ -27,6 +27,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Resolves, admits and sends the items of write requests. Thread-safe. */
@@ -83,12 +84,19 @@ final class WriteCoordinator {
 
   private CompletableFuture<IndexMetadata> resolveIndex(
       String name, boolean creates, Deadline deadline) {
-    if (creates && !metadata.getState().containsName(name)) {
-      return indices
-          .createIfMissing(name, deadline.getRemaining())
-          .thenApply(latest -> IndexNames.resolveForWrite(latest, name));
-    }
-    return metadata.resolve(current -> IndexNames.resolveForWrite(current, name));
+    return metadata
+        .resolve(
+            state ->
+                creates && !state.containsName(name)
+                    ? Optional.<IndexMetadata>empty()
+                    : Optional.of(IndexNames.resolveForWrite(state, name)))
+        .thenCompose(
+            index ->
+                index.isPresent()
+                    ? completedFuture(index.get())
+                    : indices
+                        .createIfMissing(name, deadline.getRemaining())
+                        .thenApply(state -> IndexNames.resolveForWrite(state, name)));
   }
 
   private Target createTarget(IndexMetadata index) {

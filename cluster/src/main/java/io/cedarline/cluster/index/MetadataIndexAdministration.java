@@ -23,15 +23,23 @@ import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.shard.command.ShardCommand;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 
 /** Validates index changes on the receiving node, and submits them. Thread-safe. */
 public final class MetadataIndexAdministration implements IndexAdministration {
+  private static final int MAX_AUTOMATIC_CREATION_COUNT = 512;
+
   private final Clock clock;
   private final MetadataClient metadata;
   private final DefinitionEditor editor;
   private final ShardRouter router;
+
+  /** The automatic creations in flight, which all writes to the same new name share. */
+  private final Map<String, CompletableFuture<ClusterState>> automaticCreations =
+      new ConcurrentHashMap<>();
 
   public MetadataIndexAdministration(Clock clock, DefinitionEditor editor, ShardRouter router) {
     this.clock = clock;
@@ -60,6 +68,24 @@ public final class MetadataIndexAdministration implements IndexAdministration {
 
   @Override
   public CompletableFuture<ClusterState> createIfMissing(String name, Duration timeout) {
+    if (automaticCreations.size() >= MAX_AUTOMATIC_CREATION_COUNT) {
+      return failedFuture(
+          new CedarlineException(
+              ErrorType.REJECTED,
+              "this node is already creating " + MAX_AUTOMATIC_CREATION_COUNT + " indices"));
+    }
+    CompletableFuture<ClusterState> creation = new CompletableFuture<>();
+    CompletableFuture<ClusterState> running = automaticCreations.putIfAbsent(name, creation);
+    if (running != null) {
+      return running;
+    }
+    Futures.forward(
+        createWithDefaults(name, timeout).whenComplete((_, _) -> automaticCreations.remove(name)),
+        creation);
+    return creation;
+  }
+
+  private CompletableFuture<ClusterState> createWithDefaults(String name, Duration timeout) {
     return CompletableFuture.supplyAsync(
             () -> parseCreation(name, Json.MAPPER.createObjectNode()), editor.executor())
         .thenCompose(command -> metadata.submit(command, timeout))

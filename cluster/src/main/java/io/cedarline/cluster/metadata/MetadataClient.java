@@ -56,7 +56,8 @@ public interface MetadataClient {
 
   /**
    * Applies {@code lookup} to the local state. If it raises a 404, this node may merely lag, so
-   * {@code lookup} is applied again to the latest state.
+   * {@code lookup} is applied again to the latest state. A node that was paused or has just started
+   * first tries to reach the metadata leader.
    */
   default <T> CompletableFuture<T> resolve(Function<ClusterState, T> lookup) {
     try {

@@ -17,11 +17,13 @@ import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.runtime.Clock;
+import io.cedarline.common.runtime.EventLoop;
 import io.cedarline.common.runtime.NodeRuntime;
 import java.time.Duration;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
 /** Sends requests to the metadata leader, and stores the updates in its answers. Thread-safe. */
@@ -30,12 +32,14 @@ public final class RoutedMetadataClient implements MetadataClient {
   private final LocalState localState;
   private final LeaderDirectory directory;
   private final CommandTypes commandTypes;
+  private final StateLease lease;
 
   /** Guarded by {@code this}. */
   private final RandomGenerator random;
 
   public RoutedMetadataClient(
       NodeRuntime runtime,
+      EventLoop timers,
       LocalState localState,
       LeaderDirectory directory,
       CommandTypes commandTypes) {
@@ -44,6 +48,7 @@ public final class RoutedMetadataClient implements MetadataClient {
     this.localState = localState;
     this.directory = directory;
     this.commandTypes = commandTypes;
+    lease = new StateLease(clock, timers, this::readLatestState);
   }
 
   @Override
@@ -89,10 +94,23 @@ public final class RoutedMetadataClient implements MetadataClient {
         .thenCompose(this::storeUpdate);
   }
 
-  CompletableFuture<ClusterState> sendHeartbeat(NodeReport report, Duration timeout) {
+  @Override
+  public <T> CompletableFuture<T> resolve(Function<ClusterState, T> lookup) {
+    return lease.isValid()
+        ? MetadataClient.super.resolve(lookup)
+        : lease.renew().thenCompose(_ -> MetadataClient.super.resolve(lookup));
+  }
+
+  /** Does not wait for the disk, so that a slow one does not make the node look dead. */
+  CompletableFuture<?> sendHeartbeat(NodeReport report, Duration timeout) {
+    long startNanos = clock.getNanoTime();
     Heartbeat heartbeat = new Heartbeat(StateVersion.of(getState()), report);
-    return callLeader(MetadataProtocol.HEARTBEAT, heartbeat, timeout, false)
-        .thenCompose(this::storeUpdate);
+    CompletableFuture<Update> answer =
+        callLeader(MetadataProtocol.HEARTBEAT, heartbeat, timeout, false);
+    answer
+        .thenCompose(this::storeUpdate)
+        .whenComplete((_, failure) -> lease.recordAttempt(startNanos, failure == null));
+    return answer;
   }
 
   private CompletableFuture<ClusterState> storeUpdate(Update update) {

@@ -7,7 +7,6 @@ import io.cedarline.cluster.state.StateDelta;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.runtime.EventLoop;
 import io.cedarline.common.transport.Transport;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -22,7 +21,6 @@ import java.util.function.Supplier;
  */
 final class StatePublisher {
   private static final int MAX_DELTA_COUNT = 64;
-  private static final Duration PUBLISH_TIMEOUT = Duration.ofSeconds(2);
 
   private final Transport transport;
   private final EventLoop loop;
@@ -53,7 +51,10 @@ final class StatePublisher {
         recentDeltas.stream().filter(delta -> delta.version() > knownVersion).toList());
   }
 
-  /** Completes once every live node has stored the new version, has failed to, or has timed out. */
+  /**
+   * Completes once every live node has stored the new version, or its lease on an earlier one has
+   * ended.
+   */
   CompletableFuture<Void> publish(StateDelta delta) {
     recentDeltas.addLast(delta);
     if (recentDeltas.size() > MAX_DELTA_COUNT) {
@@ -68,10 +69,22 @@ final class StatePublisher {
 
   private CompletableFuture<Void> sendUpdate(NodeMetadata node) {
     transport.setAddress(node.id(), node.info().address());
+    long version = stateSupplier.get().version();
+    CompletableFuture<Void> settled = new CompletableFuture<>();
+    // A request can fail at once while the node keeps serving under its lease.
+    EventLoop.Timer leaseEnd = loop.schedule(StateLease.DURATION, () -> settled.complete(null));
     Update update = createUpdate(nodeVersions.getOrDefault(node.id(), 0L));
-    return transport
-        .request(node.id(), MetadataProtocol.PUBLISH, update, PUBLISH_TIMEOUT)
-        .thenAcceptAsync(stored -> recordVersion(node.id(), stored.version()), loop)
-        .exceptionally(_ -> null);
+    transport
+        .request(node.id(), MetadataProtocol.PUBLISH, update, StateLease.DURATION)
+        .thenAcceptAsync(
+            stored -> {
+              recordVersion(node.id(), stored.version());
+              if (stored.version() >= version) {
+                leaseEnd.cancel();
+                settled.complete(null);
+              }
+            },
+            loop);
+    return settled;
   }
 }

@@ -19,6 +19,8 @@ import io.cedarline.common.id.ShardId;
 import io.cedarline.shard.mutation.Operation;
 import io.cedarline.shard.mutation.WriteOutcome;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -247,5 +249,28 @@ class WriteCoordinatorTest {
                 cluster.await(
                     write(coordinator, createIndexItem("items", "a", largeSource, null)))))
         .isEqualTo(savedCount + 1);
+  }
+
+  @Test
+  void multiGetBeyondTheResponseLimitFailsInsteadOfFillingTheHeap() {
+    cluster.await(
+        write(
+            cluster.getProcess(0),
+            createIndexItem("items", "a", "{" + " ".repeat(500_000) + "}", null)));
+    List<GetItem> items = new ArrayList<>(Collections.nCopies(150, new GetItem("items", "a")));
+    DocumentCoordinator documents = cluster.getProcess(1).getDocuments();
+    assertThat(cluster.await(documents.getDocuments(items.subList(0, 20), TIMEOUT)))
+        .allMatch(result -> result.document() != null);
+
+    IntStream.range(0, 1000).forEach(i -> items.add(new GetItem("items", "absent" + i)));
+
+    assertThat(
+            cluster
+                .await(documents.getDocuments(items, TIMEOUT))
+                .getFirst()
+                .failure()
+                .getType()
+                .status())
+        .isEqualTo(413);
   }
 }

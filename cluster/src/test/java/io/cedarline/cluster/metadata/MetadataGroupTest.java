@@ -5,6 +5,8 @@ import static io.cedarline.cluster.simulation.SimulatedCluster.parseJson;
 import static io.cedarline.cluster.simulation.TestDocuments.createIndexItem;
 import static io.cedarline.cluster.simulation.TestDocuments.getStatus;
 import static io.cedarline.cluster.simulation.TestDocuments.write;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,13 +20,17 @@ import io.cedarline.cluster.simulation.SimulatedNode;
 import io.cedarline.cluster.state.ClusterState;
 import io.cedarline.cluster.state.IndexMetadata;
 import io.cedarline.cluster.state.IndexNames;
+import io.cedarline.cluster.state.NodeMetadata;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.id.ShardId;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MetadataGroupTest {
   record MarkDraining(NodeId node) implements MetadataCommand {
@@ -224,5 +230,51 @@ class MetadataGroupTest {
             "node [n2] is unreachable");
     cluster.await(cluster.getProcess(1).getReplication().trustDisk());
     cluster.awaitStatus(HealthStatus.YELLOW);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void nodeThatMissedAnAliasSwapWritesToTheNewIndexAtOnce(boolean restarts) {
+    SimulatedCluster cluster = SimulatedCluster.start(1, 4);
+    cluster.createIndex("old", "{\"aliases\": {\"shop\": {}}}");
+    cluster.createIndex("new", 1);
+    SimulatedNode absent = cluster.getNode(3);
+    cluster.getNetwork().isolate(absent.getId());
+    if (restarts) {
+      absent.kill();
+    } else {
+      absent.getRuntime().pause();
+    }
+    List<AliasAction> swap =
+        List.of(
+            new AliasAction(AliasAction.Type.REMOVE, "old", "shop", null, true),
+            new AliasAction(AliasAction.Type.ADD, "new", "shop", null, false));
+    cluster.await(cluster.getProcess(0).getIndices().updateAliases(swap, TIMEOUT));
+
+    cluster.getNetwork().heal();
+    if (restarts) {
+      absent.start();
+    } else {
+      absent.getRuntime().resume();
+    }
+
+    assertThat(
+            cluster
+                .await(write(absent.getProcess(), createIndexItem("shop", "a", "{}", null)))
+                .indexName())
+        .isEqualTo("new");
+  }
+
+  @Test
+  void fortyEightNodesFormThreeEqualRowsAndServeAnIndex() {
+    SimulatedCluster cluster = SimulatedCluster.start(1, 48);
+
+    cluster.createIndex("items", 64);
+
+    assertThat(cluster.awaitStatus(HealthStatus.GREEN).shards()).hasSize(64);
+    assertThat(
+            cluster.getState().nodes().values().stream()
+                .collect(groupingBy(NodeMetadata::row, counting())))
+        .isEqualTo(Map.of(0, 16L, 1, 16L, 2, 16L));
   }
 }

@@ -1,0 +1,37 @@
+package io.cedarline.cluster.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cedarline.cluster.metadata.MetadataImage.Change;
+import io.cedarline.cluster.metadata.MetadataImage.Receipt;
+import io.cedarline.cluster.metadata.MetadataImage.Snapshot;
+import io.cedarline.cluster.state.ClusterState;
+import io.cedarline.cluster.state.StateDelta;
+import io.cedarline.common.codec.Codec;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+class MetadataImageTest {
+  @Test
+  void snapshotKeepsRecentReceiptsAndKnowsWhichWereEvicted() {
+    MetadataImage image = new MetadataImage();
+    for (long version = 1; version <= MetadataImage.MAX_RECEIPT_COUNT + 5; version++) {
+      ClusterState next = image.getState().toBuilder().build(new UUID(1, 1), version);
+      Receipt receipt = new Receipt(new UUID(0, version), version, null);
+      image.apply(
+          Change.decode(
+              new Change(StateDelta.between(image.getState(), next), List.of(receipt)).encode()));
+    }
+
+    Codec<Snapshot> codec = Codec.ofJson(Snapshot.class);
+    MetadataImage restored =
+        MetadataImage.restore(codec.decode(codec.encode(image.createSnapshot(1))));
+
+    assertThat(restored.getState()).isEqualTo(image.getState());
+    assertThat(restored.findReceipt(new UUID(0, 5))).isNull();
+    assertThat(restored.hasReceiptsSince(4)).isFalse();
+    assertThat(restored.findReceipt(new UUID(0, 6))).isNotNull();
+    assertThat(restored.hasReceiptsSince(5)).isTrue();
+  }
+}
