@@ -1,8 +1,10 @@
 package io.cedarline.cli;
 
+import io.cedarline.cli.bench.BenchCommand;
 import io.cedarline.cli.cluster.ClusterCommand;
 import io.cedarline.cli.cluster.ReshardCommand;
 import io.cedarline.cli.cluster.StatusCommand;
+import io.cedarline.cli.demo.DemoCommand;
 import io.cedarline.cli.feed.FeedCommand;
 import io.cedarline.cli.node.NodeCommand;
 import io.cedarline.cli.node.QueueCommand;
@@ -27,12 +29,14 @@ import picocli.CommandLine.ScopeType;
     usageHelpWidth = 100,
     versionProvider = Main.VersionProvider.class,
     subcommands = {
+      DemoCommand.class,
       ClusterCommand.class,
       FeedCommand.class,
       NodeCommand.class,
       QueueCommand.class,
       ReshardCommand.class,
       StatusCommand.class,
+      BenchCommand.class,
     })
 public final class Main {
   private Main() {}
@@ -44,6 +48,7 @@ public final class Main {
   public static CommandLine createCommandLine() {
     return new CommandLine(new Main())
         .setExpandAtFiles(false)
+        .setCaseInsensitiveEnumValuesAllowed(true)
         .setExecutionExceptionHandler((failure, command, _) -> reportFailure(failure, command));
   }
 

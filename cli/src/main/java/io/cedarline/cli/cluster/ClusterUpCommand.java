@@ -8,12 +8,9 @@ import io.cedarline.cli.support.Foreground;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -52,19 +49,13 @@ final class ClusterUpCommand implements Callable<Integer> {
       description = "Holds the restart markers. Default: a directory in /dev/shm.")
   private @Nullable Path runtimeDirectory;
 
-  @Option(
-      names = "--jvm-option",
-      paramLabel = "OPTION",
-      showDefaultValue = Visibility.NEVER,
-      description = "An extra option for every JVM, as in --jvm-option=-Xlog:gc. Repeatable.")
-  private List<String> jvmOptions = new ArrayList<>();
-
   @Override
   public Integer call() throws IOException, InterruptedException {
     PrintWriter output = command.commandLine().getOut();
     ResourcePlan plan = resources.createPlan(nodeCount);
     ClusterSpec spec =
-        new ClusterSpec(nodeCount, directory, basePort, plan, runtimeDirectory, jvmOptions);
+        new ClusterSpec(
+            nodeCount, directory, basePort, plan, runtimeDirectory, resources.getJvmOptions());
     LocalCluster cluster = new LocalCluster(spec);
     Foreground.closeOnExit(cluster);
     output.printf(

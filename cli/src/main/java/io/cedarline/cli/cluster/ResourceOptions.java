@@ -2,8 +2,11 @@ package io.cedarline.cli.cluster;
 
 import io.cedarline.cli.launcher.ResourcePlan;
 import io.cedarline.cli.support.ByteSizeConverter;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 
 /** The options that size a local cluster, as a picocli mixin. */
@@ -20,6 +23,17 @@ public final class ResourceOptions {
       paramLabel = "N",
       description = "Cores that all nodes together size their thread pools for. Default: all.")
   private @Nullable Integer coreCount;
+
+  @Option(
+      names = "--jvm-option",
+      paramLabel = "OPTION",
+      showDefaultValue = Visibility.NEVER,
+      description = "An extra option for every JVM, as in --jvm-option=-Xlog:gc. Repeatable.")
+  private List<String> jvmOptions = new ArrayList<>();
+
+  public List<String> getJvmOptions() {
+    return jvmOptions;
+  }
 
   public ResourcePlan createPlan(int nodeCount) {
     return ResourcePlan.divide(

@@ -74,8 +74,12 @@ public record ClusterSpec(
   }
 
   ManagedProcess createQueue() {
-    return createProcess(
-        "queue", basePort + nodeCount, resources.queueHeapBytes(), List.of("queue"));
+    return createQueue("queue", basePort + nodeCount);
+  }
+
+  /** Returns a queue process that is not started yet, with its data and log under {@code name}. */
+  public ManagedProcess createQueue(String name, int port) {
+    return createProcess(name, port, resources.queueHeapBytes(), List.of("queue"));
   }
 
   private ManagedProcess createProcess(

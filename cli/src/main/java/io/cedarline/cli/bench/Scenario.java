@@ -1,0 +1,24 @@
+package io.cedarline.cli.bench;
+
+/** The benchmark's scenarios. */
+enum Scenario {
+  SLICE,
+  EDITS,
+  PEAK,
+  BACKLOG,
+  FAILOVER;
+
+  /** The production cluster, of which {@code peak} runs a fraction. */
+  static final Sizes PRODUCTION = new Sizes(48, 64, 400_000_000, 30_000, 200_000, 1);
+
+  /** {@code fraction} scales {@code peak}. */
+  Sizes getDefaultSizes(double fraction) {
+    return switch (this) {
+      case SLICE -> new Sizes(1, 4, 25_000_000, 1_875, 0, 100);
+      case EDITS -> new Sizes(3, 8, 1_000_000, 0, 0, 100);
+      case PEAK -> PRODUCTION.scale(fraction);
+      case BACKLOG -> new Sizes(3, 8, 1_000_000, 30_000, 200, 100);
+      case FAILOVER -> new Sizes(3, 8, 1_000_000, 1_875, 500, 1);
+    };
+  }
+}

@@ -1,0 +1,2 @@
+/** {@code cedarline demo}. */
+package io.cedarline.cli.demo;

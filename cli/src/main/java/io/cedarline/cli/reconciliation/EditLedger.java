@@ -1,0 +1,109 @@
+package io.cedarline.cli.reconciliation;
+
+import io.cedarline.cli.workload.Edit;
+import io.cedarline.cli.workload.Workload;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The edits of a run and their answers, in 24 bytes for each. An edit is identified by its ordinal,
+ * from which its content and idempotency key follow. Thread-safe.
+ */
+public final class EditLedger {
+  private static final List<Outcome> OUTCOMES = List.of(Outcome.values());
+
+  private final Workload workload;
+  private final UUID firstKey = UUID.randomUUID();
+  private final AtomicInteger editCount = new AtomicInteger();
+  private final LongAdder savedCount = new LongAdder();
+  private final LongColumn scheduledTimes = new LongColumn();
+  private final LongColumn sequencesAndOutcomes = new LongColumn();
+  private final LongColumn versionsAndEventIds = new LongColumn();
+
+  public EditLedger(Workload workload) {
+    this.workload = workload;
+  }
+
+  /** Registers the next edit before it is sent, and returns its ordinal. */
+  public int registerEdit(long scheduledNanos) {
+    int ordinal = editCount.getAndUpdate(Math::incrementExact);
+    scheduledTimes.set(ordinal, scheduledNanos);
+    return ordinal;
+  }
+
+  /** {@code eventId} is null if the server has no feed. */
+  public void recordSaved(int ordinal, long sequence, int version, @Nullable String eventId) {
+    versionsAndEventIds.set(
+        ordinal, LongColumn.pack(version, eventId == null ? 0 : eventId.hashCode()));
+    sequencesAndOutcomes.set(ordinal, sequence * OUTCOMES.size() + OUTCOMES.indexOf(Outcome.SAVED));
+    savedCount.increment();
+  }
+
+  public void recordUnsaved(int ordinal, Outcome outcome) {
+    sequencesAndOutcomes.set(ordinal, OUTCOMES.indexOf(outcome));
+  }
+
+  public Edit getEdit(int ordinal) {
+    return workload.createEdit(workload.getFirstSequence() + ordinal);
+  }
+
+  public String getKey(int ordinal) {
+    return new UUID(firstKey.getMostSignificantBits(), firstKey.getLeastSignificantBits() ^ ordinal)
+        .toString();
+  }
+
+  /** Returns the ordinal of the registered edit that has {@code key}, if there is one. */
+  OptionalInt findOrdinal(@Nullable String key) {
+    if (key == null) {
+      return OptionalInt.empty();
+    }
+    UUID parsed;
+    try {
+      parsed = UUID.fromString(key);
+    } catch (IllegalArgumentException _) {
+      return OptionalInt.empty();
+    }
+    long ordinal = parsed.getLeastSignificantBits() ^ firstKey.getLeastSignificantBits();
+    boolean isRegistered =
+        parsed.getMostSignificantBits() == firstKey.getMostSignificantBits()
+            && ordinal >= 0
+            && ordinal < editCount.get();
+    return isRegistered ? OptionalInt.of((int) ordinal) : OptionalInt.empty();
+  }
+
+  public Workload getWorkload() {
+    return workload;
+  }
+
+  public int getEditCount() {
+    return editCount.get();
+  }
+
+  public long getSavedCount() {
+    return savedCount.sum();
+  }
+
+  public long getScheduledNanos(int ordinal) {
+    return scheduledTimes.get(ordinal);
+  }
+
+  Outcome getOutcome(int ordinal) {
+    return OUTCOMES.get(Math.floorMod(sequencesAndOutcomes.get(ordinal), OUTCOMES.size()));
+  }
+
+  long getSequence(int ordinal) {
+    return Math.floorDiv(sequencesAndOutcomes.get(ordinal), OUTCOMES.size());
+  }
+
+  int getVersion(int ordinal) {
+    return LongColumn.getHigh(versionsAndEventIds.get(ordinal));
+  }
+
+  int getEventIdHash(int ordinal) {
+    return LongColumn.getLow(versionsAndEventIds.get(ordinal));
+  }
+}

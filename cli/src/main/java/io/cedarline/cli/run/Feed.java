@@ -1,0 +1,103 @@
+package io.cedarline.cli.run;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.cli.reconciliation.EditLedger;
+import io.cedarline.cli.reconciliation.FeedLedger;
+import io.cedarline.cli.reconciliation.Findings;
+import io.cedarline.cli.support.ApiClient;
+import io.cedarline.cli.traffic.FeedReader;
+import io.cedarline.common.json.Json;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+
+/** A push consumer, its topic, and the reader that follows the topic. The run's thread owns it. */
+public final class Feed implements AutoCloseable {
+  /** A feed that is incomplete and has not advanced for this long is reconciled as it is. */
+  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(60);
+
+  private final RunSettings.Sink sink;
+  private final ApiClient client;
+  private final ApiClient queueClient;
+  private final EditLedger edits;
+  private final FeedLedger ledger;
+  private final FeedReader reader;
+
+  Feed(RunSettings.Sink sink, ApiClient client, EditLedger edits, Findings findings) {
+    this.sink = sink;
+    this.client = client;
+    this.edits = edits;
+    queueClient = new ApiClient(List.of(sink.queueUrl()));
+    ledger = new FeedLedger(sink.name(), edits, findings);
+    reader = new FeedReader(sink.queueUrl(), sink.name(), ledger, edits);
+  }
+
+  void createConsumer(String index) throws IOException {
+    ObjectNode body = Json.MAPPER.createObjectNode().put("index", index);
+    body.putObject("sink")
+        .put("type", "queue")
+        .put("url", sink.queueUrl().toString())
+        .put("topic", sink.name());
+    client.send("PUT", getConsumerPath() + "?timeout=60s", body.toString()).requireSuccess();
+  }
+
+  void deleteConsumer() throws IOException {
+    client.send("DELETE", getConsumerPath(), null).requireSuccess();
+  }
+
+  private String getConsumerPath() {
+    return "/_feed/" + sink.name();
+  }
+
+  FeedLedger getLedger() {
+    return ledger;
+  }
+
+  public FeedReader getReader() {
+    return reader;
+  }
+
+  /** Returns the number of events that are durable in the topic. */
+  public long fetchTopicLength() throws IOException {
+    return queueClient.get("/topics/" + sink.name()).requireSuccess().path("next_offset").asLong();
+  }
+
+  /** Waits until as many events have been read as edits were saved. */
+  void awaitSavedEdits() throws IOException, InterruptedException {
+    awaitEventCount(edits.getSavedCount());
+  }
+
+  /** Waits until the server has nothing left to deliver and all of it has been read. */
+  void awaitEnd() throws IOException, InterruptedException {
+    reader.setSuspended(false);
+    awaitSavedEdits();
+    Waiting.waitUntil(
+        "consumer [" + sink.name() + "] has no lag",
+        () -> {
+          JsonNode lag = client.get(getConsumerPath()).requireSuccess().path("lag_events");
+          return lag.isNumber() && lag.asLong() == 0;
+        });
+    awaitEventCount(fetchTopicLength());
+  }
+
+  private void awaitEventCount(long expectedCount) throws IOException, InterruptedException {
+    boolean hasAdvanced = true;
+    while (hasAdvanced && ledger.getEventCount() < expectedCount) {
+      int previousCount = ledger.getEventCount();
+      hasAdvanced =
+          Waiting.waitAtMost(
+              STALL_TIMEOUT,
+              () -> {
+                reader.checkFailure();
+                return ledger.getEventCount() > previousCount
+                    || ledger.getEventCount() >= expectedCount;
+              });
+    }
+  }
+
+  @Override
+  public void close() {
+    reader.close();
+  }
+}

@@ -1,0 +1,109 @@
+package io.cedarline.cli.run;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.cli.reconciliation.SearchAnswer;
+import io.cedarline.cli.support.ApiClient;
+import io.cedarline.cli.support.ApiResponse;
+import io.cedarline.cli.traffic.SearchTraffic;
+import io.cedarline.cli.workload.Listing;
+import io.cedarline.cli.workload.Search;
+import io.cedarline.common.json.Json;
+import java.io.IOException;
+import java.util.Optional;
+
+/** The blocking requests that a run makes to its index. Thread-safe. */
+public final class IndexClient {
+  private final ApiClient client;
+  private final String index;
+
+  IndexClient(ApiClient client, String index) {
+    this.client = client;
+    this.index = index;
+  }
+
+  void createIndex(Engine engine, RunSettings run) throws IOException, InterruptedException {
+    ObjectNode body = Json.MAPPER.createObjectNode();
+    ObjectNode settings = body.putObject("settings");
+    settings.put("index.number_of_shards", run.shardCount());
+    settings.put("index.number_of_replicas", run.replicaCount());
+    // Unless it is explicit, OpenSearch stops refreshing a shard that gets no searches.
+    settings.put("index.refresh_interval", "1s");
+    if (engine == Engine.OPENSEARCH) {
+      settings.put("index.number_of_routing_shards", run.shardCount());
+    }
+    run.indexSettings()
+        .forEach(
+            (key, value) -> settings.put(key.startsWith("index.") ? key : "index." + key, value));
+    body.set("mappings", Json.MAPPER.readTree(Listing.MAPPINGS));
+    client.send("PUT", "/" + index, body.toString()).requireSuccess();
+    awaitGreen();
+  }
+
+  void deleteIndex() throws IOException {
+    client.send("DELETE", "/" + index, null).requireSuccess();
+  }
+
+  public void awaitGreen() throws IOException, InterruptedException {
+    String path = "/_cluster/health/" + index + "?wait_for_status=green&timeout=5s";
+    Waiting.waitUntil("index [" + index + "] is green", () -> client.get(path).isSuccessful());
+  }
+
+  void refreshIndex() throws IOException {
+    ApiResponse response = client.send("POST", "/" + index + "/_refresh", null);
+    if (response.requireSuccess().at("/_shards/failed").asInt() > 0) {
+      throw new IOException(response.toString());
+    }
+  }
+
+  /** Returns the name of a node that leads a shard. */
+  public String fetchLeaderName() throws IOException {
+    Optional<JsonNode> leader =
+        client
+            .get("/_cat/shards/" + index + "?format=json")
+            .requireSuccess()
+            .valueStream()
+            .filter(row -> row.path("prirep").asText().equals("p"))
+            .findFirst();
+    return leader
+        .orElseThrow(() -> new IOException("no shard of [" + index + "] has a leader"))
+        .path("node")
+        .asText();
+  }
+
+  /** Splits the shards, and waits for the task to complete. */
+  void reshardIndex(int shardCount) throws IOException, InterruptedException {
+    String body = Json.MAPPER.createObjectNode().put("number_of_shards", shardCount).toString();
+    String task =
+        client.send("POST", "/" + index + "/_reshard", body).requireSuccess().path("task").asText();
+    Waiting.waitUntil(
+        "task [" + task + "] has completed",
+        () -> {
+          JsonNode status =
+              client.get("/_tasks/" + ApiClient.encodeComponent(task)).requireSuccess();
+          if (status.hasNonNull("error")) {
+            throw new IOException("resharding failed: " + status.get("error"));
+          }
+          return status.path("completed").asBoolean();
+        });
+  }
+
+  SearchAnswer fetchAnswer(Search search) throws IOException {
+    ObjectNode body = search.toJson();
+    JsonNode response = sendSearch("_search", body);
+    return new SearchAnswer(
+        search, response, sendSearch("_count", body.retain("query")).path("count").asLong());
+  }
+
+  long fetchDocumentCount() throws IOException {
+    return sendSearch("_count", Json.MAPPER.createObjectNode()).path("count").asLong();
+  }
+
+  private JsonNode sendSearch(String endpoint, ObjectNode body) throws IOException {
+    ApiResponse response = client.send("POST", "/" + index + "/" + endpoint, body.toString());
+    if (!SearchTraffic.isComplete(response)) {
+      throw new IOException(response.toString());
+    }
+    return response.parseJson();
+  }
+}

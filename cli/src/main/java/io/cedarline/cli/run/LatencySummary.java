@@ -1,0 +1,44 @@
+package io.cedarline.cli.run;
+
+import io.cedarline.cli.traffic.Measurements;
+import io.cedarline.cli.workload.SearchKind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
+/** The percentiles of one latency, and the limit for its 99th. */
+public record LatencySummary(
+    String name,
+    long count,
+    double p50Millis,
+    double p99Millis,
+    double maxMillis,
+    int p99LimitMillis) {
+  /** The name of the latency of write responses. */
+  public static final String ACKNOWLEDGEMENT = "acknowledgement";
+
+  /** Leaves out the latencies that have no samples. */
+  static List<LatencySummary> summarizeAll(Measurements measurements) {
+    List<LatencySummary> summaries = new ArrayList<>();
+    summaries.add(summarize(ACKNOWLEDGEMENT, measurements.getAcknowledgement(), 25));
+    summaries.add(summarize("sink delivery", measurements.getDelivery(), 100));
+    summaries.add(summarize("searchability", measurements.getSearchability(), 2000));
+    for (SearchKind kind : SearchKind.values()) {
+      String name = "search " + kind.name().toLowerCase(Locale.ROOT);
+      summaries.add(
+          summarize(name, measurements.getSearch(kind), kind == SearchKind.FACETED ? 150 : 50));
+    }
+    return summaries.stream().filter(summary -> summary.count > 0).toList();
+  }
+
+  private static LatencySummary summarize(
+      String name, Measurements.Latency latency, int limitMillis) {
+    return new LatencySummary(
+        name,
+        latency.getCount(),
+        latency.getMillisAtPercentile(50),
+        latency.getMillisAtPercentile(99),
+        latency.getMillisAtPercentile(100),
+        limitMillis);
+  }
+}

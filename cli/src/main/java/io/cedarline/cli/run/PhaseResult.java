@@ -1,0 +1,47 @@
+package io.cedarline.cli.run;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What was measured in one phase.
+ *
+ * @param seconds from the first request to the last response
+ * @param editCount the edits that got a definite answer
+ * @param searchCount the searches that succeeded on every shard
+ * @param serverCpuSeconds includes the time until the edits were delivered and searchable; null if
+ *     the processes are unknown or one was restarted
+ */
+public record PhaseResult(
+    String name,
+    boolean openLoop,
+    int bulkSize,
+    double seconds,
+    long editCount,
+    long searchCount,
+    long retryCount,
+    long failureCount,
+    List<String> failureExamples,
+    @Nullable Double serverCpuSeconds,
+    @Nullable Double queueCpuSeconds,
+    @Nullable Double driverCpuSeconds,
+    @Nullable Long serverResidentBytes,
+    List<LatencySummary> latencies) {
+
+  public double getEditsPerSecond() {
+    return editCount / seconds;
+  }
+
+  public double getSearchesPerSecond() {
+    return searchCount / seconds;
+  }
+
+  /** Returns the longest time that an edit waited for its answer. */
+  public double getMaxAcknowledgementMillis() {
+    return latencies.stream()
+        .filter(latency -> latency.name().equals(LatencySummary.ACKNOWLEDGEMENT))
+        .mapToDouble(LatencySummary::maxMillis)
+        .max()
+        .orElse(0);
+  }
+}

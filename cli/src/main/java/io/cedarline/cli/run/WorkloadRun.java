@@ -1,0 +1,261 @@
+package io.cedarline.cli.run;
+
+import io.cedarline.cli.reconciliation.CatalogReplay;
+import io.cedarline.cli.reconciliation.EditLedger;
+import io.cedarline.cli.reconciliation.FeedLedger;
+import io.cedarline.cli.reconciliation.Findings;
+import io.cedarline.cli.reconciliation.Reconciliation;
+import io.cedarline.cli.reconciliation.SearchAnswer;
+import io.cedarline.cli.reconciliation.SearchSample;
+import io.cedarline.cli.support.ApiClient;
+import io.cedarline.cli.support.ProgressBar;
+import io.cedarline.cli.traffic.CatalogLoader;
+import io.cedarline.cli.traffic.Driver;
+import io.cedarline.cli.traffic.EditTraffic;
+import io.cedarline.cli.traffic.Endpoint;
+import io.cedarline.cli.traffic.Generator;
+import io.cedarline.cli.traffic.Measurements;
+import io.cedarline.cli.traffic.SearchTraffic;
+import io.cedarline.cli.traffic.SearchabilityProbe;
+import io.cedarline.cli.workload.Workload;
+import io.cedarline.common.runtime.Futures;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Takes one index through set-up, phases of traffic and reconciliation. One thread owns it. */
+public final class WorkloadRun implements AutoCloseable {
+  private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(3);
+  private static final double IDLE_CORES_PER_NODE = 0.5;
+
+  /** What happens while the traffic of a phase runs. The phase ends when it returns. */
+  public interface Activity {
+    void perform() throws IOException, InterruptedException;
+  }
+
+  private final Target target;
+  private final RunSettings settings;
+  private final Workload workload;
+  private final PrintWriter progressOutput;
+  private final ApiClient client;
+  private final IndexClient index;
+  private final Driver driver;
+  private final Endpoint endpoint;
+  private final EditLedger edits;
+  private final SearchTraffic searches;
+  private final Findings findings = new Findings();
+  private final List<Feed> feeds = new ArrayList<>();
+  private @Nullable Expiry expiry;
+  private boolean indexExists;
+  private int shardCount;
+
+  public WorkloadRun(Target target, RunSettings settings, PrintWriter progressOutput) {
+    this.target = target;
+    this.settings = settings;
+    this.progressOutput = progressOutput;
+    workload = settings.workload();
+    client = target.createClient();
+    index = new IndexClient(client, settings.index());
+    driver = new Driver(target.urls(), settings.driverThreadCount());
+    endpoint =
+        new Endpoint(
+            settings.index(), target.engine() == Engine.CEDARLINE, settings.attemptTimeout());
+    edits = new EditLedger(workload);
+    searches = new SearchTraffic(workload, endpoint);
+    shardCount = settings.shardCount();
+  }
+
+  public IndexClient getIndex() {
+    return index;
+  }
+
+  public List<Feed> getFeeds() {
+    return feeds;
+  }
+
+  public long getSavedEditCount() {
+    return edits.getSavedCount();
+  }
+
+  /** Creates and loads the index, and then its consumers. Returns the duration of the load. */
+  public Duration prepareIndex() throws IOException, InterruptedException {
+    index.createIndex(target.engine(), settings);
+    indexExists = true;
+    long startNanos = System.nanoTime();
+    try (ProgressBar progress =
+        new ProgressBar(progressOutput, "Loading", workload.catalogSize())) {
+      new CatalogLoader(workload, settings.index(), progress::advance).loadCatalog(driver);
+    }
+    index.refreshIndex();
+    Duration loadDuration = Duration.ofNanos(System.nanoTime() - startNanos);
+    for (RunSettings.Sink sink : settings.sinks()) {
+      Feed feed = new Feed(sink, client, edits, findings);
+      feeds.add(feed);
+      feed.createConsumer(settings.index());
+    }
+    if (target.engine() == Engine.CEDARLINE) {
+      expiry = new Expiry(client, settings.index(), workload);
+      expiry.start();
+    }
+    return loadDuration;
+  }
+
+  /** Waits for at most three minutes until the nodes' merges and compactions have died down. */
+  public void awaitIdleServer() throws InterruptedException {
+    List<Long> pids = target.nodePids().get();
+    for (int second = 0; second < IDLE_TIMEOUT.toSeconds(); second++) {
+      ProcessUsage before = ProcessUsage.sample(pids);
+      Thread.sleep(Duration.ofSeconds(1));
+      Double busyCores = ProcessUsage.sample(pids).computeCpuSecondsSince(before);
+      if (busyCores == null || busyCores < IDLE_CORES_PER_NODE * pids.size()) {
+        return;
+      }
+    }
+  }
+
+  /** Returns an activity that only waits, with a progress bar. */
+  public Activity createPause(String label, Duration duration) {
+    return () -> {
+      try (ProgressBar progress = new ProgressBar(progressOutput, label, duration.toSeconds())) {
+        for (long second = 0; second < duration.toSeconds(); second++) {
+          Thread.sleep(Duration.ofSeconds(1));
+          progress.advance(1);
+        }
+        Thread.sleep(duration.toMillisPart());
+      }
+    };
+  }
+
+  /** Splits the shards live, and returns how long that took. */
+  public Duration reshardIndex(int newShardCount) throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    index.reshardIndex(newShardCount);
+    shardCount = newShardCount;
+    return Duration.ofNanos(System.nanoTime() - startNanos);
+  }
+
+  /** Runs traffic during {@code activity}, and then waits until its edits have taken effect. */
+  public PhaseResult runPhase(Phase phase, Activity activity)
+      throws IOException, InterruptedException {
+    Measurements measurements = new Measurements();
+    feeds.forEach(feed -> feed.getReader().setMeasurements(measurements));
+    List<Long> driverPids = List.of(ProcessHandle.current().pid());
+    ProcessUsage nodesBefore = ProcessUsage.sample(target.nodePids().get());
+    ProcessUsage queueBefore = ProcessUsage.sample(target.queuePids().get());
+    ProcessUsage driverBefore = ProcessUsage.sample(driverPids);
+    double seconds = sendTraffic(phase, activity, measurements);
+    for (Feed feed : feeds) {
+      if (!feed.getReader().isSuspended()) {
+        feed.awaitSavedEdits();
+      }
+    }
+    index.refreshIndex();
+    ProcessUsage nodesAfter = ProcessUsage.sample(target.nodePids().get());
+    return new PhaseResult(
+        phase.name(),
+        phase.isOpenLoop(),
+        phase.bulkSize(),
+        seconds,
+        measurements.getAcknowledgement().getCount(),
+        measurements.getSearchCount(),
+        measurements.getRetryCount(),
+        measurements.getFailureCount(),
+        measurements.getFailureExamples(),
+        nodesAfter.computeCpuSecondsSince(nodesBefore),
+        ProcessUsage.sample(target.queuePids().get()).computeCpuSecondsSince(queueBefore),
+        ProcessUsage.sample(driverPids).computeCpuSecondsSince(driverBefore),
+        nodesAfter.readResidentBytes(),
+        LatencySummary.summarizeAll(measurements));
+  }
+
+  /** Returns the seconds from the first request to the last response. */
+  private double sendTraffic(Phase phase, Activity activity, Measurements measurements)
+      throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    SearchabilityProbe probe =
+        phase.probesSearchability() ? new SearchabilityProbe(driver, endpoint, measurements) : null;
+    List<Generator> generators = new ArrayList<>();
+    generators.add(
+        new EditTraffic(endpoint, edits, measurements, probe)
+            .start(driver, phase.editPace(), phase.bulkSize()));
+    if (phase.searchPace() != null) {
+      generators.add(searches.start(driver, phase.searchPace(), measurements));
+    }
+    try {
+      activity.perform();
+    } finally {
+      Futures.collectAll(generators.stream().map(Generator::stop).toList()).join();
+    }
+    double seconds = (System.nanoTime() - startNanos) / 1e9;
+    if (probe != null) {
+      probe.stop().join();
+    }
+    return seconds;
+  }
+
+  /** Compares the feeds and a sample of searches with the acknowledged edits. It ends the run. */
+  public Reconciliation reconcile() throws IOException, InterruptedException {
+    index.awaitGreen();
+    if (expiry != null) {
+      expiry.stop();
+    }
+    for (Feed feed : feeds) {
+      feed.awaitEnd();
+    }
+    // An expiry that was under way can still commit, and then the answers are fetched again.
+    Set<String> expiredIds;
+    List<SearchAnswer> answers;
+    long documentCount;
+    do {
+      expiredIds = fetchExpiredIds();
+      index.refreshIndex();
+      answers = fetchAnswers();
+      documentCount = index.fetchDocumentCount();
+    } while (!expiredIds.equals(fetchExpiredIds()));
+
+    SearchSample sample =
+        new SearchSample(
+            answers, target.engine().createLayout(shardCount, shardCount != settings.shardCount()));
+    List<FeedLedger> ledgers = feeds.stream().map(Feed::getLedger).toList();
+    try (ProgressBar progress =
+        new ProgressBar(progressOutput, "Reconciling", workload.catalogSize())) {
+      new CatalogReplay(edits, ledgers, expiredIds, sample, findings)
+          .replayCatalog(progress::advance);
+    }
+    sample.checkAnswers(documentCount, findings);
+    return Reconciliation.summarize(edits, ledgers, sample, findings);
+  }
+
+  private Set<String> fetchExpiredIds() throws IOException {
+    return expiry == null ? Set.of() : expiry.fetchExpiredIds();
+  }
+
+  /** Repeats the first searches of the run, so that a stale cached result would show. */
+  private List<SearchAnswer> fetchAnswers() throws IOException {
+    List<SearchAnswer> answers = new ArrayList<>();
+    for (int i = 0; i < settings.checkedSearchCount(); i++) {
+      answers.add(index.fetchAnswer(workload.createSearch(workload.getFirstSequence() + i)));
+    }
+    return answers;
+  }
+
+  /** Deletes the consumers and the index that this run has created. */
+  public void deleteIndex() throws IOException {
+    for (Feed feed : feeds) {
+      feed.deleteConsumer();
+    }
+    if (indexExists) {
+      index.deleteIndex();
+    }
+  }
+
+  @Override
+  public void close() {
+    feeds.forEach(Feed::close);
+    driver.close();
+  }
+}

@@ -1,0 +1,81 @@
+package io.cedarline.cli.traffic;
+
+import io.cedarline.cli.workload.Edit;
+import io.cedarline.cli.workload.Workload;
+import io.cedarline.common.runtime.Futures;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+
+/** Writes the initial catalog in parallel bulks, without idempotency keys. Thread-safe. */
+public final class CatalogLoader {
+  private static final int BULK_SIZE = 1000;
+  private static final int CONCURRENCY = 16;
+  private static final Duration BULK_TIMEOUT = Duration.ofMinutes(2);
+
+  private final Workload workload;
+  private final Endpoint endpoint;
+  private final LongConsumer progress;
+  private final Measurements measurements = new Measurements();
+  private final AtomicLong nextNumber = new AtomicLong();
+
+  /** {@code progress} receives increments that add up to the catalog size. */
+  public CatalogLoader(Workload workload, String index, LongConsumer progress) {
+    this.workload = workload;
+    this.endpoint = new Endpoint(index, false, BULK_TIMEOUT);
+    this.progress = progress;
+  }
+
+  /** Blocks until every listing is saved, and throws at the first that is not. */
+  public void loadCatalog(Driver driver) throws IOException {
+    Futures.collectAll(driver.assignClients(CONCURRENCY).stream().map(this::startSender).toList())
+        .join();
+    if (measurements.getFailureCount() > 0) {
+      throw new IOException(
+          "loading the catalog failed: " + measurements.getFailureExamples().getFirst());
+    }
+  }
+
+  private CompletableFuture<Void> startSender(LoopClient client) {
+    CompletableFuture<Void> finished = new CompletableFuture<>();
+    client.getLoop().execute(() -> sendNextBulk(client, finished));
+    return finished;
+  }
+
+  private void sendNextBulk(LoopClient client, CompletableFuture<Void> finished) {
+    long first = nextNumber.getAndAdd(BULK_SIZE);
+    if (first >= workload.catalogSize() || measurements.getFailureCount() > 0) {
+      finished.complete(null);
+      return;
+    }
+    List<Write> writes =
+        IntStream.range((int) first, (int) Math.min(first + BULK_SIZE, workload.catalogSize()))
+            .mapToObj(
+                number ->
+                    new Write(
+                        number, new Edit.Create(number, workload.createListing(number)), null))
+            .toList();
+    new WriteSender(client, endpoint, measurements, this::checkAnswer)
+        .sendWrites(writes)
+        .whenComplete(
+            (_, failure) -> {
+              if (failure == null) {
+                progress.accept(writes.size());
+                sendNextBulk(client, finished);
+              } else {
+                finished.completeExceptionally(failure);
+              }
+            });
+  }
+
+  private void checkAnswer(Write write, WriteAnswer answer) {
+    if (!"created".equals(answer.result())) {
+      measurements.recordFailures(
+          1, "the new listing [" + write.edit().getDocumentId() + "] got " + answer);
+    }
+  }
+}

@@ -1,0 +1,41 @@
+package io.cedarline.cli.traffic;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.URI;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Event loops, each with its own connections to a set of servers. Thread-safe. */
+public final class Driver implements AutoCloseable {
+  private final EventLoopGroup group;
+  private final List<LoopClient> clients;
+
+  public Driver(List<URI> urls, int threadCount) {
+    for (URI url : urls) {
+      if (!"http".equals(url.getScheme())) {
+        throw new IllegalArgumentException("URL [" + url + "] is not of the form http://host:port");
+      }
+    }
+    group =
+        new MultiThreadIoEventLoopGroup(
+            threadCount, new DefaultThreadFactory("driver", true), NioIoHandler.newFactory());
+    clients = Stream.generate(() -> new LoopClient(group.next(), urls)).limit(threadCount).toList();
+  }
+
+  /**
+   * Returns clients for {@code concurrency} requests at a time: a client is listed once for each.
+   */
+  List<LoopClient> assignClients(int concurrency) {
+    return Stream.generate(() -> clients).flatMap(List::stream).limit(concurrency).toList();
+  }
+
+  @Override
+  public void close() {
+    group.shutdownGracefully(0, 1, SECONDS).syncUninterruptibly();
+  }
+}

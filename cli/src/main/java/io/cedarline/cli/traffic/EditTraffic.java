@@ -1,0 +1,63 @@
+package io.cedarline.cli.traffic;
+
+import io.cedarline.cli.reconciliation.EditLedger;
+import io.cedarline.cli.reconciliation.Outcome;
+import io.cedarline.cli.workload.Edit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Sends the workload's next edits during one phase, and records their answers. Thread-safe. */
+public final class EditTraffic {
+  private final Endpoint endpoint;
+  private final EditLedger ledger;
+  private final Measurements measurements;
+  private final @Nullable SearchabilityProbe probe;
+
+  public EditTraffic(
+      Endpoint endpoint,
+      EditLedger ledger,
+      Measurements measurements,
+      @Nullable SearchabilityProbe probe) {
+    this.endpoint = endpoint;
+    this.ledger = ledger;
+    this.measurements = measurements;
+    this.probe = probe;
+  }
+
+  /** A {@code bulkSize} of 1 uses the single-document API. */
+  public Generator start(Driver driver, Pace pace, int bulkSize) {
+    return new Generator(
+        driver,
+        pace,
+        (client, scheduledNanos) -> sendEdits(client, bulkSize, scheduledNanos),
+        measurements);
+  }
+
+  private CompletableFuture<Void> sendEdits(LoopClient client, int editCount, long scheduledNanos) {
+    List<Write> writes = new ArrayList<>(editCount);
+    for (int i = 0; i < editCount; i++) {
+      int ordinal = ledger.registerEdit(scheduledNanos);
+      writes.add(
+          new Write(
+              ordinal,
+              ledger.getEdit(ordinal),
+              endpoint.acceptsKeys() ? ledger.getKey(ordinal) : null));
+    }
+    return new WriteSender(client, endpoint, measurements, this::recordAnswer).sendWrites(writes);
+  }
+
+  private void recordAnswer(Write write, WriteAnswer answer) {
+    long scheduledNanos = ledger.getScheduledNanos(write.ordinal());
+    measurements.getAcknowledgement().recordSince(scheduledNanos);
+    if (answer.toOutcome() != Outcome.SAVED) {
+      ledger.recordUnsaved(write.ordinal(), answer.toOutcome());
+      return;
+    }
+    ledger.recordSaved(write.ordinal(), answer.sequence(), answer.version(), answer.eventId());
+    if (probe != null && write.edit() instanceof Edit.Create) {
+      probe.offerListing(write.edit().getDocumentId(), scheduledNanos);
+    }
+  }
+}

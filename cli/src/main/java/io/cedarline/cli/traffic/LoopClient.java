@@ -1,0 +1,130 @@
+package io.cedarline.cli.traffic;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.cedarline.cli.support.ApiResponse;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.Future;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Spreads requests over nodes in turn, and avoids a node for a while after it gave no response. It
+ * opens one connection for each concurrent request. One event loop owns it and completes its
+ * futures.
+ */
+final class LoopClient {
+  private static final long AVOIDANCE_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final int DEFAULT_PORT = 80;
+
+  private static final class Node {
+    final URI url;
+    final Deque<Connection> idleConnections = new ArrayDeque<>();
+    long avoidedUntilNanos = System.nanoTime();
+
+    Node(URI url) {
+      this.url = url;
+    }
+  }
+
+  private final EventLoop loop;
+  private final List<Node> nodes;
+  private int nodeIndex;
+
+  LoopClient(EventLoop loop, List<URI> urls) {
+    this.loop = loop;
+    nodes = urls.stream().map(Node::new).toList();
+  }
+
+  EventLoop getLoop() {
+    return loop;
+  }
+
+  /** Makes one attempt. {@code timeout} applies to connecting, and then to the response. */
+  CompletableFuture<ApiResponse> send(Request request, Duration timeout) {
+    Node node = selectNode();
+    return acquireConnection(node, timeout)
+        .thenCompose(connection -> sendOnConnection(node, connection, request, timeout))
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                node.avoidedUntilNanos = System.nanoTime() + AVOIDANCE_NANOS;
+              }
+            });
+  }
+
+  CompletableFuture<Void> createTimer(Duration delay) {
+    CompletableFuture<Void> timer = new CompletableFuture<>();
+    loop.schedule(() -> timer.complete(null), delay.toNanos(), NANOSECONDS);
+    return timer;
+  }
+
+  private Node selectNode() {
+    long nowNanos = System.nanoTime();
+    for (int i = 0; i <= nodes.size(); i++) {
+      nodeIndex = (nodeIndex + 1) % nodes.size();
+      if (nowNanos - nodes.get(nodeIndex).avoidedUntilNanos >= 0) {
+        break;
+      }
+    }
+    return nodes.get(nodeIndex);
+  }
+
+  private CompletableFuture<Connection> acquireConnection(Node node, Duration timeout) {
+    while (!node.idleConnections.isEmpty()) {
+      Connection connection = node.idleConnections.pop();
+      if (connection.isOpen()) {
+        return CompletableFuture.completedFuture(connection);
+      }
+    }
+    ChannelFuture attempt =
+        new Bootstrap()
+            .group(loop)
+            .channel(NioSocketChannel.class)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) timeout.toMillis())
+            .handler(new ChannelInboundHandlerAdapter())
+            .connect(
+                node.url.getHost(), node.url.getPort() < 0 ? DEFAULT_PORT : node.url.getPort());
+    CompletableFuture<Connection> connected = new CompletableFuture<>();
+    attempt.addListener(
+        _ -> {
+          if (attempt.isSuccess()) {
+            connected.complete(new Connection(attempt.channel(), node.url.getAuthority()));
+          } else {
+            connected.completeExceptionally(attempt.cause());
+          }
+        });
+    return connected;
+  }
+
+  private CompletableFuture<ApiResponse> sendOnConnection(
+      Node node, Connection connection, Request request, Duration timeout) {
+    Future<?> timer =
+        loop.schedule(
+            () ->
+                connection.abort(
+                    new IOException(
+                        node.url + " did not respond in " + timeout.toMillis() + " ms")),
+            timeout.toNanos(),
+            NANOSECONDS);
+    return connection
+        .send(request)
+        .whenComplete(
+            (_, failure) -> {
+              timer.cancel(false);
+              if (failure == null) {
+                node.idleConnections.push(connection);
+              }
+            });
+  }
+}

@@ -1,0 +1,23 @@
+package io.cedarline.cli.traffic;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.cedarline.cli.support.ApiResponse;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+
+/** Binds the fields of responses that the driver needs to records, and skips the others. */
+final class ResponseJson {
+  private static final JsonMapper MAPPER =
+      JsonMapper.builder().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES).build();
+
+  private ResponseJson() {}
+
+  static <T> T parseBody(ApiResponse response, Class<T> type) {
+    try {
+      return MAPPER.readValue(response.body(), type);
+    } catch (IOException e) {
+      throw new UncheckedIOException(new IOException(response + ", which is malformed", e));
+    }
+  }
+}

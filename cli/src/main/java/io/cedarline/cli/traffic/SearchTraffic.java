@@ -1,0 +1,80 @@
+package io.cedarline.cli.traffic;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import io.cedarline.cli.support.ApiResponse;
+import io.cedarline.cli.workload.Search;
+import io.cedarline.cli.workload.Workload;
+import io.cedarline.common.json.Json;
+import io.cedarline.common.runtime.Futures;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** Sends the workload's searches, each sequence number once. Thread-safe. */
+public final class SearchTraffic {
+  /** A search goes to another node if it got no response at all. Errors are never retried. */
+  private static final int MAX_ATTEMPTS = 3;
+
+  record ShardCounts(int total, int successful, int failed) {}
+
+  record Completeness(
+      @JsonProperty("timed_out") boolean timedOut,
+      @JsonProperty("_shards") @Nullable ShardCounts shards) {}
+
+  private final Workload workload;
+  private final Endpoint endpoint;
+  private final AtomicLong nextSequence;
+
+  public SearchTraffic(Workload workload, Endpoint endpoint) {
+    this.workload = workload;
+    this.endpoint = endpoint;
+    nextSequence = new AtomicLong(workload.getFirstSequence());
+  }
+
+  /** Returns whether a search succeeded on every shard. */
+  public static boolean isComplete(ApiResponse response) {
+    if (!response.isSuccessful()) {
+      return false;
+    }
+    Completeness completeness = ResponseJson.parseBody(response, Completeness.class);
+    ShardCounts shards = completeness.shards();
+    return !completeness.timedOut()
+        && shards != null
+        && shards.failed() == 0
+        && shards.successful() == shards.total();
+  }
+
+  public Generator start(Driver driver, Pace pace, Measurements measurements) {
+    return new Generator(
+        driver,
+        pace,
+        (client, scheduledNanos) -> sendNextSearch(client, scheduledNanos, measurements),
+        measurements);
+  }
+
+  private CompletableFuture<Void> sendNextSearch(
+      LoopClient client, long scheduledNanos, Measurements measurements) {
+    Search search = workload.createSearch(nextSequence.getAndIncrement());
+    Request request = Request.createPost(endpoint.getSearchPath(), Json.toBytes(search.toJson()));
+    CompletableFuture<ApiResponse> attempts = client.send(request, endpoint.attemptTimeout());
+    for (int attempt = 1; attempt < MAX_ATTEMPTS; attempt++) {
+      attempts =
+          attempts.exceptionallyCompose(
+              _ -> {
+                measurements.recordRetry();
+                return client.send(request, endpoint.attemptTimeout());
+              });
+    }
+    return attempts.handle(
+        (response, failure) -> {
+          if (failure != null) {
+            measurements.recordFailures(1, "a search got no response: " + Futures.unwrap(failure));
+          } else if (isComplete(response)) {
+            measurements.getSearch(search.kind()).recordSince(scheduledNanos);
+          } else {
+            measurements.recordFailures(1, response.toString());
+          }
+          return null;
+        });
+  }
+}
