@@ -79,30 +79,22 @@ record MembershipPlanner(PlacementPlan plan, BiPredicate<ShardId, ReplicaId> los
   }
 
   /**
-   * A dead voter goes before the promotion. With both in the group the quorum would rise, and a
-   * failure of the new voter would leave too few to remove either.
+   * The promotion precedes the removal of a dead voter, because the rules for old disks protect
+   * only groups of at least three voters.
    */
   private void planPromotion(LedGroup group, ReplicaId learner) {
     if (!group.status().isCurrent(learner)
         || !plan.getNode(learner.node()).hasApplied(group.getShardId())) {
       return;
     }
-    boolean isRebuild = group.getVoters().size() < group.targetVoterCount();
-    Optional<ReplicaId> dead =
+    long survivorCount =
         group.getVoters().stream()
-            .filter(voter -> isLeaving(voter) && !group.status().isCurrent(voter))
-            .findFirst();
-    if (!isRebuild && dead.isPresent()) {
-      planRemoval(group, dead.get());
-    } else {
-      plan.addAction(
-          new PlacementAction.Promote(
-              group.getLeaderNode(),
-              group.getShardId(),
-              group.getMembership(),
-              learner,
-              isRebuild));
-    }
+            .filter(voter -> !isLeaving(voter) || plan.getNode(voter.node()).isLive())
+            .count();
+    boolean isRebuild = survivorCount < group.targetVoterCount();
+    plan.addAction(
+        new PlacementAction.Promote(
+            group.getLeaderNode(), group.getShardId(), group.getMembership(), learner, isRebuild));
   }
 
   private void planJoin(LedGroup group) {

@@ -27,7 +27,6 @@ import io.cedarline.storage.disk.DiskFullException;
 import io.cedarline.storage.log.GroupLog;
 import io.cedarline.storage.log.LogTrimmedException;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -52,6 +51,7 @@ public final class Replica implements ReplicatedGroup {
   private final FollowerMonitor followers;
   private final MembershipChanger membershipChanger;
   private final ReplicaHandle handle;
+  private final StatusPublisher status;
 
   /** Completes, with null after a failure, when the attempt to open the state machine ends. */
   private final CompletableFuture<@Nullable StateMachine> opened = new CompletableFuture<>();
@@ -59,7 +59,6 @@ public final class Replica implements ReplicatedGroup {
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private @Nullable StateMachineRunner runner;
   private volatile boolean stopped;
-  private volatile ReplicaStatus status;
 
   /** Everything in {@code groupLog} must be durable. */
   public Replica(
@@ -95,9 +94,7 @@ public final class Replica implements ReplicatedGroup {
             log,
             membershipChanger,
             new ReplicaExporter(this, raft, groupLog, retention));
-    status =
-        ReplicaStatus.ofInactive(
-            groupLog.getShardId(), groupLog.getReplicaId(), ReplicaState.OPENING);
+    status = new StatusPublisher(groupLog, raft, log, followers, listener);
   }
 
   /**
@@ -131,7 +128,7 @@ public final class Replica implements ReplicatedGroup {
     }
     raft.commitIfPresent(new LogPosition(log.getTerm(appliedIndex), appliedIndex));
     runner = new StateMachineRunner(stateMachine, appliedIndex, raft, loader, membershipChanger);
-    publishStatus();
+    status.publish(runner);
     requestFlush();
   }
 
@@ -175,9 +172,7 @@ public final class Replica implements ReplicatedGroup {
     LOGGER.error("replica {} of [{}] has failed and stops", getReplicaId(), getShardId(), cause);
     stopNow();
     boolean isDiskFull = Futures.unwrap(cause) instanceof DiskFullException;
-    ReplicaState state = isDiskFull ? ReplicaState.OPENING : ReplicaState.FAILED;
-    status = ReplicaStatus.ofInactive(getShardId(), getReplicaId(), state);
-    listener.onStatusChange();
+    status.publishInactive(isDiskFull ? ReplicaState.OPENING : ReplicaState.FAILED);
     if (isDiskFull) {
       listener.onDiskFull(this);
     }
@@ -260,7 +255,9 @@ public final class Replica implements ReplicatedGroup {
           loader.tick();
           followers.tick();
           retention.trimLog(getAppliedIndex());
-          publishStatus();
+          if (runner != null) {
+            status.publish(runner);
+          }
           reads.tick();
           requestFlush();
         });
@@ -288,9 +285,7 @@ public final class Replica implements ReplicatedGroup {
       }
       log.clearSuspectIfApplied(current.getAppliedIndex());
       current.startLeadingIfReady();
-      if (hasStatusChanged()) {
-        publishStatus();
-      }
+      status.publishIfChanged(current);
       membershipChanger.completeIfApplied(current.getAppliedIndex());
       reads.completeReads(current.getAppliedIndex());
       return byteCount;
@@ -302,41 +297,6 @@ public final class Replica implements ReplicatedGroup {
 
   private long getAppliedIndex() {
     return runner == null ? 0 : runner.getAppliedIndex();
-  }
-
-  private ReplicaState getState() {
-    return isLeader() ? ReplicaState.LEADER : ReplicaState.FOLLOWER;
-  }
-
-  private boolean hasStatusChanged() {
-    ReplicaStatus published = status;
-    return published.state() != getState()
-        || published.suspect() != raft.isSuspect()
-        || !Objects.equals(published.leader(), raft.getLeader())
-        || !log.getMembershipAt(getAppliedIndex()).equals(published.membership());
-  }
-
-  private void publishStatus() {
-    if (runner == null) {
-      return;
-    }
-    boolean hasChanged = hasStatusChanged();
-    status =
-        new ReplicaStatus(
-            getShardId(),
-            getReplicaId(),
-            getState(),
-            raft.getTerm(),
-            raft.getLeader(),
-            raft.getCommitIndex(),
-            getAppliedIndex(),
-            log.getMembershipAt(getAppliedIndex()),
-            raft.isSuspect(),
-            raft.isSuspect() ? raft.getAwaitedVoters() : List.of(),
-            followers.getStatuses());
-    if (hasChanged) {
-      listener.onStatusChange();
-    }
   }
 
   private NotLeaderException createNotLeaderException() {
@@ -360,7 +320,7 @@ public final class Replica implements ReplicatedGroup {
 
   @Override
   public ReplicaStatus getStatus() {
-    return status;
+    return status.getStatus();
   }
 
   @Override
@@ -380,7 +340,7 @@ public final class Replica implements ReplicatedGroup {
 
   @Override
   public @Nullable NodeId getLeaderHint() {
-    ReplicaId leader = status.leader();
+    ReplicaId leader = getStatus().leader();
     return leader == null ? null : leader.node();
   }
 

@@ -188,13 +188,18 @@ final class ReplicaLifecycle implements ReplicaListener {
   }
 
   CompletableFuture<Void> deleteSlot(ReplicaSlot slot) {
-    return runOperation(
-            slot,
-            () ->
-                registry
-                    .recordReplicaDeletion(slot.shardId, slot.replicaId)
-                    .thenCompose(_ -> deleteData(slot.shardId)))
-        .thenRun(() -> LOGGER.info("deleted replica {} of [{}]", slot.replicaId, slot.shardId));
+    if (slot.deletion == null) {
+      slot.deletion =
+          runOperation(
+                  slot,
+                  () ->
+                      registry
+                          .recordReplicaDeletion(slot.shardId, slot.replicaId)
+                          .thenCompose(_ -> deleteData(slot.shardId)))
+              .thenRun(
+                  () -> LOGGER.info("deleted replica {} of [{}]", slot.replicaId, slot.shardId));
+    }
+    return slot.deletion;
   }
 
   /** Any thread. The log goes first, because state without a log is garbage after a crash. */

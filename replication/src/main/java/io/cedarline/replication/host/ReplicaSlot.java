@@ -34,6 +34,9 @@ final class ReplicaSlot {
   /** Whether an operation has claimed the slot. The operation ends by replacing the slot. */
   boolean claimed;
 
+  /** The running deletion, which a repeated request joins. */
+  @Nullable CompletableFuture<Void> deletion;
+
   /** Whether the log is being completed up to its split entry, or already holds it. */
   boolean splitFetchStarted;
 
