@@ -3,12 +3,16 @@ package io.cedarline.simulation;
 import static io.cedarline.simulation.workload.Clients.INDEX;
 
 import io.cedarline.cluster.feed.ConsumerStatus;
+import io.cedarline.cluster.state.Task;
 import io.cedarline.common.simulation.InvariantViolation;
 import io.cedarline.common.simulation.SimulatedScheduler;
 import io.cedarline.simulation.cluster.ClusterInspector;
 import io.cedarline.simulation.cluster.Environment;
-import io.cedarline.simulation.cluster.FaultInjector;
 import io.cedarline.simulation.cluster.Machine;
+import io.cedarline.simulation.fault.DiskFaults;
+import io.cedarline.simulation.fault.FaultTimer;
+import io.cedarline.simulation.fault.NetworkFaults;
+import io.cedarline.simulation.fault.ProcessFaults;
 import io.cedarline.simulation.history.FeedRecord;
 import io.cedarline.simulation.history.History;
 import io.cedarline.simulation.history.Invariant;
@@ -18,6 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -32,26 +37,28 @@ final class ClusterSimulation {
   /** Long enough for every delayed request to arrive, and every document to expire. */
   private static final Duration QUIET_PERIOD = Duration.ofSeconds(3);
 
-  private final Set<String> excludedActions;
   private final Environment environment;
   private final SimulatedScheduler scheduler;
   private final RandomGenerator random;
   private final History history = new History();
   private final ClusterInspector inspector;
-  private final FaultInjector faults;
+  private final ActionSchedule schedule;
+  private final FaultTimer faultTimer;
+  private final DiskFaults diskFaults;
   private final Operator operator;
   private final Clients clients;
   private final boolean forgetsOutcomes;
-  private boolean loadRunning = true;
 
   /** {@code excludedActions} names faults and operations to leave out, to narrow a failure down. */
   ClusterSimulation(long seed, Set<String> excludedActions) {
-    this.excludedActions = excludedActions;
+
     environment = new Environment(seed);
     scheduler = environment.getScheduler();
     random = environment.getRandom();
     inspector = new ClusterInspector(environment);
-    faults = new FaultInjector(environment, history, inspector);
+    schedule = new ActionSchedule(environment, excludedActions);
+    faultTimer = new FaultTimer(environment);
+    diskFaults = new DiskFaults(environment, faultTimer, inspector);
     operator = new Operator(environment, history);
     forgetsOutcomes = random.nextInt(4) == 0;
     clients = new Clients(environment, history, forgetsOutcomes || random.nextBoolean());
@@ -60,11 +67,16 @@ final class ClusterSimulation {
   /** Runs the simulation and returns its trace hash. */
   long run() {
     formCluster();
+    int initialShardCount = countShards();
     startLoad();
+    startFaults();
     scheduler.runFor(Duration.ofSeconds(environment.pick(10, 20, 30)));
-    loadRunning = false;
+    schedule.stop();
     heal();
-    checkFinalState();
+    if (random.nextInt(8) == 0) {
+      repairAlteredDocuments();
+    }
+    checkFinalState(countShards() - initialShardCount);
     return scheduler.getTraceHash();
   }
 
@@ -85,57 +97,75 @@ final class ClusterSimulation {
         "a consumer is not created", () -> history.feeds.stream().allMatch(FeedRecord::isCreated));
   }
 
-  /** Each seed gets its own subset of the actions, and its own rate for each. */
+  private UUID getIndexUuid() {
+    return environment.getLatestState().indices().get(INDEX).uuid();
+  }
+
+  private int countShards() {
+    return environment.getLatestState().getRoutes(getIndexUuid()).size();
+  }
+
   private void startLoad() {
-    repeat(environment.pick(100, 300), clients::sendRandomWrites);
-    repeat(500, clients::repeatOldWrite);
-    repeat(200, clients::getRandomDocuments);
-    if (random.nextInt(4) == 0 && !excludedActions.contains("search")) {
-      repeat(1000, clients::searchAllDocuments);
-    }
-    repeatSometimes("reshard", 2, 10_000, operator::startReshard);
-    repeatSometimes("rollover", 3, 15_000, operator::startRollover);
-    repeatSometimes("repair", 3, 15_000, operator::startRepair);
-    repeatSometimes("create-consumer", 2, 10_000, operator::createRandomConsumer);
-    repeatSometimes("add-machine", 4, 20_000, faults::addMachine);
-    repeatSometimes("transfer", 3, 3000, faults::transferLeadership);
-    repeatSometimes("kill", 3, 6000, faults::killProcess);
-    repeatSometimes("power-loss", 3, 10_000, faults::losePower);
-    repeatSometimes("total-power-loss", 4, 20_000, faults::losePowerEverywhere);
-    repeatSometimes("crash-inside-task", 3, 6000, faults::crashInsideTask);
-    repeatSometimes("failed-fsync", 6, 15_000, faults::failFsync);
-    repeatSometimes("pause", 3, 8000, faults::pauseProcess);
-    repeatSometimes("slow-pool", 2, 4000, faults::slowDownPool);
-    repeatSometimes("clock-jump", 4, 8000, faults::jumpClock);
-    repeatSometimes("lossy-network", 3, 6000, faults::degradeNetwork);
-    repeatSometimes("partition", 2, 6000, faults::partitionNetwork);
-    repeatSometimes("lossy-clients", 2, 4000, faults::disturbClients);
-    repeatSometimes("lossy-sink", 2, 4000, faults::disturbSink);
-    repeatSometimes("sink-down", 3, 15_000, faults::stopSink);
-    repeatSometimes("empty-disk", 4, 8000, faults::wipeDisk);
-    repeatSometimes("old-disk", 4, 4000, faults::backUpOrRollBackDisk);
-    repeatSometimes("destroy-machine", 6, 15_000, faults::destroyMachine);
+    schedule.repeat(environment.pick(100, 300), clients::sendRandomWrites);
+    schedule.repeat(500, clients::repeatOldWrite);
+    schedule.repeat(200, clients::getRandomDocuments);
+    schedule.repeatSometimes("search", 4, 1000, clients::searchAllDocuments);
+    schedule.repeatSometimes("reshard", 2, 10_000, operator::startReshard);
+    schedule.repeatSometimes("rollover", 3, 15_000, operator::startRollover);
+    schedule.repeatSometimes("repair", 3, 15_000, operator::startRepair);
+    schedule.repeatSometimes("create-consumer", 2, 10_000, operator::createRandomConsumer);
+    schedule.repeatSometimes("pause-consumer", 5, 6000, operator::pauseOrResumeConsumer);
+    schedule.repeatSometimes("other-index", 6, 6000, operator::createOrDeleteOtherIndex);
+    schedule.repeatSometimes("add-machine", 4, 15_000, operator::addMachine);
+    schedule.repeatOnMachine("drain", 3, 10_000, operator::drainMachine);
   }
 
-  /** Repeats {@code action} in one of {@code odds} seeds. */
-  private void repeatSometimes(String name, int odds, int maxIntervalMillis, Runnable action) {
-    int scaledIntervalMillis = maxIntervalMillis * environment.pick(1, 2, 4) / 2;
-    if (random.nextInt(odds) == 0 && !excludedActions.contains(name)) {
-      environment.trace("enabled {}", name);
-      repeat(scaledIntervalMillis, action);
-    }
-  }
+  private void startFaults() {
+    ProcessFaults processes = new ProcessFaults(environment, faultTimer);
+    schedule.repeatOnMachine("transfer", 3, 3000, processes::transferLeadership);
+    schedule.repeatOnMachine("kill", 4, 6000, processes::kill);
+    schedule.repeatOnMachine("shutdown", 6, 8000, processes::shutDown);
+    schedule.repeatOnMachine("power-loss", 4, 10_000, processes::losePower);
+    schedule.repeatSometimes("total-power-loss", 5, 20_000, processes::losePowerEverywhere);
+    schedule.repeatOnMachine("crash-inside-task", 4, 6000, processes::crashInsideTask);
+    schedule.repeatOnMachine("pause", 4, 8000, processes::pause);
+    schedule.repeatOnMachine("slow-pool", 2, 4000, processes::slowDownPool);
+    schedule.repeatOnMachine("clock-jump", 4, 8000, processes::jumpClock);
 
-  private void repeat(int maxIntervalMillis, Runnable action) {
-    environment.repeatWhile(() -> loadRunning, Duration.ofMillis(maxIntervalMillis), action);
+    NetworkFaults network = new NetworkFaults(environment, faultTimer, history);
+    schedule.repeatSometimes("lossy-network", 3, 6000, network::degradeNetwork);
+    schedule.repeatOnMachine("isolate", 3, 8000, network::isolate);
+    schedule.repeatSometimes("one-way-partition", 4, 8000, network::cutOneWayLinks);
+    schedule.repeatSometimes("total-partition", 6, 15_000, network::cutAllLinks);
+    schedule.repeatSometimes("lossy-clients", 2, 4000, network::disturbClients);
+    schedule.repeatSometimes("lossy-sink", 2, 4000, network::disturbSink);
+    schedule.repeatSometimes("sink-down", 3, 15_000, network::stopSink);
+
+    schedule.repeatOnMachine("failed-fsync", 8, 15_000, diskFaults::failFsync);
+    schedule.repeatOnMachine("full-disk", 8, 15_000, diskFaults::fillDisk);
+    schedule.repeatOnMachine("empty-disk", 5, 8000, diskFaults::wipeDisk);
+    schedule.repeatOnMachine("old-disk", 4, 4000, diskFaults::backUpOrRollBackDisk);
+    schedule.repeatOnMachine("bit-flip", 8, 15_000, diskFaults::flipLogBit);
+    schedule.repeatOnMachine("destroy-machine", 12, 15_000, diskFaults::destroyMachine);
+
+    schedule.injectAtTransitions(
+        "fault-at-transition",
+        2,
+        List.of(
+            processes::kill,
+            processes::losePower,
+            processes::crashInsideTask,
+            processes::pause,
+            processes::slowDownPool,
+            network::isolate));
   }
 
   private void heal() {
-    await("a fault does not end", () -> !faults.hasActiveFaults());
+    await("a fault does not end", () -> !faultTimer.hasActiveFaults());
     environment.trace("all faults have ended");
     environment.getMachines().forEach(Machine::start);
     if (!poll(() -> inspector.findReplicationProblem().isEmpty(), OVERRIDE_DELAY)) {
-      faults.trustIntactDisks();
+      diskFaults.trustIntactDisks();
     }
     clients.updateAllDocuments();
     await("a write does not finish", () -> !clients.hasOpenWrites());
@@ -144,11 +174,24 @@ final class ClusterSimulation {
     awaitRest();
   }
 
+  /** No client writes meanwhile, because a write on an altered leader would spread the damage. */
+  private void repairAlteredDocuments() {
+    clients.getDocumentIds().stream()
+        .filter(_ -> random.nextInt(3) == 0)
+        .forEach(id -> diskFaults.alterDocument(getIndexUuid(), id));
+    CompletableFuture<Task> started = new CompletableFuture<>();
+    environment.callUntilSuccess(
+        node -> node.getTasks().startRepair(INDEX, Environment.REQUEST_TIMEOUT), started::complete);
+    await("the repair does not start", started::isDone);
+    awaitRest();
+  }
+
   /** Waits until nothing is left to do and no event has been logged for the quiet period. */
   private void awaitRest() {
     long[] lastSum = {-1};
     awaitAbsence(
         () -> {
+          operator.drainDestroyedNodes();
           Optional<String> problem = inspector.findUnfinishedWork().or(this::findFeedLag);
           if (problem.isPresent()) {
             return problem;
@@ -169,6 +212,9 @@ final class ClusterSimulation {
     Machine machine = environment.pickFrom(environment.getReadyMachines());
     for (ConsumerStatus status :
         scheduler.awaitResult(machine.getNode().getFeed().getAllStatuses())) {
+      if (status.config().paused()) {
+        operator.setPaused(status.config().name(), false);
+      }
       if (status.lag() == null || status.lag().eventCount() > 0) {
         return Optional.of("a feed lags: " + status);
       }
@@ -176,11 +222,11 @@ final class ClusterSimulation {
     return Optional.empty();
   }
 
-  private void checkFinalState() {
+  private void checkFinalState(int splitCount) {
     int expectedReadCount = history.reads.size() + clients.getDocumentIds().size();
     clients.getDocuments(clients.getDocumentIds(), Invariant.P1_SAVED_WRITES_SURVIVE);
     await("the final get fails", () -> history.reads.size() >= expectedReadCount);
-    history.checkAll();
+    history.checkAll(splitCount);
     inspector.checkConvergence(INDEX, !forgetsOutcomes);
   }
 

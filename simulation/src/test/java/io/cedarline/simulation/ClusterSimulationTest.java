@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 
 class ClusterSimulationTest {
   private static final Set<String> EXCLUDED_ACTIONS =
-      Set.of(System.getProperty("without", "empty-disk,old-disk,destroy-machine").split(","));
+      Set.of(System.getProperty("without", "").split(","));
 
   @Test
   void invariantsHoldUnderRandomFaults() {

@@ -45,7 +45,11 @@ class FormationTest {
             1,
             nodeCount,
             new SimulatedCluster.Options(
-                voterCount, defaults.replication(), defaults.shards(), 1 << 20));
+                voterCount,
+                defaults.replication(),
+                defaults.shards(),
+                defaults.deadNodeTimeout(),
+                1 << 20));
 
     cluster.createIndex("items", "{}");
 

@@ -44,6 +44,7 @@ public final class SimulatedCluster {
       int seedCount,
       ReplicationSettings replication,
       ShardOptions shards,
+      Duration deadNodeTimeout,
       long maxInFlightWriteBytes) {
 
     public static Options createDefault(int nodeCount) {
@@ -51,6 +52,7 @@ public final class SimulatedCluster {
           nodeCount >= 3 ? 3 : 1,
           ReplicationSettings.createDefault(2),
           new ShardOptions(Duration.ofSeconds(5), Duration.ofSeconds(30), 0),
+          DEAD_NODE_TIMEOUT,
           1 << 20);
     }
   }
@@ -101,7 +103,7 @@ public final class SimulatedCluster {
             SimulatedNode.DATA_DIRECTORY,
             options.replication,
             options.shards,
-            PlacementSettings.createForSeeds(DEAD_NODE_TIMEOUT, options.seedCount),
+            PlacementSettings.createForSeeds(options.deadNodeTimeout, options.seedCount),
             options.maxInFlightWriteBytes);
     SimulatedNode node = new SimulatedNode(this, new NodeId(name), config);
     nodes.add(node);

@@ -21,7 +21,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -34,6 +33,7 @@ public final class Environment {
   public static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Environment.class);
+  private static final int MAX_MACHINE_COUNT = 6;
   private static final Duration CLIENT_TIMEOUT = Duration.ofSeconds(6);
   private static final Duration CLIENT_LATENCY = Duration.ofMillis(2);
 
@@ -41,6 +41,7 @@ public final class Environment {
   private final SimulatedScheduler scheduler;
   private final RandomGenerator random;
   private final List<Machine> machines = new ArrayList<>();
+  private Consumer<Machine> transitionListener = _ -> {};
   private double clientFaultProbability;
 
   /** Chooses the size and the settings of the cluster, and starts its nodes. */
@@ -54,12 +55,17 @@ public final class Environment {
             new SimulatedCluster.Options(
                 machineCount,
                 new ReplicationSettings(pick(1, 2), raft, pick(50_000, 100 << 20)),
-                new ShardOptions(Duration.ofSeconds(pick(1, 3, 30)), Duration.ofMillis(500), 0),
+                new ShardOptions(Duration.ofSeconds(pick(1, 3, 30)), Duration.ofMillis(500), 1),
+                Duration.ofSeconds(pick(2, 3, 20)),
                 1 << 20));
     scheduler = cluster.getScheduler();
     for (int i = 0; i < machineCount; i++) {
       addMachine();
     }
+  }
+
+  public boolean canAddMachine() {
+    return machines.size() < MAX_MACHINE_COUNT;
   }
 
   /** Starts a node with an empty disk. */
@@ -117,16 +123,12 @@ public final class Environment {
     return Duration.ofNanos(random.nextLong(maximum.toNanos() + 1));
   }
 
-  /** Runs {@code action} at random intervals for as long as {@code condition} holds. */
-  public void repeatWhile(BooleanSupplier condition, Duration maxInterval, Runnable action) {
-    scheduler.schedule(
-        drawDelay(maxInterval),
-        () -> {
-          if (condition.getAsBoolean()) {
-            action.run();
-            repeatWhile(condition, maxInterval, action);
-          }
-        });
+  public void setTransitionListener(Consumer<Machine> listener) {
+    transitionListener = listener;
+  }
+
+  void reportTransition(Machine machine) {
+    transitionListener.accept(machine);
   }
 
   /** Logs a step with its virtual time. */

@@ -8,8 +8,12 @@ import io.cedarline.common.simulation.SimulatedRuntime;
 import io.cedarline.replication.ReplicaState;
 import io.cedarline.replication.ReplicaStatus;
 import io.cedarline.simulation.history.Invariant;
+import io.cedarline.storage.disk.DiskFullException;
 import io.cedarline.storage.disk.SimulatedCrashError;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 
 /**
  * A simulated node with the faults that are armed on it. It fails the run if it stops otherwise.
@@ -19,7 +23,8 @@ public final class Machine {
   private final SimulatedNode node;
   private Duration wallClockOffset = Duration.ZERO;
   private boolean retired;
-  private boolean fsyncFailureInjected;
+  private boolean permitsFailedReplicas;
+  private List<Object> lastLayout = List.of();
 
   /** {@code node} has just been started. */
   Machine(Environment environment, SimulatedNode node) {
@@ -74,6 +79,9 @@ public final class Machine {
       observeProcess();
     } catch (SimulatedCrashError _) {
       environment.trace("{} crashed while it opened its stores", this);
+    } catch (DiskFullException _) {
+      environment.trace("{} needs free space to start", this);
+      kill();
     } catch (RuntimeException e) {
       handleFatalError("the node did not start", e);
     }
@@ -83,12 +91,24 @@ public final class Machine {
     getRuntime().shiftWallClock(wallClockOffset);
     getRuntime().setFatalErrorHandler(this::handleFatalError);
     getNode().getReplication().addStatusListener(this::checkForFailedReplicas);
+    getNode().getReplication().addStatusListener(this::reportTransition);
+  }
+
+  private void reportTransition() {
+    List<Object> layout = new ArrayList<>();
+    for (ReplicaStatus status : getNode().getReplication().getStatuses()) {
+      layout.add(Arrays.asList(status.shardId(), status.replicaId(), status.membership()));
+    }
+    if (isReady() && !layout.equals(lastLayout)) {
+      environment.reportTransition(this);
+    }
+    lastLayout = layout;
   }
 
   /** A node confines an exception to one replica, which the cluster would rebuild unnoticed. */
   private void checkForFailedReplicas() {
     for (ReplicaStatus status : getNode().getReplication().getStatuses()) {
-      if (status.state() == ReplicaState.FAILED && !fsyncFailureInjected) {
+      if (status.state() == ReplicaState.FAILED && !permitsFailedReplicas) {
         getRuntime()
             .reportFatalError("a replica failed", new IllegalStateException(status.toString()));
       }
@@ -140,8 +160,12 @@ public final class Machine {
             });
   }
 
+  public void permitFailedReplicas() {
+    permitsFailedReplicas = true;
+  }
+
   public void failNextFsync() {
-    fsyncFailureInjected = true;
+    permitFailedReplicas();
     node.getDisk().failNextForce();
   }
 

@@ -34,6 +34,8 @@ final class FeedChecker {
     history.writes.forEach(write -> documentIds.add(write.item.documentId()));
     for (String documentId : documentIds) {
       new DocumentChecker(history, documentId, writeByEventId).checkAll();
+      HousekeepingChecker.checkCopies(auditEvents, documentId, "reshard");
+      HousekeepingChecker.checkCopies(auditEvents, documentId, "rollover");
     }
     history.feeds.forEach(this::compareWithAuditFeed);
   }

@@ -51,7 +51,8 @@ public final class History {
   }
 
   /** Checks the record of a cluster that is at rest, with all feeds drained. */
-  public void checkAll() {
+  public void checkAll(int splitCount) {
     new FeedChecker(this).checkAll();
+    HousekeepingChecker.checkSplitMarkers(getAuditFeed().getEvents(), splitCount);
   }
 }

@@ -19,6 +19,8 @@ public enum Invariant {
   READS_ARE_LINEARIZABLE,
   /** Each event is what its write, expiry or copy should make of the previous state. */
   EVENTS_MATCH_OPERATIONS,
+  /** A consumer that opted in gets a marker per split, and a copy per document and operation. */
+  OPTED_IN_EVENTS_ARE_COMPLETE,
   /** At rest, all replicas of a shard hold the same documents, outcomes and search entries. */
   REPLICAS_CONVERGE,
   /** No node stops and no request gets an unexpected error, unless a fault explains it. */

@@ -29,6 +29,10 @@ public record ObservedEvent(
         event.hasNonNull("before") ? event.get("before") : null);
   }
 
+  boolean isMarker(String expectedOrigin) {
+    return operation.equals("marker") && origin.equals(expectedOrigin);
+  }
+
   public boolean isFromClient() {
     return origin.equals("client");
   }

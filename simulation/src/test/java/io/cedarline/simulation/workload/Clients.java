@@ -223,9 +223,23 @@ public final class Clients {
         _ -> {});
   }
 
-  /** Searches for all documents and adds each one's presence or absence to the history. */
+  /** Searches for all documents, at times after a refresh, and records each one's state. */
   public void searchAllDocuments() {
-    long earliestNanos = getNanoTime() - MAX_STALENESS.toNanos();
+    long startNanos = getNanoTime();
+    if (random.nextBoolean()) {
+      search(startNanos - MAX_STALENESS.toNanos());
+      return;
+    }
+    environment.call(
+        node ->
+            node.getMetadata()
+                .resolve(state -> IndexNames.resolveSingle(state, INDEX))
+                .thenCompose(index -> node.getDocuments().refresh(index, REQUEST_TIMEOUT)),
+        _ -> search(startNanos),
+        _ -> {});
+  }
+
+  private void search(long earliestNanos) {
     SearchRequest request =
         SearchRequest.parse(
             Json.MAPPER.createObjectNode().put("size", 2 * documentIds.size()),

@@ -9,11 +9,14 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.cluster.ClusterNode;
 import io.cedarline.cluster.feed.ConsumerSpec;
 import io.cedarline.cluster.state.ClusterState;
+import io.cedarline.cluster.state.NodeMetadata;
 import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.id.NodeId;
 import io.cedarline.common.json.Json;
 import io.cedarline.feed.SinkConfig;
 import io.cedarline.shard.event.Origin;
 import io.cedarline.simulation.cluster.Environment;
+import io.cedarline.simulation.cluster.Machine;
 import io.cedarline.simulation.history.DocumentChecker;
 import io.cedarline.simulation.history.FeedRecord;
 import io.cedarline.simulation.history.History;
@@ -26,11 +29,14 @@ import java.util.function.Function;
 
 /** Creates the index and its consumers, and starts housekeeping. */
 public final class Operator {
+  private static final String OTHER_INDEX = "other";
+  private static final int COPY_COUNT = 3;
   private static final int MAX_SHARD_COUNT = 8;
   private static final int MAX_CONSUMER_COUNT = 6;
 
   private final Environment environment;
   private final History history;
+  private NodeId drainedNode;
 
   public Operator(Environment environment, History history) {
     this.environment = environment;
@@ -42,7 +48,7 @@ public final class Operator {
     ObjectNode body = createDefinition();
     body.putObject("settings")
         .put("number_of_shards", environment.pick(1, 1, 2, 3))
-        .put("number_of_replicas", 2)
+        .put("number_of_replicas", COPY_COUNT - 1)
         .put("search.max_staleness", Clients.MAX_STALENESS.toMillis() + "ms")
         .put("idempotency.retention", outcomeRetention)
         .put("expiry.field", DocumentChecker.EXPIRY_FIELD)
@@ -128,6 +134,57 @@ public final class Operator {
           .put("type", "byte");
     }
     request(node -> node.getTasks().startRollover(INDEX, body, REQUEST_TIMEOUT));
+  }
+
+  public void addMachine() {
+    if (environment.canAddMachine()) {
+      environment.addMachine();
+    }
+  }
+
+  /** Drains one node per run, if enough others remain. */
+  public void drainMachine(Machine machine) {
+    long remainingCount =
+        environment.getMachines().stream().filter(each -> !each.isRetired()).count();
+    if (drainedNode == null
+        && environment.getLatestState().nodes().containsKey(machine.getId())
+        && remainingCount > COPY_COUNT) {
+      drainedNode = machine.getId();
+      request(node -> node.getPlacement().setDraining(drainedNode, true, REQUEST_TIMEOUT));
+    }
+  }
+
+  /**
+   * Drains destroyed nodes, which lets a metadata group of five shrink if it cannot be restored.
+   */
+  public void drainDestroyedNodes() {
+    for (Machine machine : environment.getMachines()) {
+      NodeMetadata metadata = environment.getLatestState().nodes().get(machine.getId());
+      if (machine.isRetired() && metadata != null && !metadata.draining()) {
+        request(node -> node.getPlacement().setDraining(machine.getId(), true, REQUEST_TIMEOUT));
+      }
+    }
+  }
+
+  public void pauseOrResumeConsumer() {
+    FeedRecord feed = environment.pickFrom(history.feeds);
+    if (feed.isCreated() && feed.spec.sink() != null) {
+      setPaused(feed.spec.name(), environment.getRandom().nextBoolean());
+    }
+  }
+
+  public void setPaused(String consumerName, boolean paused) {
+    request(node -> node.getFeed().setPaused(consumerName, paused, REQUEST_TIMEOUT));
+  }
+
+  /** Creates or deletes a second index, which gets no writes. */
+  public void createOrDeleteOtherIndex() {
+    if (environment.getRandom().nextBoolean()) {
+      request(
+          node -> node.getIndices().createIndex(OTHER_INDEX, createDefinition(), REQUEST_TIMEOUT));
+    } else {
+      request(node -> node.getIndices().deleteIndices(OTHER_INDEX, true, REQUEST_TIMEOUT));
+    }
   }
 
   public void startRepair() {

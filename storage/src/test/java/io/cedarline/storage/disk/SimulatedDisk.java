@@ -90,6 +90,10 @@ public final class SimulatedDisk implements Disk {
     capacity = byteCount;
   }
 
+  public void removeCapacityLimit() {
+    setCapacity(UNLIMITED_BYTES);
+  }
+
   public synchronized long getUsedBytes() {
     return listDistinctFiles().stream().mapToLong(SimulatedFile::getSize).sum();
   }

@@ -1,0 +1,170 @@
+package io.cedarline.simulation.fault;
+
+import io.cedarline.cluster.simulation.SimulatedNode;
+import io.cedarline.common.id.NodeId;
+import io.cedarline.common.id.RoutingHash;
+import io.cedarline.common.id.ShardId;
+import io.cedarline.shard.Document;
+import io.cedarline.shard.store.StoreChange;
+import io.cedarline.shard.store.StoredValue;
+import io.cedarline.shard.store.TableKey;
+import io.cedarline.simulation.cluster.ClusterInspector;
+import io.cedarline.simulation.cluster.Environment;
+import io.cedarline.simulation.cluster.Machine;
+import io.cedarline.storage.disk.SimulatedDisk;
+import io.cedarline.storage.document.StoreBatch;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.random.RandomGenerator;
+
+/**
+ * Full, failing, empty, old and damaged disks. Only one disk at a time loses synced data: the next
+ * such fault waits until the cluster has restored all its replicas.
+ */
+public final class DiskFaults {
+  private static final Path LOG_DIRECTORY = Path.of("/data/log");
+  private static final int MAX_FREE_BYTES = 150_000;
+
+  private final Environment environment;
+  private final RandomGenerator random;
+  private final FaultTimer timer;
+  private final ClusterInspector inspector;
+  private final Map<NodeId, List<SimulatedNode.Backup>> backups = new TreeMap<>();
+
+  /** The machine whose disk last lost synced data. */
+  private Machine damagedMachine;
+
+  /** A flipped bit may stay unnoticed, so no other disk may lose data after it. */
+  private boolean hasFlippedBit;
+
+  public DiskFaults(Environment environment, FaultTimer timer, ClusterInspector inspector) {
+    this.environment = environment;
+    this.timer = timer;
+    this.inspector = inspector;
+    random = environment.getRandom();
+  }
+
+  public void failFsync(Machine machine) {
+    machine.failNextFsync();
+    timer.undoLater(
+        () -> {
+          machine.cancelDiskFaults();
+          machine.start();
+        });
+  }
+
+  public void fillDisk(Machine machine) {
+    SimulatedDisk disk = machine.getSimulatedNode().getDisk();
+    disk.setCapacity(disk.getUsedBytes() + random.nextInt(environment.pick(1, MAX_FREE_BYTES)));
+    timer.undoAfter(
+        environment.drawDelay(FaultTimer.LONG.multipliedBy(2)),
+        () -> {
+          environment.trace("the disk of {} has space again", machine);
+          machine.getSimulatedNode().getDisk().removeCapacityLimit();
+          machine.start();
+        });
+  }
+
+  private boolean tryBeginDataLoss(Machine machine) {
+    if (hasFlippedBit || inspector.findReplicationProblem().isPresent()) {
+      environment.trace("skipped, because the cluster has no redundancy to spare");
+      return false;
+    }
+    damagedMachine = machine;
+    return true;
+  }
+
+  public void wipeDisk(Machine machine) {
+    if (tryBeginDataLoss(machine)) {
+      timer.stopTemporarily(machine, Machine::losePower);
+      machine.getSimulatedNode().wipeDisk();
+    }
+  }
+
+  /** Ends one machine for good, and adds another. */
+  public void destroyMachine(Machine machine) {
+    if (environment.canAddMachine() && tryBeginDataLoss(machine)) {
+      machine.retire();
+      environment.addMachine();
+    }
+  }
+
+  /** Takes a backup of every machine, or restores one of this machine's backups. */
+  public void backUpOrRollBackDisk(Machine machine) {
+    List<SimulatedNode.Backup> candidates = backups.get(machine.getId());
+    if (candidates == null || random.nextBoolean()) {
+      environment.trace("took backups");
+      for (Machine each : environment.getMachines()) {
+        backups
+            .computeIfAbsent(each.getId(), _ -> new ArrayList<>())
+            .add(each.getSimulatedNode().createBackup());
+      }
+    } else if (tryBeginDataLoss(machine)) {
+      timer.stopTemporarily(machine, random.nextBoolean() ? Machine::kill : Machine::losePower);
+      machine.getSimulatedNode().restoreBackup(environment.pickFrom(candidates));
+      machine.getSimulatedNode().getDisk().removeCapacityLimit();
+    }
+  }
+
+  /** Flips one bit in the write-ahead log, a segment or the manifest, and often restarts. */
+  public void flipLogBit(Machine machine) {
+    SimulatedDisk disk = machine.getSimulatedNode().getDisk();
+    Path file =
+        environment.pickFrom(
+            disk.listAllFiles().stream()
+                .filter(path -> path.startsWith(LOG_DIRECTORY) && disk.getFileSize(path) > 0)
+                .toList());
+    if (tryBeginDataLoss(machine)) {
+      environment.trace("flipped a bit of {}", file);
+      hasFlippedBit = true;
+      machine.permitFailedReplicas();
+      disk.flipBit(file, random.nextLong(disk.getFileSize(file) * Byte.SIZE));
+      if (random.nextInt(4) > 0) {
+        timer.stopTemporarily(machine, Machine::kill);
+      }
+    }
+  }
+
+  /** Changes, adds or removes one replica's copy of a document, with a valid checksum. */
+  public void alterDocument(UUID indexUuid, String documentId) {
+    ShardId shard =
+        environment
+            .getLatestState()
+            .findRoute(indexUuid, RoutingHash.compute(documentId))
+            .orElseThrow()
+            .shardId();
+    Machine machine =
+        environment.pickFrom(
+            environment.getReadyMachines().stream()
+                .filter(each -> each.getNode().getLocalShards().findReplica(shard).isPresent())
+                .toList());
+    StoredValue value =
+        random.nextBoolean()
+            ? null
+            : new StoredValue.Live(new Document(1, 0, "{}".getBytes(StandardCharsets.UTF_8)));
+    environment.trace("set {} to {} on {}", documentId, value, machine);
+    StoreBatch batch = new StoreBatch();
+    new StoreChange(TableKey.ofDocument(indexUuid, documentId), value).addTo(batch);
+    machine.getSimulatedNode().getDocumentStore().write(batch);
+  }
+
+  /**
+   * The operator's override, for suspects that wait for a replica that no longer exists. It is
+   * applied only after a disk has lost data, and only to the other disks.
+   */
+  public void trustIntactDisks() {
+    if (damagedMachine != null) {
+      for (Machine machine : environment.getReadyMachines()) {
+        if (!machine.equals(damagedMachine)) {
+          environment.trace("trusting the disk of {}", machine);
+          machine.getNode().getReplication().trustDisk();
+        }
+      }
+    }
+  }
+}
