@@ -1,14 +1,25 @@
 package io.cedarline.replication;
 
 import io.cedarline.raft.RaftConfig;
+import java.time.Duration;
 
 /**
  * The tunable parameters of a {@link ReplicationHost}.
  *
  * @param loopCount the number of event loops for shards; the metadata group has its own
  * @param copyBytesPerSecond the rate at which one node serves replica copies
+ * @param tickInterval the time between heartbeats, and the unit of the timeouts in {@code raft}
  */
-public record ReplicationSettings(int loopCount, RaftConfig raft, long copyBytesPerSecond) {
+public record ReplicationSettings(
+    int loopCount, RaftConfig raft, long copyBytesPerSecond, Duration tickInterval) {
+
+  public ReplicationSettings(int loopCount, RaftConfig raft, long copyBytesPerSecond) {
+    this(loopCount, raft, copyBytesPerSecond, RaftConfig.TICK_INTERVAL);
+  }
+
+  public ReplicationSettings withTickInterval(Duration interval) {
+    return new ReplicationSettings(loopCount, raft, copyBytesPerSecond, interval);
+  }
 
   /** At a lower rate, the chunk requests of concurrent copies would time out. */
   public static final long MIN_COPY_BYTES_PER_SECOND = 2 << 20;

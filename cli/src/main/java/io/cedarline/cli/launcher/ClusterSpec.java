@@ -66,6 +66,8 @@ public record ClusterSpec(
     arguments.addAll(List.of("--transport-port", Integer.toString(getTransportPort(index))));
     arguments.addAll(List.of("--seeds", seeds));
     arguments.addAll(List.of("--native-memory", (resources.nativeBytes() >> 20) + "mb"));
+    arguments.addAll(
+        List.of("--heartbeat-interval", resources.heartbeatInterval().toMillis() + "ms"));
     if (runtimeDirectory != null) {
       arguments.addAll(
           List.of("--runtime-directory", runtimeDirectory.toAbsolutePath().toString()));
@@ -88,7 +90,6 @@ public record ClusterSpec(
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add("--enable-native-access=ALL-UNNAMED");
-    command.add("--add-modules=jdk.incubator.vector");
     command.add("-XX:+ExitOnOutOfMemoryError");
     command.addAll(resources.createJvmOptions(heapBytes));
     command.addAll(extraJvmOptions);

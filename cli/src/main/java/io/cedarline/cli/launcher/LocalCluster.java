@@ -89,7 +89,10 @@ public final class LocalCluster implements AutoCloseable {
       sendUntilAvailable(
           node.getClient(), "GET", "/_cluster/health?timeout=2s&wait_for_nodes=" + nodes.size());
     }
-    client.get("/_cluster/health?wait_for_status=green&timeout=" + RECOVERY_TIMEOUT);
+    // A cluster with fewer nodes than copies never turns green.
+    client.get(
+        "/_cluster/health?wait_for_status=yellow&wait_for_no_initializing_shards&timeout="
+            + RECOVERY_TIMEOUT);
     clusterFile.write(nodes, queue);
   }
 

@@ -1,8 +1,10 @@
 package io.cedarline.cli.launcher;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.cedarline.raft.RaftConfig;
 import io.cedarline.server.node.NodeConfig;
 import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -11,13 +13,15 @@ import java.util.List;
  *
  * @param processorCount the cores that each process sizes its thread pools for
  * @param oversubscribed whether many nodes share each core
+ * @param heartbeatInterval grows with the nodes per core, or heartbeats alone would fill the cores
  */
 public record ResourcePlan(
     long heapBytes,
     long nativeBytes,
     long queueHeapBytes,
     int processorCount,
-    boolean oversubscribed) {
+    boolean oversubscribed,
+    Duration heartbeatInterval) {
   private static final long MIB = 1 << 20;
 
   /** Class metadata, compiled code, thread stacks and socket buffers. */
@@ -59,7 +63,8 @@ public record ResourcePlan(
         Math.min(NodeConfig.MIN_NATIVE_MEMORY_BYTES + nodeExtraBytes / 3, MAX_HEAP_BYTES / 2),
         MIN_QUEUE_HEAP_BYTES + queueExtraBytes,
         Math.ceilDiv(coreCount, nodeCount),
-        nodeCount > 2 * coreCount);
+        nodeCount > 2 * coreCount,
+        RaftConfig.TICK_INTERVAL.multipliedBy(Math.ceilDiv(nodeCount, 3L * coreCount)));
   }
 
   List<String> createJvmOptions(long maxHeapBytes) {
@@ -70,7 +75,8 @@ public record ResourcePlan(
     options.addAll(
         oversubscribed
             ? List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC")
-            : List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=50"));
+            : List.of(
+                "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=50", "--add-modules=jdk.incubator.vector"));
     return options;
   }
 }

@@ -1,9 +1,9 @@
 package io.cedarline.cli.node;
 
 import io.cedarline.cli.support.ByteSizeConverter;
-import io.cedarline.cluster.transport.HostAndPort;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.runtime.TimeValues;
+import io.cedarline.raft.RaftConfig;
 import io.cedarline.server.node.NodeConfig;
 import java.nio.file.Path;
 import java.util.Map;
@@ -101,6 +101,14 @@ final class NodeOptions {
       description = "The bytes per second at which this node serves replica copies.")
   private long copyBytesPerSecond;
 
+  @Option(
+      names = "--heartbeat-interval",
+      paramLabel = "TIME",
+      description =
+          "The same on all nodes. An election starts after 6 to 10 missed heartbeats. Default:"
+              + " 50ms.")
+  private @Nullable String heartbeatInterval;
+
   NodeConfig createConfig() {
     if (dataDirectory == null) {
       throw new IllegalArgumentException(
@@ -109,9 +117,7 @@ final class NodeOptions {
     String publishedHost = Objects.requireNonNullElse(publishHost, listen.host);
     int nodePort = Objects.requireNonNullElse(transportPort, httpPort + TRANSPORT_PORT_OFFSET);
     SortedMap<NodeId, String> seedAddresses = new TreeMap<>();
-    if (seeds == null) {
-      seedAddresses.put(new NodeId(name), new HostAndPort(publishedHost, nodePort).toString());
-    } else {
+    if (seeds != null) {
       seeds.forEach((seedName, address) -> seedAddresses.put(new NodeId(seedName), address));
     }
     long defaultNativeBytes =
@@ -130,6 +136,9 @@ final class NodeOptions {
         Objects.requireNonNullElse(nativeMemoryBytes, defaultNativeBytes),
         TimeValues.parse("dead-node-timeout", deadNodeTimeout),
         copyBytesPerSecond,
+        heartbeatInterval == null
+            ? RaftConfig.TICK_INTERVAL
+            : TimeValues.parse("heartbeat-interval", heartbeatInterval),
         listen.insecure);
   }
 }

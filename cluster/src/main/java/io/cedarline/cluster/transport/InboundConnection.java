@@ -70,19 +70,21 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
               .formatted(config.localNode(), config.clusterName()));
       return;
     }
-    // The peer is silent until it gets the answer, so the channel can safely change threads.
-    channel
-        .deregister()
-        .addListener(
-            _ ->
-                threadsByLane
-                    .apply(hello.lane())
-                    .register(channel)
-                    .addListener(
-                        _ -> {
-                          sender = hello.sender();
-                          channel.writeAndFlush(Frame.encodeEmpty(Frame.Kind.ACCEPT));
-                        }));
+    EventLoopGroup threads = threadsByLane.apply(hello.lane());
+    if (threads.equals(channel.eventLoop().parent())) {
+      // Registering again with the same selector would make it spin; see journal/transport.md.
+      accept(hello);
+    } else {
+      // The peer is silent until it gets the answer, so the channel can safely change threads.
+      channel
+          .deregister()
+          .addListener(_ -> threads.register(channel).addListener(_ -> accept(hello)));
+    }
+  }
+
+  private void accept(Hello hello) {
+    sender = hello.sender();
+    channel.writeAndFlush(Frame.encodeEmpty(Frame.Kind.ACCEPT));
   }
 
   private void refuse(String reason) {

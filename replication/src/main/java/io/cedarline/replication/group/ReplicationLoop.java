@@ -2,7 +2,7 @@ package io.cedarline.replication.group;
 
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.runtime.EventLoop;
-import io.cedarline.raft.RaftConfig;
+import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
@@ -18,6 +18,7 @@ public final class ReplicationLoop {
 
   private final EventLoop eventLoop;
   private final Outbox outbox;
+  private final Duration tickInterval;
   private final SequencedSet<Replica> replicas = new LinkedHashSet<>();
   private final SequencedSet<Replica> flushQueue = new LinkedHashSet<>();
   private final SequencedSet<Replica> applyQueue = new LinkedHashSet<>();
@@ -27,6 +28,7 @@ public final class ReplicationLoop {
   public ReplicationLoop(NodeContext context, String name) {
     eventLoop = context.runtime().createEventLoop(name);
     outbox = new Outbox(context);
+    tickInterval = context.settings().tickInterval();
   }
 
   public EventLoop getEventLoop() {
@@ -65,7 +67,7 @@ public final class ReplicationLoop {
   private void scheduleTick() {
     if (!tickScheduled && !replicas.isEmpty()) {
       tickScheduled = true;
-      eventLoop.schedule(RaftConfig.TICK_INTERVAL, this::runTick);
+      eventLoop.schedule(tickInterval, this::runTick);
     }
   }
 

@@ -91,7 +91,8 @@ public final class Node implements AutoCloseable {
         config.seeds(),
         config.dataDirectory(),
         ReplicationSettings.createDefault(runtime.getProcessorCount())
-            .withCopyRate(config.copyBytesPerSecond()),
+            .withCopyRate(config.copyBytesPerSecond())
+            .withTickInterval(config.heartbeatInterval()),
         ShardOptions.DEFAULT,
         PlacementSettings.createForSeeds(config.deadNodeTimeout(), config.seeds().size()),
         getHeapBytes() / 8);

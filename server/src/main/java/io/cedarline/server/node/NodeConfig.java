@@ -5,7 +5,9 @@ import io.cedarline.common.id.NodeId;
 import io.cedarline.replication.ReplicationSettings;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param host the address to listen on, for both ports
  * @param publishHost the address that clients and other nodes connect to
- * @param seeds the names and transport addresses of the nodes to ask for the cluster
+ * @param seeds the names and transport addresses of the nodes to ask for the cluster; empty selects
+ *     this node
  * @param runtimeDirectory holds the restart marker; null selects {@link RuntimeDirectory}'s default
  * @param nativeMemoryBytes the memory outside the heap for the document store
  */
@@ -32,6 +35,7 @@ public record NodeConfig(
     long nativeMemoryBytes,
     Duration deadNodeTimeout,
     long copyBytesPerSecond,
+    Duration heartbeatInterval,
     boolean insecure) {
   public static final long MIN_NATIVE_MEMORY_BYTES = 32 << 20;
 
@@ -40,13 +44,13 @@ public record NodeConfig(
   public NodeConfig {
     checkName("name", name.name());
     checkName("cluster-name", clusterName);
+    checkPort("port", httpPort);
+    checkPort("transport-port", transportPort);
     seeds.forEach(
         (seedName, address) -> {
           checkName("seeds", seedName.name());
           HostAndPort.parse(address);
         });
-    checkPort("port", httpPort);
-    checkPort("transport-port", transportPort);
     if (publishHost.equals("0.0.0.0") || publishHost.equals("::")) {
       throw new IllegalArgumentException(
           "other nodes cannot connect to [" + publishHost + "]; set [publish-host]");
@@ -60,6 +64,12 @@ public record NodeConfig(
           "[copy-rate] must be at least "
               + (ReplicationSettings.MIN_COPY_BYTES_PER_SECOND >> 20)
               + "mb");
+    }
+    if (heartbeatInterval.toMillis() < 10 || heartbeatInterval.toMillis() > 1000) {
+      throw new IllegalArgumentException("[heartbeat-interval] must be from 10ms to 1s");
+    }
+    if (seeds.isEmpty()) {
+      seeds = new TreeMap<>(Map.of(name, new HostAndPort(publishHost, transportPort).toString()));
     }
     dataDirectory = dataDirectory.toAbsolutePath().normalize();
     if (runtimeDirectory != null
