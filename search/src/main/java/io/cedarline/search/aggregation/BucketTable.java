@@ -103,6 +103,18 @@ final class BucketTable {
     return entries;
   }
 
+  /**
+   * Reports the buckets with codes below {@code count}. Empty ones are included, because a {@code
+   * terms} child with {@code min_doc_count} 0 lists its terms in them too.
+   */
+  Buckets buildIndexedBuckets(int owner, int count) {
+    List<Bucket> reported = new ArrayList<>(count);
+    for (int code = 0; code < count; code++) {
+      reported.add(new Entry(new LongKey(code), addBucket(owner, code)).buildBucket());
+    }
+    return new Buckets(reported, 0, 0);
+  }
+
   /** Reports every bucket of {@code owner}, with its code as the key. */
   Buckets buildAllBuckets(int owner) {
     return new Buckets(

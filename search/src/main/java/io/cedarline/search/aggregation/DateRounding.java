@@ -78,6 +78,12 @@ record DateRounding(
     return round(Math.clamp((long) value, -MAX_MILLIS, MAX_MILLIS));
   }
 
+  /** OpenSearch rounds a bound without the offset, and then shifts the bucket. */
+  @Override
+  public long findBoundBucket(double bound) {
+    return findBucket(bound + offsetMillis);
+  }
+
   private long round(long epochMillis) {
     long shifted = epochMillis - offsetMillis;
     long zoneMillis = zoneRules.getOffset(Instant.ofEpochMilli(shifted)).getTotalSeconds() * 1000L;

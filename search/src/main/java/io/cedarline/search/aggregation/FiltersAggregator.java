@@ -77,10 +77,6 @@ final class FiltersAggregator implements Aggregator {
 
   @Override
   public Partial buildPartial(int owner) {
-    // An empty bucket still reports, because terms with a min_doc_count of 0 needs no matches.
-    for (int i = 0; i < queries.size(); i++) {
-      buckets.addBucket(owner, i);
-    }
-    return buckets.buildAllBuckets(owner);
+    return buckets.buildIndexedBuckets(owner, queries.size() + (collectsOthers ? 1 : 0));
   }
 }

@@ -61,7 +61,7 @@ record HistogramAggregation(
   }
 
   private long findBucket(@Nullable JsonNode bound, long defaultCode, ValueFormat format) {
-    return bound == null ? defaultCode : rounding.findBucket(format.parseBound(bound));
+    return bound == null ? defaultCode : rounding.findBoundBucket(format.parseBound(bound));
   }
 
   /** A histogram drops a bucket that starts below the minimum; a date histogram keeps it. */

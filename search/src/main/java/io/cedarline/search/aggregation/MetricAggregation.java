@@ -68,7 +68,7 @@ record MetricAggregation(String type, ValueOptions values) implements Aggregatio
       return;
     }
     output.put(key, value);
-    if (total.count() > 0) {
+    if (total.count() > 0 || key.equals("value")) {
       format.putFormattedValue(output, key, value);
     }
   }

@@ -97,7 +97,7 @@ record RangeAggregation(
 
       @Override
       public Partial buildPartial(int owner) {
-        return buckets.buildAllBuckets(owner);
+        return buckets.buildIndexedBuckets(owner, sortedBounds.length);
       }
     };
   }

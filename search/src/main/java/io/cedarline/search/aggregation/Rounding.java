@@ -7,6 +7,11 @@ sealed interface Rounding permits NumberRounding, DateRounding {
   /** Returns the code of the bucket that contains {@code value}. */
   long findBucket(double value);
 
+  /** Returns the code of the bucket that an extended or hard bound stands for. */
+  default long findBoundBucket(double bound) {
+    return findBucket(bound);
+  }
+
   long getNextBucket(long code);
 
   /** Returns the lowest value of a bucket. */

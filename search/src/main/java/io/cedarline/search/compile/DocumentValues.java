@@ -3,6 +3,7 @@ package io.cedarline.search.compile;
 import io.cedarline.search.mapping.GeoPoint;
 import io.cedarline.search.query.MultiValueMode;
 import java.io.IOException;
+import java.util.function.DoubleUnaryOperator;
 import java.util.function.LongToDoubleFunction;
 import org.apache.lucene.geo.GeoEncodingUtils;
 import org.apache.lucene.index.DocValues;
@@ -21,6 +22,13 @@ public interface DocumentValues {
   }
 
   Segment openSegment(LeafReader reader) throws IOException;
+
+  default DocumentValues map(DoubleUnaryOperator function) {
+    return reader -> {
+      Segment segment = openSegment(reader);
+      return document -> function.applyAsDouble(segment.getValue(document));
+    };
+  }
 
   /**
    * Decodes each stored value of a numeric or geo field and reduces them with {@code mode}. A

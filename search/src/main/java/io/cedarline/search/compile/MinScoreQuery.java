@@ -11,7 +11,10 @@ import org.apache.lucene.search.TwoPhaseIterator;
 import org.apache.lucene.search.Weight;
 import org.jspecify.annotations.Nullable;
 
-/** Matches the documents of another query that score at least a minimum, with the same scores. */
+/**
+ * Matches the documents of another query that score at least a minimum, with the same scores. The
+ * inner query never skips documents by score.
+ */
 final class MinScoreQuery extends ScoreWrapperQuery {
   private final float minScore;
 
@@ -28,6 +31,9 @@ final class MinScoreQuery extends ScoreWrapperQuery {
   @Override
   public Weight createWeight(IndexSearcher searcher, ScoreMode scoreMode, float boost)
       throws IOException {
+    if (minScore <= 0 && !scoreMode.needsScores()) {
+      return searcher.createWeight(innerQuery, scoreMode, boost);
+    }
     return wrapWeight(
         searcher.createWeight(innerQuery, ScoreMode.COMPLETE, boost),
         (_, scorer) -> new MinScoreScorer(scorer, minScore));

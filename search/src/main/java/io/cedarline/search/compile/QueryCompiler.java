@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.search.mapping.FieldType;
 import io.cedarline.search.mapping.GeoPointFieldType;
 import io.cedarline.search.mapping.MetadataFields;
+import io.cedarline.search.mapping.TextFieldType;
 import io.cedarline.search.query.MinimumShouldMatch;
 import io.cedarline.search.query.QueryNode;
 import io.cedarline.search.query.ScoreFunction;
@@ -81,6 +82,26 @@ public final class QueryCompiler {
     };
   }
 
+  /** Returns true only if all documents that match {@code node} have the same score. */
+  public boolean hasUniformScore(QueryNode node) {
+    return switch (node) {
+      case QueryNode.Boost boost -> hasUniformScore(boost.query());
+      case QueryNode.Bool bool ->
+          bool.should().isEmpty() && bool.must().stream().allMatch(this::hasUniformScore);
+      case QueryNode.Term term ->
+          !(context.schema().findField(term.field()) instanceof TextFieldType);
+      case QueryNode.Match match ->
+          !(context.schema().findField(match.field()) instanceof TextFieldType)
+              && match.options().fuzziness() == null
+              && match.options().analyzer() == null;
+      case QueryNode.MatchAll _, QueryNode.MatchNone _, QueryNode.ConstantScore _ -> true;
+      case QueryNode.Terms _, QueryNode.Range _, QueryNode.Exists _, QueryNode.Prefix _ -> true;
+      case QueryNode.Wildcard _, QueryNode.GeoDistance _, QueryNode.GeoBoundingBox _ -> true;
+      case QueryNode.DisMax _, QueryNode.Boosting _, QueryNode.FunctionScore _ -> false;
+      case QueryNode.Fuzzy _, QueryNode.MultiMatch _ -> false;
+    };
+  }
+
   /** Returns the documents of {@code query} that score at least {@code minScore}. */
   public static Query applyMinScore(Query query, float minScore) {
     return new MinScoreQuery(query, minScore);
@@ -150,9 +171,9 @@ public final class QueryCompiler {
   }
 
   private ScoreFunctionsQuery.CompiledFunction compileFunction(ScoreFunction function) {
-    QueryNode filter = function.filter();
+
     return new ScoreFunctionsQuery.CompiledFunction(
-        filter == null ? MatchAllDocsQuery.INSTANCE : compile(filter),
+        compile(function.filter()),
         function.weight(),
         ScoreSources.compile(context, function.source()));
   }
@@ -180,15 +201,14 @@ public final class QueryCompiler {
         terms.field(), field -> field.createTermsQuery(terms.values(), context.nowMillis()));
   }
 
+  private Query compileRange(FieldType field, QueryNode.Range range) {
+    return range.bounds().lower() == null && range.bounds().upper() == null
+        ? context.schema().createExistsQuery(field.getName())
+        : field.createRangeQuery(range.bounds(), context.nowMillis());
+  }
+
   private static Query createIdQuery(List<JsonNode> ids) {
     return new TermInSetQuery(
         MetadataFields.ID, ids.stream().map(id -> new BytesRef(id.asText())).toList());
-  }
-
-  private Query compileRange(FieldType field, QueryNode.Range range) {
-    if (range.bounds().lower() == null && range.bounds().upper() == null) {
-      return context.schema().createExistsQuery(field.getName());
-    }
-    return field.createRangeQuery(range.bounds(), context.nowMillis());
   }
 }

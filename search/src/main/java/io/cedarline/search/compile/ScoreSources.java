@@ -55,10 +55,7 @@ final class ScoreSources {
           }
           default -> throw CompileContext.createTypeError(field, "[field_value_factor]");
         };
-    return reader -> {
-      DocumentValues.Segment segment = values.openSegment(reader);
-      return document -> applyFactor(function, segment.getValue(document));
-    };
+    return values.map(value -> applyFactor(function, value));
   }
 
   private static double applyFactor(ScoreFunction.FieldValueFactor function, double value) {
@@ -171,10 +168,7 @@ final class ScoreSources {
             value -> Math.max(0, distance.applyAsDouble(value) - offset),
             decay.mode(),
             0);
-    return reader -> {
-      DocumentValues.Segment segment = distances.openSegment(reader);
-      return document -> decay.curve().evaluate(segment.getValue(document) / scale, decay.decay());
-    };
+    return distances.map(value -> decay.curve().evaluate(value / scale, decay.decay()));
   }
 
   private static JsonNode requireOrigin(ScoreFunction.Decay decay) {

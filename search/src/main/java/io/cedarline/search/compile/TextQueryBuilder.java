@@ -160,7 +160,7 @@ class TextQueryBuilder extends QueryBuilder {
   protected Query analyzeMultiPhrase(String name, TokenStream stream, int slop) throws IOException {
     return isPhrasePrefix() || !hasPositions(field)
         ? analyzePhrase(name, stream, slop)
-        : super.analyzeMultiPhrase(name, stream, slop);
+        : disablePruning(super.analyzeMultiPhrase(name, stream, slop));
   }
 
   private boolean isPhrasePrefix() {
@@ -168,12 +168,21 @@ class TextQueryBuilder extends QueryBuilder {
   }
 
   private Query analyzePhrasePrefix(TokenStream stream, int slop) throws IOException {
-    return PhrasePrefixQueries.createQuery(
-        context.searcher().getIndexReader(),
-        field.getName(),
-        stream,
-        slop,
-        options.maxExpansions());
+    return disablePruning(
+        PhrasePrefixQueries.createQuery(
+            context.searcher().getIndexReader(),
+            field.getName(),
+            stream,
+            slop,
+            options.maxExpansions()));
+  }
+
+  /**
+   * Lucene bounds a phrase's frequency by that of its rarest position, but counts a match once for
+   * each alternative that a document has at one position. It would then skip competitive documents.
+   */
+  private static Query disablePruning(Query multiPhrase) {
+    return new MinScoreQuery(multiPhrase, 0);
   }
 
   private Query rejectUnlessLenient(FieldType target, String feature) {

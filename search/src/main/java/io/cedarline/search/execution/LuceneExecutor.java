@@ -3,6 +3,7 @@ package io.cedarline.search.execution;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.FloatNode;
 import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
 import io.cedarline.search.aggregation.AggregationCollector;
 import io.cedarline.search.aggregation.Aggregations;
 import io.cedarline.search.compile.CompileContext;
@@ -50,6 +51,7 @@ public final class LuceneExecutor {
   private final List<SearchTarget> targets;
   private final CompileContext context;
   private final IndexSearcher searcher;
+  private final QueryCompiler compiler;
 
   /**
    * Whether the tie-break alone decides the order. Lucene cannot skip documents by score when all
@@ -64,8 +66,9 @@ public final class LuceneExecutor {
     this.request = request;
     this.targets = targets;
     this.context = context;
-    this.searcher = context.searcher();
-    allHitsTie = request.isSortedByRelevance() && request.query().hasUniformScore();
+    searcher = context.searcher();
+    compiler = new QueryCompiler(context);
+    allHitsTie = request.isSortedByRelevance() && compiler.hasUniformScore(request.query());
   }
 
   /**
@@ -139,8 +142,12 @@ public final class LuceneExecutor {
   /** Rewrites at once, because several passes use the query and expanding fuzzy terms is slow. */
   private Query compile(QueryNode node) {
     try {
-      return searcher.rewrite(new QueryCompiler(context).compile(node));
-    } catch (IllegalArgumentException e) {
+      return searcher.rewrite(compiler.compile(node));
+    } catch (CedarlineException | IllegalArgumentException e) {
+      if (e instanceof CedarlineException error
+          && !error.getType().equals(ErrorType.ILLEGAL_ARGUMENT)) {
+        throw e;
+      }
       throw new CedarlineException(
           CompileContext.QUERY_SHARD, "failed to create query: " + e.getMessage(), e);
     } catch (IOException e) {

@@ -3,12 +3,12 @@ package io.cedarline.search.mapping;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.search.parse.JsonOptions;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.apache.lucene.document.Field;
 import org.apache.lucene.document.StringField;
 import org.apache.lucene.index.IndexableField;
 import org.apache.lucene.index.Term;
-import org.apache.lucene.search.ConstantScoreQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.TermInSetQuery;
 import org.apache.lucene.search.TermQuery;
@@ -44,10 +44,18 @@ public final class BooleanFieldType extends NumericFieldType {
         bounds.includeUpper() || bounds.upper() == null);
   }
 
+  /** A single distinct value scores as a term query does, as in OpenSearch. */
+  @Override
+  public Query createTermsQuery(List<JsonNode> values, long nowMillis) {
+    return values.stream().mapToLong(this::encodeValue).distinct().count() == 1
+        ? createTermQuery(values.getFirst(), nowMillis)
+        : super.createTermsQuery(values, nowMillis);
+  }
+
   @Override
   Query createIndexRangeQuery(EncodedRange range) {
     return range.minimum() == range.maximum()
-        ? new ConstantScoreQuery(new TermQuery(new Term(getName(), createTerm(range.minimum()))))
+        ? new TermQuery(new Term(getName(), createTerm(range.minimum())))
         : createIndexSetQuery(LongStream.rangeClosed(range.minimum(), range.maximum()).toArray());
   }
 

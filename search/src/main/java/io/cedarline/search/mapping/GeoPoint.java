@@ -31,8 +31,13 @@ public record GeoPoint(double latitude, double longitude) {
    * geohash, which stands for its cell's south-west corner. A third coordinate is dropped.
    */
   public static GeoPoint parse(JsonNode value) {
+    return parse(value, false);
+  }
+
+  /** Parses as {@link #parse(JsonNode)} does, but can take a geohash's north-east corner. */
+  public static GeoPoint parse(JsonNode value, boolean northEast) {
     if (value.isTextual()) {
-      return parseText(value.asText().strip());
+      return parseText(value.asText().strip(), northEast);
     }
     if (value.isArray() && (value.size() == 2 || value.size() == 3)) {
       if (value.valueStream().allMatch(JsonNode::isNumber)) {
@@ -41,7 +46,7 @@ public record GeoPoint(double latitude, double longitude) {
     } else if (value.size() == 2 && value.has("lat") && value.has("lon")) {
       return new GeoPoint(parseDegrees(value.get("lat")), parseDegrees(value.get("lon")));
     } else if (value.size() == 1 && value.path("geohash").isTextual()) {
-      return parseGeohash(value.get("geohash").asText());
+      return parseGeohash(value.get("geohash").asText(), northEast);
     } else if (value.size() == 2
         && value.path("type").asText().equalsIgnoreCase("point")
         && value.path("coordinates").isArray()) {
@@ -50,7 +55,7 @@ public record GeoPoint(double latitude, double longitude) {
     throw createSyntaxError(value.toString());
   }
 
-  private static GeoPoint parseText(String text) {
+  private static GeoPoint parseText(String text, boolean northEast) {
     if (text.length() > MAX_TEXT_LENGTH) {
       throw createSyntaxError(text);
     }
@@ -61,10 +66,10 @@ public record GeoPoint(double latitude, double longitude) {
     Matcher wkt = WKT.matcher(text);
     return wkt.matches()
         ? new GeoPoint(parseDegrees(wkt.group(2)), parseDegrees(wkt.group(1)))
-        : parseGeohash(text);
+        : parseGeohash(text, northEast);
   }
 
-  private static GeoPoint parseGeohash(String geohash) {
+  private static GeoPoint parseGeohash(String geohash, boolean northEast) {
     if (geohash.isEmpty()) {
       throw createSyntaxError(geohash);
     }
@@ -84,7 +89,9 @@ public record GeoPoint(double latitude, double longitude) {
         axis ^= 1;
       }
     }
-    return new GeoPoint(corner[1], corner[0]);
+    return northEast
+        ? new GeoPoint(corner[1] + cellSize[1], corner[0] + cellSize[0])
+        : new GeoPoint(corner[1], corner[0]);
   }
 
   private static double parseDegrees(JsonNode value) {

@@ -11,6 +11,8 @@ import org.apache.lucene.document.SortedSetDocValuesField;
 import org.apache.lucene.index.IndexOptions;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexableFieldType;
+import org.apache.lucene.search.ConstantScoreQuery;
+import org.apache.lucene.search.Query;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +38,12 @@ public final class KeywordFieldType extends StringFieldType {
             parameters.getChoice("index_options", "docs", INDEX_OPTIONS),
             parameters.getBoolean("norms", false),
             false);
+  }
+
+  /** Every match scores 1, as in OpenSearch 3.5. */
+  @Override
+  public Query createTermQuery(JsonNode value, long nowMillis) {
+    return new ConstantScoreQuery(super.createTermQuery(value, nowMillis));
   }
 
   @Override

@@ -71,7 +71,7 @@ public abstract sealed class NumericFieldType extends FieldType
   }
 
   @Override
-  public final Query createTermsQuery(List<JsonNode> values, long nowMillis) {
+  public Query createTermsQuery(List<JsonNode> values, long nowMillis) {
     requireSearchable();
     BooleanQuery.Builder union = new BooleanQuery.Builder();
     LongStream.Builder singleValues = LongStream.builder();

@@ -49,7 +49,7 @@ public abstract sealed class StringFieldType extends FieldType
   public abstract BytesRef normalize(String text);
 
   @Override
-  public final Query createTermQuery(JsonNode value, long nowMillis) {
+  public Query createTermQuery(JsonNode value, long nowMillis) {
     requireSearchable();
     BytesRef term = normalize(getScalarText(value));
     return isIndexed()

@@ -20,24 +20,44 @@ final class FunctionScoreParser {
         options.getList("functions", function -> parseListedFunction(function, queryParser));
     QueryLimits.checkLimit(
         "the number of functions", functions.size(), QueryLimits.MAX_CLAUSE_COUNT);
-    ScoreFunction inlineFunction = findFunction(options, null);
+    ScoreFunction inlineFunction = findFunction(options, new QueryNode.MatchAll());
     if (inlineFunction != null && !functions.isEmpty()) {
       throw options.createError("accepts either [functions] or one function, but not both");
     }
+    List<ScoreFunction> effective = inlineFunction == null ? functions : List.of(inlineFunction);
     Double minScore = options.findDouble("min_score");
     return new QueryNode.FunctionScore(
-        Objects.requireNonNullElse(options.find("query", queryParser), new QueryNode.MatchAll()),
-        inlineFunction == null ? functions : List.of(inlineFunction),
-        options.getEnum("score_mode", ScoreFunction.ScoreMode.MULTIPLY),
+        parseQuery(options, "query", queryParser),
+        effective,
+        parseScoreMode(options, effective),
         options.getEnum("boost_mode", ScoreFunction.BoostMode.MULTIPLY),
         options.getNonNegativeFloat("max_boost", Float.MAX_VALUE),
         minScore == null ? null : minScore.floatValue());
   }
 
+  /** As in OpenSearch, a sole function without a filter keeps its weight in every mode. */
+  private static ScoreFunction.ScoreMode parseScoreMode(
+      JsonOptions options, List<ScoreFunction> functions) {
+    ScoreFunction.ScoreMode mode = options.getEnum("score_mode", ScoreFunction.ScoreMode.MULTIPLY);
+    return functions.size() == 1 && isMatchAll(functions.getFirst().filter())
+        ? ScoreFunction.ScoreMode.FIRST
+        : mode;
+  }
+
+  private static boolean isMatchAll(QueryNode query) {
+    return (query instanceof QueryNode.Boost boost ? boost.query() : query)
+        instanceof QueryNode.MatchAll;
+  }
+
+  private static QueryNode parseQuery(
+      JsonOptions options, String key, Function<JsonNode, QueryNode> queryParser) {
+    return Objects.requireNonNullElse(options.find(key, queryParser), new QueryNode.MatchAll());
+  }
+
   private static ScoreFunction parseListedFunction(
       JsonNode body, Function<JsonNode, QueryNode> queryParser) {
     JsonOptions options = new JsonOptions("functions", body);
-    ScoreFunction function = findFunction(options, options.find("filter", queryParser));
+    ScoreFunction function = findFunction(options, parseQuery(options, "filter", queryParser));
     options.rejectUnreadKeys();
     if (function == null) {
       throw options.createError("requires a function or a [weight] in each entry");
@@ -45,8 +65,7 @@ final class FunctionScoreParser {
     return function;
   }
 
-  private static @Nullable ScoreFunction findFunction(
-      JsonOptions options, @Nullable QueryNode filter) {
+  private static @Nullable ScoreFunction findFunction(JsonOptions options, QueryNode filter) {
     List<ScoreFunction.Source> sources = new ArrayList<>();
     addSource(sources, options, "field_value_factor", FunctionScoreParser::parseFieldValueFactor);
     addSource(sources, options, "random_score", FunctionScoreParser::parseRandomScore);

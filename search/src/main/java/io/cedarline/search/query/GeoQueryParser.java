@@ -61,14 +61,17 @@ public final class GeoQueryParser {
     return new QueryNode.GeoBoundingBox(field.getKey(), topLeft, bottomRight, ignoreUnmapped);
   }
 
-  /** Reads an edge from its own key, or from one of the two corners on it. */
+  /**
+   * Reads an edge from its own key, or from one of the two corners on it. A geohash includes its
+   * whole cell.
+   */
   private static double parseEdge(JsonOptions box, String edge, String corner, String otherCorner) {
     Double coordinate = box.findDouble(edge);
     if (coordinate != null) {
       return coordinate;
     }
-    GeoPoint point =
-        GeoPoint.parse(box.require(box.find(otherCorner) != null ? otherCorner : corner));
+    JsonNode value = box.require(box.find(otherCorner) != null ? otherCorner : corner);
+    GeoPoint point = GeoPoint.parse(value, edge.equals("top") || edge.equals("right"));
     return edge.equals("top") || edge.equals("bottom") ? point.latitude() : point.longitude();
   }
 }

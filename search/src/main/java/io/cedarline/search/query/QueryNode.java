@@ -8,18 +8,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A parsed query. Values stay JSON scalars until a field's type interprets them. */
 public sealed interface QueryNode {
-  /** Returns true only if all matching documents have the same score, whatever the mapping. */
-  default boolean hasUniformScore() {
-    return switch (this) {
-      case Boost boost -> boost.query().hasUniformScore();
-      case Bool bool ->
-          bool.should().isEmpty() && bool.must().stream().allMatch(QueryNode::hasUniformScore);
-      case MatchAll _, MatchNone _, ConstantScore _, Terms _, Range _, Exists _ -> true;
-      case Prefix _, Wildcard _, GeoDistance _, GeoBoundingBox _ -> true;
-      case DisMax _, Boosting _, FunctionScore _, Term _, Fuzzy _, Match _, MultiMatch _ -> false;
-    };
-  }
-
   record MatchAll() implements QueryNode {}
 
   record MatchNone() implements QueryNode {}

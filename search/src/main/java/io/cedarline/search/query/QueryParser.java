@@ -25,7 +25,8 @@ public final class QueryParser {
   private QueryNode parseQuery(JsonNode query) {
     if (!query.isObject() || query.size() != 1) {
       throw new CedarlineException(
-          ErrorType.PARSING, "query malformed: expected an object with exactly one query type");
+          query.isObject() && query.isEmpty() ? ErrorType.ILLEGAL_ARGUMENT : ErrorType.PARSING,
+          "query malformed: expected an object with exactly one query type");
     }
     if (++clauseCount > QueryLimits.MAX_CLAUSE_COUNT) {
       throw QueryLimits.createTooManyClausesError();

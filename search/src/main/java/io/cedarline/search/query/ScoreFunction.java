@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * One function of a {@code function_score} query: {@code weight} times the value of {@code source},
  * for the documents that match {@code filter}.
  */
-public record ScoreFunction(@Nullable QueryNode filter, float weight, Source source) {
+public record ScoreFunction(QueryNode filter, float weight, Source source) {
 
   /** Computes a number for each document. */
   public sealed interface Source {}

@@ -26,8 +26,11 @@ final class NumericSortKeys {
     long missing = substitute == null ? extreme : field.parseSortValue(substitute, nowMillis);
     if (clause.mode() != MultiValueMode.MIN && clause.mode() != MultiValueMode.MAX) {
       double missingValue = substitute == null ? getInfinity(clause) : field.decode(missing);
+      DocumentValues values =
+          DocumentValues.fromField(field.getName(), field::decode, clause.mode(), missingValue);
+      boolean singlePrecision = field.formatSortValue(0).isFloat();
       return createComputedKey(
-          DocumentValues.fromField(field.getName(), field::decode, clause.mode(), missingValue),
+          singlePrecision ? values.map(value -> (float) value) : values,
           clause.descending(),
           integral);
     }
@@ -73,13 +76,9 @@ final class NumericSortKeys {
 
   /** Sorts by {@code values}, which are first rounded to longs if the key is {@code integral}. */
   static SortKey createComputedKey(DocumentValues values, boolean descending, boolean integral) {
-    DocumentValues rounded =
-        reader -> {
-          DocumentValues.Segment segment = values.openSegment(reader);
-          return document -> (double) Math.round(segment.getValue(document));
-        };
+    DocumentValues rounded = integral ? values.map(value -> (double) Math.round(value)) : values;
     return new SortKey(
-        new ComputedValuesSource(integral ? rounded : values).getSortField(descending),
+        new ComputedValuesSource(rounded).getSortField(descending),
         value -> formatComputedValue((Double) Objects.requireNonNull(value), integral),
         NumericSortKeys::parseDouble);
   }

@@ -129,6 +129,29 @@ class SearchExamplesTest {
         .isCloseTo(11.12, within(0.01));
   }
 
+  /** Lucene underestimates the frequency of a phrase whose alternatives share a position. */
+  @Test
+  void findsBestPhraseAmongOverlappingTokens(@TempDir Path directory) {
+    IndexSchema schema =
+        TestSchemas.createSchema(
+            """
+            {'analysis':{'filter':{'grams':{'type':'edge_ngram','min_gram':2,'max_gram':4}},
+             'analyzer':{'default':{'tokenizer':'standard','filter':['grams']}}}}
+            """,
+            Listing.MAPPINGS);
+    try (TestShards grams = new TestShards(directory, schema, 1)) {
+      for (int i = 0; i < 20; i++) {
+        grams.upsert(
+            "d" + i, parseJson("{'title':'biking 42%s'}".formatted(" oak".repeat(20 - i))));
+      }
+      grams.refresh();
+      QueryResult result =
+          grams.search(
+              "{'query':{'match_phrase':{'title':'biking 42'}},'size':1,'track_total_hits':false}");
+      assertThat(result.hits()).extracting(Hit::id).containsExactly("d19");
+    }
+  }
+
   @Test
   void reportsTimeout() {
     SearchRequest request = SearchRequest.parse(parseJson("{}"), 0);

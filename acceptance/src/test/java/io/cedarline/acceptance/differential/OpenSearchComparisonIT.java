@@ -1,0 +1,138 @@
+package io.cedarline.acceptance.differential;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.acceptance.fixture.TestCluster;
+import io.cedarline.cli.support.ApiClient;
+import io.cedarline.cli.support.ApiResponse;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Runs with {@code -Dopensearch.url=http://127.0.0.1:9200}, where it creates and deletes indices
+ * named {@code cedarline-comparison-*}. {@code -Dopensearch.seeds=N} sets the number of indices.
+ */
+@EnabledIfSystemProperty(named = "opensearch.url", matches = ".+")
+class OpenSearchComparisonIT {
+  @RegisterExtension static final TestCluster cluster = new TestCluster(3);
+
+  private static final int DOCUMENT_COUNT = 120;
+  private static final int SEARCH_COUNT = 100;
+
+  private final ApiClient peer =
+      new ApiClient(List.of(URI.create(System.getProperty("opensearch.url"))));
+  private final List<String> differences = new ArrayList<>();
+  private String indexPath;
+
+  static LongStream listSeeds() {
+    return LongStream.rangeClosed(1, Long.getLong("opensearch.seeds", 12));
+  }
+
+  /** The peer has one shard, whose statistics equal those of a node that holds every shard. */
+  private RandomIndex loadIndex(String suffix, RandomChoices random, int replicaCount)
+      throws Exception {
+    RandomIndex index = new RandomIndex(random);
+    String name = "cedarline-comparison-" + suffix;
+    peer.send("PUT", "/" + name, index.createDefinition(1, 0)).requireSuccess();
+    indexPath = "/" + name;
+    cluster.createIndex(name, index.createDefinition(random.nextInt(2, 4), replicaCount));
+    for (int batch = 0; batch < 3; batch++) {
+      StringBuilder bulk = new StringBuilder();
+      for (int i = batch; i < DOCUMENT_COUNT; i += 3) {
+        bulk.append("{\"index\":{\"_id\":\"d%d\"}}\n%s\n".formatted(i, index.createDocument()));
+      }
+      for (ApiClient client : List.of(peer, cluster.getClient())) {
+        JsonNode response =
+            client
+                .send("POST", indexPath + "/_bulk?refresh=true", bulk.toString())
+                .requireSuccess();
+        assertThat(response.findValues("error")).isEmpty();
+      }
+    }
+    return index;
+  }
+
+  @AfterEach
+  void deleteIndex() throws IOException {
+    if (indexPath != null) {
+      peer.send("DELETE", indexPath, null).requireSuccess();
+      cluster.getClient().send("DELETE", indexPath, null).requireSuccess();
+    }
+  }
+
+  private record Responses(ApiResponse expected, ApiResponse actual) {}
+
+  private Responses compareSearches(Object peerBody, Object body) throws IOException {
+    String path = indexPath + "/_search?typed_keys=true";
+    ApiResponse expected = peer.send("POST", path, peerBody.toString());
+    ApiResponse actual = cluster.getClient().send("POST", path, body.toString());
+    ResponseComparison.findDifference(expected, actual)
+        .ifPresent(difference -> differences.add("\nDIFFERENCE " + difference + "\n  in " + body));
+    return new Responses(expected, actual);
+  }
+
+  private Responses compareSearch(Object body) throws IOException {
+    return compareSearches(body, body);
+  }
+
+  /**
+   * The peer prunes wrongly when it sorts by a sum or a scaled_float. Every score is at least 0.
+   */
+  private static ObjectNode disablePruning(ObjectNode body) {
+    return body.deepCopy().put("min_score", 0);
+  }
+
+  /** Each engine continues from its own sort values. */
+  private void compareTwoPages(ObjectNode body) throws IOException {
+    Responses first = compareSearches(disablePruning(body), body);
+    List<JsonNode> expected = first.expected().parseJson().findValues("sort");
+    List<JsonNode> actual = first.actual().parseJson().findValues("sort");
+    if (!expected.isEmpty() && !actual.isEmpty() && !body.has("from")) {
+      // Without a total, the peer skips a shard whose remaining documents lack the sort field.
+      body.remove("track_total_hits");
+      compareSearches(
+          disablePruning(body).set("search_after", expected.getLast()),
+          body.deepCopy().set("search_after", actual.getLast()));
+    }
+  }
+
+  /** Without replicas, results merge across nodes, and scores are not comparable. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void answersRandomSearchesAlike(long seed) throws Exception {
+    RandomChoices random = new RandomChoices(seed);
+    boolean replicated = seed % 3 != 0;
+    RandomIndex index = loadIndex(Long.toString(seed), random, replicated ? 2 : 0);
+    RandomSearches searches = new RandomSearches(random, index, replicated);
+    for (int i = 0; i < SEARCH_COUNT; i++) {
+      for (int j = 0; replicated && j < 3; j++) {
+        compareSearch(searches.createScoredSearch(DOCUMENT_COUNT));
+      }
+      compareSearch(searches.createAggregationSearch());
+      compareTwoPages(searches.createSortedSearch());
+    }
+    assertThat(differences).as("in %s", index.createDefinition(1, 0)).isEmpty();
+  }
+
+  @Test
+  void answersListedSearchesAlike() throws Exception {
+    loadIndex("listed", new RandomChoices(0), 2);
+    for (String body : Files.readAllLines(Path.of("src/test/resources/compared-searches.ndjson"))) {
+      compareSearch(body);
+    }
+    assertThat(differences).isEmpty();
+  }
+}
