@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import io.cedarline.cluster.metadata.MetadataClient;
 import io.cedarline.cluster.metadata.NodeReport;
 import io.cedarline.cluster.routing.Deadline;
+import io.cedarline.cluster.routing.Poller;
 import io.cedarline.cluster.state.ClusterState;
 import io.cedarline.cluster.state.IndexNames;
 import io.cedarline.cluster.state.NodeMetadata;
@@ -86,28 +87,9 @@ public final class PollingHealthService implements HealthService {
   @Override
   public CompletableFuture<ClusterHealth> awaitHealth(
       String expression, Predicate<ClusterHealth> condition, Duration timeout) {
-    CompletableFuture<ClusterHealth> result = new CompletableFuture<>();
-    pollHealth(expression, condition, Deadline.after(clock, timeout), result);
-    return result;
-  }
-
-  private void pollHealth(
-      String expression,
-      Predicate<ClusterHealth> condition,
-      Deadline deadline,
-      CompletableFuture<ClusterHealth> result) {
-    CompletableFuture<ClusterHealth> poll = getHealth(expression);
-    poll.thenApply(condition::test)
-        .exceptionally(_ -> false)
-        .thenAccept(
-            satisfied -> {
-              if (satisfied || deadline.hasPassed()) {
-                Futures.forward(poll, result);
-              } else {
-                timers.schedule(
-                    deadline.limit(POLL_INTERVAL),
-                    () -> pollHealth(expression, condition, deadline, result));
-              }
-            });
+    return new Poller(timers, POLL_INTERVAL, Deadline.after(clock, timeout))
+        .poll(
+            () -> getHealth(expression),
+            poll -> !poll.isCompletedExceptionally() && condition.test(poll.resultNow()));
   }
 }

@@ -1,126 +1,98 @@
 package io.cedarline.cluster.index;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
-import java.util.ArrayList;
+import io.cedarline.search.parse.JsonOptions;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Parses the JSON forms of alias changes. Filters and routing are refused by name. */
 public final class AliasParser {
-  private static final int MAX_ACTION_COUNT = 1000;
-  private static final String WRITE_INDEX = "is_write_index";
-
   private AliasParser() {}
 
   /** Parses the body of {@code POST /_aliases}. */
   public static List<AliasAction> parseActions(JsonNode body) {
-    checkKeys(body, "request body", List.of("actions"));
-    JsonNode entries = body.path("actions");
-    if (!entries.isArray() || entries.isEmpty()) {
-      throw createError("[actions] must be a non-empty array");
+    JsonOptions options = openOptions("aliases", body);
+    List<List<AliasAction>> actions = options.getList("actions", AliasParser::parseAction);
+    options.rejectUnreadKeys();
+    if (actions.isEmpty()) {
+      throw options.createError("requires at least one of [actions]");
     }
-    List<AliasAction> actions = new ArrayList<>();
-    for (JsonNode entry : entries) {
-      checkKeys(entry, "alias action", List.of("add", "remove", "remove_index"));
-      if (entry.size() != 1) {
-        throw createError("an alias action must have exactly one of [add, remove, remove_index]");
-      }
-      Map.Entry<String, JsonNode> action = entry.properties().iterator().next();
-      actions.addAll(parseAction(action.getKey(), action.getValue()));
-    }
-    return checkCount(actions);
+    return actions.stream().flatMap(List::stream).toList();
   }
 
-  private static List<AliasAction> parseAction(String type, JsonNode options) {
-    if (type.equals("remove_index")) {
-      checkKeys(options, type, List.of("index", "indices"));
-      return List.of(
-          new AliasAction(AliasAction.Type.REMOVE_INDEX, readIndices(options), "", null, false));
+  private static List<AliasAction> parseAction(JsonNode entry) {
+    JsonOptions wrapper = openOptions("alias action", entry);
+    if (entry.size() != 1) {
+      throw wrapper.createError("must have exactly one of [add, remove, remove_index]");
     }
-    boolean adds = type.equals("add");
-    checkKeys(
-        options,
-        type,
-        List.of("index", "indices", "alias", "aliases", adds ? WRITE_INDEX : "must_exist"));
+    Map.Entry<String, JsonNode> action = wrapper.requireFieldEntry();
+    JsonOptions options = openOptions(action.getKey(), action.getValue());
+    List<AliasAction> actions =
+        switch (action.getKey()) {
+          case "add" ->
+              createActions(AliasAction.Type.ADD, options, findWriteIndex(options), false);
+          case "remove" ->
+              createActions(
+                  AliasAction.Type.REMOVE, options, null, options.getBoolean("must_exist", false));
+          case "remove_index" ->
+              List.of(
+                  new AliasAction(
+                      AliasAction.Type.REMOVE_INDEX, readIndices(options), "", null, false));
+          default -> throw wrapper.createError("does not support [" + action.getKey() + "]");
+        };
+    options.rejectUnreadKeys();
+    return actions;
+  }
+
+  private static List<AliasAction> createActions(
+      AliasAction.Type type, JsonOptions options, @Nullable Boolean writeIndex, boolean mustExist) {
     String indices = readIndices(options);
-    Boolean writeIndex = readBoolean(options, WRITE_INDEX);
-    boolean mustExist = Boolean.TRUE.equals(readBoolean(options, "must_exist"));
-    AliasAction.Type actionType = adds ? AliasAction.Type.ADD : AliasAction.Type.REMOVE;
     return readNames(options, "alias", "aliases").stream()
-        .map(alias -> new AliasAction(actionType, indices, alias, writeIndex, mustExist))
+        .map(alias -> new AliasAction(type, indices, alias, writeIndex, mustExist))
         .toList();
   }
 
-  /** Parses the {@code aliases} object of an index creation. It may be a missing node. */
+  /** Parses the {@code aliases} object of an index creation. */
   static List<AliasAction> parseIndexAliases(String indexName, JsonNode aliases) {
-    if (!aliases.isMissingNode() && !aliases.isObject()) {
-      throw createError("[aliases] must be an object");
-    }
-    return checkCount(
-        aliases.properties().stream()
-            .map(alias -> parseAddition(indexName, alias.getKey(), alias.getValue()))
-            .toList());
+    JsonOptions options = openOptions("aliases", aliases);
+    return aliases.properties().stream()
+        .map(alias -> parseAddition(indexName, alias.getKey(), options.require(alias.getKey())))
+        .toList();
   }
 
   /** Parses the options of one alias, as in {@code PUT /{index}/_alias/{name}}. */
-  public static AliasAction parseAddition(String indices, String alias, JsonNode options) {
-    checkKeys(options, "alias " + alias, List.of(WRITE_INDEX));
-    return new AliasAction(
-        AliasAction.Type.ADD, indices, alias, readBoolean(options, WRITE_INDEX), false);
+  public static AliasAction parseAddition(String indices, String alias, JsonNode body) {
+    JsonOptions options = openOptions("alias " + alias, body);
+    Boolean writeIndex = findWriteIndex(options);
+    options.rejectUnreadKeys();
+    return new AliasAction(AliasAction.Type.ADD, indices, alias, writeIndex, false);
   }
 
-  private static String readIndices(JsonNode options) {
+  private static @Nullable Boolean findWriteIndex(JsonOptions options) {
+    return options.find("is_write_index", _ -> options.getBoolean("is_write_index", false));
+  }
+
+  private static String readIndices(JsonOptions options) {
     return String.join(",", readNames(options, "index", "indices"));
   }
 
-  private static List<String> readNames(JsonNode options, String singularKey, String pluralKey) {
-    if (options.has(singularKey) == options.has(pluralKey)) {
-      throw createError("exactly one of [" + singularKey + "] and [" + pluralKey + "] is required");
+  private static List<String> readNames(JsonOptions options, String singularKey, String pluralKey) {
+    boolean singular = options.find(singularKey) != null;
+    if (singular == (options.find(pluralKey) != null)) {
+      throw options.createError(
+          "requires exactly one of [" + singularKey + "] and [" + pluralKey + "]");
     }
-    String key = options.has(singularKey) ? singularKey : pluralKey;
-    JsonNode value = options.path(key);
-    List<JsonNode> names = value.isArray() ? value.valueStream().toList() : List.of(value);
+    String key = singular ? singularKey : pluralKey;
+    List<JsonNode> names = options.getList(key, name -> name);
     if (names.isEmpty() || !names.stream().allMatch(JsonNode::isTextual)) {
-      throw createError("[" + key + "] must be a string or a non-empty array of strings");
+      throw options.createInvalidValueError(key, "one or more strings", names);
     }
     return names.stream().map(JsonNode::asText).toList();
   }
 
-  private static @Nullable Boolean readBoolean(JsonNode options, String key) {
-    if (!options.hasNonNull(key)) {
-      return null;
-    }
-    if (!options.path(key).isBoolean()) {
-      throw createError("[" + key + "] must be true or false");
-    }
-    return options.path(key).booleanValue();
-  }
-
-  /** Checks that {@code object} is an object without keys besides {@code supportedKeys}. */
-  public static void checkKeys(JsonNode object, String subject, List<String> supportedKeys) {
-    if (!object.isObject()) {
-      throw createError("[" + subject + "] must be an object");
-    }
-    for (Map.Entry<String, JsonNode> property : object.properties()) {
-      if (!supportedKeys.contains(property.getKey())) {
-        throw createError(
-            "[%s] does not support [%s]; supported keys are %s"
-                .formatted(subject, property.getKey(), supportedKeys));
-      }
-    }
-  }
-
-  private static List<AliasAction> checkCount(List<AliasAction> actions) {
-    if (actions.size() > MAX_ACTION_COUNT) {
-      throw createError("a request can change at most " + MAX_ACTION_COUNT + " aliases");
-    }
-    return actions;
-  }
-
-  private static CedarlineException createError(String reason) {
-    return new CedarlineException(ErrorType.ILLEGAL_ARGUMENT, reason);
+  private static JsonOptions openOptions(String subject, JsonNode object) {
+    return new JsonOptions(subject, object, ErrorType.ILLEGAL_ARGUMENT);
   }
 }

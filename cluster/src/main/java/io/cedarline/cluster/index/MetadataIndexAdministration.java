@@ -1,8 +1,10 @@
 package io.cedarline.cluster.index;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.cluster.metadata.MetadataClient;
 import io.cedarline.cluster.routing.Deadline;
@@ -20,6 +22,7 @@ import io.cedarline.common.json.Json;
 import io.cedarline.common.runtime.Clock;
 import io.cedarline.common.runtime.Futures;
 import io.cedarline.search.mapping.IndexSchema;
+import io.cedarline.search.parse.JsonOptions;
 import io.cedarline.shard.command.ShardCommand;
 import java.time.Duration;
 import java.util.List;
@@ -98,13 +101,18 @@ public final class MetadataIndexAdministration implements IndexAdministration {
 
   private CreateIndex parseCreation(String name, ObjectNode body) {
     IndexNames.validateIndexName(name);
-    AliasParser.checkKeys(body, "create index", List.of("settings", "mappings", "aliases"));
+    JsonOptions options = new JsonOptions("create index", body, ErrorType.ILLEGAL_ARGUMENT);
     IndexSettings settings =
-        body.has("settings") ? IndexSettings.parse(body.path("settings")) : IndexSettings.DEFAULT;
-    String mappingsJson = IndexSchema.normalizeMappings(settings, body.path("mappings"));
+        requireNonNullElse(options.find("settings", IndexSettings::parse), IndexSettings.DEFAULT);
+    JsonNode mappings = requireNonNullElse(options.find("mappings"), Json.MAPPER.missingNode());
+    List<AliasAction> aliases =
+        requireNonNullElse(
+            options.find("aliases", each -> AliasParser.parseIndexAliases(name, each)), List.of());
+    options.rejectUnreadKeys();
+    String mappingsJson = IndexSchema.normalizeMappings(settings, mappings);
     return new CreateIndex(
         new IndexDefinition(name, metadata.generateUuid(), 1, 1, settings.toJson(), mappingsJson),
-        AliasParser.parseIndexAliases(name, body.path("aliases")));
+        aliases);
   }
 
   @Override

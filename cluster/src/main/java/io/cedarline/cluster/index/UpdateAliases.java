@@ -22,8 +22,17 @@ public record UpdateAliases(List<AliasAction> actions) implements MetadataComman
       new ErrorType(404, "aliases_not_found_exception");
   private static final int MAX_ALIAS_COUNT = 10_000;
 
+  /** Each action copies the state on the metadata leader's loop. */
+  private static final int MAX_ACTION_COUNT = 100;
+
   @Override
   public ClusterState apply(ClusterState state, long epochMillis) {
+    if (actions.size() > MAX_ACTION_COUNT) {
+      throw new CedarlineException(
+          ErrorType.VALIDATION,
+          "a request can change at most %d aliases, but changes %d"
+              .formatted(MAX_ACTION_COUNT, actions.size()));
+    }
     ClusterState next = state;
     for (AliasAction action :
         actions.stream()

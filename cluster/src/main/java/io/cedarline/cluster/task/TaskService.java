@@ -2,11 +2,11 @@ package io.cedarline.cluster.task;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.cedarline.cluster.index.AliasParser;
 import io.cedarline.cluster.index.DefinitionEditor;
 import io.cedarline.cluster.metadata.MetadataClient;
 import io.cedarline.cluster.metadata.MetadataCommand;
 import io.cedarline.cluster.routing.Deadline;
+import io.cedarline.cluster.routing.Poller;
 import io.cedarline.cluster.state.ClusterState;
 import io.cedarline.cluster.state.IndexMetadata;
 import io.cedarline.cluster.state.IndexNames;
@@ -18,8 +18,8 @@ import io.cedarline.common.index.IndexSettings;
 import io.cedarline.common.json.Json;
 import io.cedarline.common.runtime.Clock;
 import io.cedarline.common.runtime.EventLoop;
-import io.cedarline.common.runtime.Futures;
 import io.cedarline.search.mapping.IndexSchema;
+import io.cedarline.search.parse.JsonOptions;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Comparator;
@@ -71,19 +71,22 @@ public final class TaskService {
   }
 
   private static IndexDefinition deriveGeneration(IndexMetadata index, ObjectNode body) {
-    AliasParser.checkKeys(body, "rollover", List.of("mappings", "settings"));
+    JsonOptions options = new JsonOptions("rollover", body, ErrorType.ILLEGAL_ARGUMENT);
+    JsonNode settingChanges = options.find("settings");
+    JsonNode mappings = options.find("mappings");
+    options.rejectUnreadKeys();
     IndexDefinition active = index.definition();
     IndexSettings settings =
-        body.has("settings")
-            ? index.parseSettings().updateForRollover(body.path("settings"))
-            : index.parseSettings();
-    JsonNode mappings =
-        body.has("mappings")
-            ? body.path("mappings")
-            : Json.parseObject(
-                active.mappingsJson().getBytes(StandardCharsets.UTF_8),
-                ErrorType.INTERNAL,
-                "mappings");
+        settingChanges == null
+            ? index.parseSettings()
+            : index.parseSettings().updateForRollover(settingChanges);
+    if (mappings == null) {
+      mappings =
+          Json.parseObject(
+              active.mappingsJson().getBytes(StandardCharsets.UTF_8),
+              ErrorType.INTERNAL,
+              "mappings");
+    }
     return new IndexDefinition(
         active.name(),
         active.uuid(),
@@ -130,22 +133,10 @@ public final class TaskService {
 
   /** Completes with the task once it has completed, or as it is when {@code timeout} passes. */
   public CompletableFuture<Task> awaitTask(String taskId, Duration timeout) {
-    CompletableFuture<Task> result = new CompletableFuture<>();
-    pollTask(taskId, Deadline.after(clock, timeout), result);
-    return result;
-  }
-
-  private void pollTask(String taskId, Deadline deadline, CompletableFuture<Task> result) {
-    CompletableFuture<Task> poll = getTask(taskId);
-    poll.whenComplete(
-        (task, failure) -> {
-          if (failure != null || task.isCompleted() || deadline.hasPassed()) {
-            Futures.forward(poll, result);
-          } else {
-            timers.schedule(
-                deadline.limit(POLL_INTERVAL), () -> pollTask(taskId, deadline, result));
-          }
-        });
+    return new Poller(timers, POLL_INTERVAL, Deadline.after(clock, timeout))
+        .poll(
+            () -> getTask(taskId),
+            poll -> poll.isCompletedExceptionally() || poll.resultNow().isCompleted());
   }
 
   private CompletableFuture<Task> getTask(String taskId) {

@@ -118,6 +118,8 @@ class WriteCoordinatorTest {
   void reusedKeyIsRefusedAlsoWithoutAnId() {
     WriteResult first = awaitWrite(cluster.getProcess(0), null, "key");
 
+    // Stored outcomes depend on the derivation: SHA-256 of 03 "key" and 17 zero bytes, as Base64.
+    assertThat(first.documentId()).isEqualTo("ygsjy7CPdeNI6pjhj9aW");
     assertThat(awaitWrite(cluster.getProcess(1), null, "key")).isEqualTo(first);
     assertThat(
             getStatus(

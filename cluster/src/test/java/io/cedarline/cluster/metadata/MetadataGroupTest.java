@@ -1,7 +1,6 @@
 package io.cedarline.cluster.metadata;
 
 import static io.cedarline.cluster.simulation.SimulatedCluster.TIMEOUT;
-import static io.cedarline.cluster.simulation.SimulatedCluster.parseJson;
 import static io.cedarline.cluster.simulation.TestDocuments.createIndexItem;
 import static io.cedarline.cluster.simulation.TestDocuments.getStatus;
 import static io.cedarline.cluster.simulation.TestDocuments.write;
@@ -103,13 +102,13 @@ class MetadataGroupTest {
             packet ->
                 packet.rpcName().equals("metadata.submit")
                     && packet.isResponse()
-                    && packet.sender().equals(leader.getId()));
+                    && packet.sender().equals(leader.getId())
+                    && packet.target().equals(cluster.getNode(3).getId()));
 
     CompletableFuture<Void> deletion =
         cluster.getProcess(3).getIndices().deleteIndices("items", false, TIMEOUT);
     cluster.awaitState(state -> !state.containsName("items"));
-    cluster.getProcess(3).getIndices().createIndex("items", parseJson("{}"), TIMEOUT);
-    cluster.awaitState(state -> state.containsName("items"));
+    cluster.createIndex("items", 1);
     assertThat(deletion).isNotDone();
     leader.kill();
 
