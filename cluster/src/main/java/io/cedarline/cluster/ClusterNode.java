@@ -52,6 +52,7 @@ import java.util.concurrent.Executor;
  * Thread-safe.
  */
 public final class ClusterNode {
+  private final NodePorts ports;
   private final NodeInfo info;
   private final EventLoop controlLoop;
   private final LocalState localState;
@@ -74,6 +75,7 @@ public final class ClusterNode {
 
   /** Reads the stored cluster state, so it blocks. */
   public ClusterNode(ClusterConfig config, NodePorts ports) {
+    this.ports = ports;
     NodeRuntime runtime = ports.runtime();
     Transport transport = ports.transport();
     Clock clock = runtime.getClock();
@@ -194,7 +196,10 @@ public final class ClusterNode {
   public CompletableFuture<Void> close() {
     return CompletableFuture.runAsync(reconciler::stop, controlLoop)
         .thenRun(search::close)
-        .thenCompose(_ -> replication.close());
+        .thenCompose(_ -> replication.close())
+        // The next start then has no entries to replay into the store.
+        .thenRunAsync(
+            ports.documentStore()::flush, ports.runtime().getExecutor(WorkerPool.BACKGROUND));
   }
 
   public NodeInfo getInfo() {
