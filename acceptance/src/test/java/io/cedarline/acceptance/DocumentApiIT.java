@@ -227,7 +227,9 @@ class DocumentApiIT {
         .isEqualTo("index pri\nitems 4\n");
     assertThat(get("/_cat/nodes?h=name&s=name:desc").getText()).isEqualTo("n2\nn1\nn0\n");
     assertThat(get("/_cat/health?h=cluster,node.total").getText()).isEqualTo("cedarline 3\n");
-    assertThat(assertStatus(get("/_nodes/_all/http"), 200).findValuesAsText("publish_address"))
+    assertThat(
+            assertStatus(get("/_nodes/http?timeout=1000ms"), 200)
+                .findValuesAsText("publish_address"))
         .isEqualTo(cluster.getNodes().stream().map(node -> node.getUrl().getAuthority()).toList());
   }
 }

@@ -35,9 +35,21 @@ public record ApiResponse(String request, int status, byte[] body) {
     return parseJson();
   }
 
+  /** Returns the type and reason of an error response, and any other body as it is. */
+  private String describeBody() {
+    try {
+      JsonNode error = Json.MAPPER.readTree(body).path("error");
+      return error.has("reason")
+          ? error.path("type").asText() + ": " + error.path("reason").asText()
+          : getText();
+    } catch (IOException _) {
+      return getText();
+    }
+  }
+
   @Override
   public String toString() {
-    String text = getText();
+    String text = describeBody();
     return "%s returned %d: %s"
         .formatted(request, status, text.substring(0, Math.min(text.length(), MAX_EXCERPT_LENGTH)));
   }

@@ -124,10 +124,10 @@ final class BulkParser {
     if (index == null) {
       throw WriteAction.createValidationError("index is missing");
     }
+    // Writes are serialised and never conflict, so any number of retries is honoured.
+    options.getInt("retry_on_conflict", 0, 0);
     SourceFilter filter = defaultFilter;
     if (type == WriteAction.Type.UPDATE) {
-      // Updates are serialised and never conflict, so any number of retries is honoured.
-      options.getInt("retry_on_conflict", 0, 0);
       filter = Objects.requireNonNullElse(options.find("_source", SourceFilter::parse), filter);
     }
     WriteAction action =

@@ -63,7 +63,7 @@ public final class IndexInfoRoutes {
   private CompletableFuture<RestResponse> checkExistence(RestRequest request) {
     return metadata
         .resolve(IndexSelection.parse(request)::resolve)
-        .thenApply(indices -> RestResponse.ofJson(indices.isEmpty() ? 404 : 200, Map.of()));
+        .thenApply(_ -> RestResponse.ofJson(200, Map.of()));
   }
 
   private CompletableFuture<RestResponse> getIndices(RestRequest request) {

@@ -9,9 +9,14 @@ import java.util.Objects;
 
 /** The indices that a request names in its path; all of them if it names none. */
 public record IndexSelection(String expression, boolean ignoreUnavailable, boolean allowNoIndices) {
-  public static final List<String> PARAMETERS = List.of("ignore_unavailable", "allow_no_indices");
+  public static final List<String> PARAMETERS =
+      List.of("ignore_unavailable", "allow_no_indices", "expand_wildcards");
 
   public static IndexSelection parse(RestRequest request) {
+    // No index is closed or hidden, so these values all select the same ones.
+    request
+        .getParameters()
+        .getChoice("expand_wildcards", "open", "all", "open,closed", "open,hidden");
     return new IndexSelection(
         Objects.requireNonNullElse(request.findPathParameter("index"), "_all"),
         request.getParameters().getBoolean("ignore_unavailable", false),

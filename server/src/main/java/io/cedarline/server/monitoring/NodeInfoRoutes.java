@@ -20,6 +20,7 @@ import io.cedarline.http.RestRequest;
 import io.cedarline.http.RestResponse;
 import io.cedarline.http.Route;
 import io.cedarline.http.Router;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -46,6 +47,7 @@ public final class NodeInfoRoutes {
     router.add(
         Route.of(GET)
             .at("/_nodes", "/_nodes/http", "/_nodes/{nodes}", "/_nodes/{nodes}/http")
+            .withParameters("timeout")
             .handledBy(this::listNodes));
   }
 
@@ -72,6 +74,8 @@ public final class NodeInfoRoutes {
 
   /** Answers from the local cluster state, and leaves out nodes that are known to be down. */
   private CompletableFuture<RestResponse> listNodes(RestRequest request) {
+    // Sniffers send a timeout, which an answer from local state always meets.
+    request.getParameters().getDuration("timeout", Duration.ZERO);
     String selectors = Objects.requireNonNullElse(request.findPathParameter("nodes"), "_all");
     ClusterState state = metadata.getState();
     List<NodeMetadata> selected =

@@ -58,6 +58,7 @@ public final class Node implements AutoCloseable {
             new HostAndPort(config.host(), config.httpPort()).resolve(),
             config.insecure(),
             Math.ceilDiv(processorCount, 2));
+    DataDirectoryOwner.claimDirectory(config.dataDirectory(), config.name());
     ThreadedRuntime runtime = new ThreadedRuntime(processorCount, Node::haltProcess);
     NettyTransport transport =
         new NettyTransport(
