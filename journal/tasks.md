@@ -47,3 +47,14 @@ average above 190, one run:
 Every write returned 200. The slowest write while shards were splitting took 276 and 222 ms; the 367 ms fell in the
 cleanup. These are whole client latencies on an overloaded machine, so they neither confirm nor refute the 250 ms bound
 on a split's pause.
+
+Three more runs, on three nodes, while other jobs used the same machine, were much worse, with or without a task:
+
+| Run | Load average | Slowest write in 5 s without a task | During 64 to 128 | During 128 to 256 |
+|---|---|---|---|---|
+| 1 | 37 to 41 | 614 ms | 1,538 ms | 697 ms |
+| 2 | 41 to 80 | 91 ms | 862 ms | 1,896 ms |
+| 3 | 107 to 133 | 1,712 ms | 1,615 ms | 1,171 ms |
+
+Again every write returned 200. The cause was not isolated; fsync on the shared disk is a guess. The bound still has to be
+measured on an idle machine.
