@@ -6,6 +6,7 @@ import io.cedarline.cli.cluster.ReshardCommand;
 import io.cedarline.cli.cluster.StatusCommand;
 import io.cedarline.cli.demo.DemoCommand;
 import io.cedarline.cli.feed.FeedCommand;
+import io.cedarline.cli.load.LoadCommand;
 import io.cedarline.cli.node.NodeCommand;
 import io.cedarline.cli.node.QueueCommand;
 import io.cedarline.common.error.CedarlineException;
@@ -36,6 +37,7 @@ import picocli.CommandLine.ScopeType;
       QueueCommand.class,
       ReshardCommand.class,
       StatusCommand.class,
+      LoadCommand.class,
       BenchCommand.class,
     })
 public final class Main {

@@ -1,0 +1,32 @@
+package io.cedarline.cli.input;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.BooleanNode;
+import org.jspecify.annotations.Nullable;
+
+/** The spellings of booleans, in any letter case. */
+enum BooleanStyle implements Spelling {
+  /** Only these values make a column boolean by themselves. */
+  TRUE_FALSE("true", "false"),
+  YES_NO("yes", "no"),
+  ONE_ZERO("1", "0");
+
+  private final String trueText;
+  private final String falseText;
+
+  BooleanStyle(String trueText, String falseText) {
+    this.trueText = trueText;
+    this.falseText = falseText;
+  }
+
+  @Override
+  public @Nullable JsonNode parseValue(String text) {
+    boolean isTrue = text.equalsIgnoreCase(trueText);
+    return isTrue || text.equalsIgnoreCase(falseText) ? BooleanNode.valueOf(isTrue) : null;
+  }
+
+  @Override
+  public String describeOption() {
+    return trueText + " or " + falseText;
+  }
+}

@@ -1,0 +1,84 @@
+package io.cedarline.cli.input;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.LongNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Converts the cells of one CSV column to one field. Immutable. */
+final class Column {
+  private static final Set<String> INTEGER_TYPES = Set.of("long", "integer", "short", "byte");
+  private static final Set<String> DECIMAL_TYPES =
+      Set.of("double", "float", "half_float", "scaled_float");
+
+  /** A shorter number is more likely a spreadsheet's day count, or seconds. */
+  private static final Pattern EPOCH_MILLIS = Pattern.compile("\\d{12,14}");
+
+  private final String field;
+  private final @Nullable String geoPoint;
+  private final @Nullable ValueParser parser;
+  private final String expectation;
+
+  /** {@code geoPoint} is the field of which this column is one coordinate, if any. */
+  Column(String field, String type, @Nullable String geoPoint, ColumnProfile profile) {
+    this.field = field;
+    this.geoPoint = geoPoint;
+    if (INTEGER_TYPES.contains(type)) {
+      parser = restrictToIntegers(profile.selectNumberSpelling());
+      expectation = "a whole number, without a unit";
+    } else if (DECIMAL_TYPES.contains(type)) {
+      parser = profile.selectNumberSpelling();
+      expectation = "a number, without a unit and with the column's decimal separator";
+    } else if (type.equals("date")) {
+      parser =
+          ValueParser.combine(
+              List.of(profile.selectDateSpelling(), DateStyle.ISO, Column::parseEpochMillis));
+      expectation = "a date such as 2024-01-31, or one that matches --date-format";
+    } else if (type.equals("boolean")) {
+      parser = ValueParser.combine(List.of(BooleanStyle.values()));
+      expectation = "true, false, yes, no, 1 or 0";
+    } else {
+      parser = null;
+      expectation = "text";
+    }
+  }
+
+  private static ValueParser restrictToIntegers(ValueParser numbers) {
+    return text -> {
+      JsonNode number = numbers.parseValue(text);
+      return number != null && number.isIntegralNumber() ? number : null;
+    };
+  }
+
+  private static @Nullable JsonNode parseEpochMillis(String text) {
+    return EPOCH_MILLIS.matcher(text).matches() ? LongNode.valueOf(Long.parseLong(text)) : null;
+  }
+
+  /** Adds the cell to {@code document} unless it is empty. Returns why it is invalid, or null. */
+  @Nullable String putCell(String cell, ObjectNode document) {
+    if (parser == null) {
+      if (!cell.isEmpty()) {
+        document.put(field, cell);
+      }
+      return null;
+    }
+    String text = ColumnProfile.normalizeTypedValue(cell);
+    if (text == null) {
+      return null;
+    }
+    JsonNode value = parser.parseValue(text);
+    if (value == null) {
+      return "column [%s] has %s, expected %s; correct the value, or map the column as text with --mappings"
+          .formatted(field, Messages.quoteValue(cell), expectation);
+    }
+    if (geoPoint == null) {
+      document.set(field, value);
+    } else {
+      document.withObjectProperty(geoPoint).set(field.substring(geoPoint.length() + 1), value);
+    }
+    return null;
+  }
+}

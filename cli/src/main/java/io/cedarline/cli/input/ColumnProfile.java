@@ -1,0 +1,142 @@
+package io.cedarline.cli.input;
+
+import io.cedarline.cli.input.SpellingTally.Example;
+import java.text.Normalizer;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** What all the values of one column say about its type and spelling. One thread owns it. */
+final class ColumnProfile {
+  /** No number, date or boolean is longer. */
+  private static final int MAX_TYPED_LENGTH = 48;
+
+  private static final Set<String> NULL_MARKERS = Set.of("null", "nan", "n/a", "#n/a", "na", "\\n");
+  private static final Pattern DIGIT = Pattern.compile("\\d");
+  private static final Pattern WHOLE_NUMBER = Pattern.compile("-?\\d+");
+
+  /** Postal codes, barcodes and the like, which would change if they were stored as numbers. */
+  private static final Pattern CODE = Pattern.compile("0\\d+|\\d{19,}");
+
+  private static final Pattern NUMBER_WITH_UNIT =
+      Pattern.compile("\\p{Sc} ?\\d[\\d.,]*|\\d[\\d.,]*( ?[\\p{Sc}%]| \\p{L}{1,5})");
+
+  private final String name;
+  private final boolean defaultsToPoint;
+  private final SpellingTally numbers;
+  private final SpellingTally dates;
+  private final SpellingTally booleans = new SpellingTally(List.of(BooleanStyle.TRUE_FALSE));
+  private long valueCount;
+  private long unitCount;
+  private boolean hasCode;
+  private boolean hasComma;
+  private boolean hasOnlyDigits = true;
+  private @Nullable Example firstValue;
+
+  /** {@code defaultsToPoint} reads 1.234 with a decimal point unless another value disproves it. */
+  ColumnProfile(String name, InputOptions options, boolean defaultsToPoint) {
+    this.name = name;
+    this.defaultsToPoint = defaultsToPoint;
+    numbers =
+        new SpellingTally(
+            options.numberStyle == null
+                ? List.of(NumberStyle.values())
+                : List.of(options.numberStyle));
+    dates =
+        new SpellingTally(
+            options.datePattern == null
+                ? DateStyle.COMMON_STYLES
+                : List.of(new DateStyle(options.datePattern), DateStyle.ISO));
+  }
+
+  /**
+   * Folds full-width digits and no-break spaces. Returns null if the text marks a missing value.
+   */
+  static @Nullable String normalizeTypedValue(String text) {
+    String normalized = Normalizer.normalize(text, Normalizer.Form.NFKC).strip();
+    return normalized.isEmpty() || NULL_MARKERS.contains(normalized.toLowerCase(Locale.ROOT))
+        ? null
+        : normalized;
+  }
+
+  void addValue(long line, String rawText) {
+    String text = rawText.length() > MAX_TYPED_LENGTH ? rawText : normalizeTypedValue(rawText);
+    if (text == null) {
+      return;
+    }
+    Example value = new Example(line, text);
+    if (valueCount++ == 0) {
+      firstValue = value;
+    }
+    booleans.addValue(value);
+    if (text.length() > MAX_TYPED_LENGTH || !DIGIT.matcher(text).find()) {
+      numbers.addMisfit(value);
+      dates.addMisfit(value);
+      return;
+    }
+    hasCode |= CODE.matcher(text).matches();
+    unitCount += NUMBER_WITH_UNIT.matcher(text).matches() ? 1 : 0;
+    if (numbers.addValue(value)) {
+      hasComma |= text.contains(",");
+      hasOnlyDigits &= WHOLE_NUMBER.matcher(text).matches();
+    }
+    dates.addValue(value);
+  }
+
+  @Nullable Example getFirstValue() {
+    return firstValue;
+  }
+
+  /** Returns the type for a column that is not mapped, or null if it has no values. */
+  @Nullable String inferType(Consumer<String> warnings) {
+    if (firstValue == null) {
+      return null;
+    } else if (hasType(booleans, "booleans", warnings)) {
+      return "boolean";
+    } else if (hasType(dates, "dates", warnings)) {
+      return "date";
+    } else if (!hasCode && hasType(numbers, "numbers", warnings)) {
+      return hasOnlyDigits ? "long" : "double";
+    }
+    if (unitCount > valueCount / 2) {
+      warnings.accept(
+          describeValue(firstValue)
+              + ", so it is loaded as text; to load numbers, remove the units");
+    }
+    return "text";
+  }
+
+  /** One value, or one in a hundred, may have another type. Its row is then rejected. */
+  private boolean hasType(SpellingTally tally, String typeName, Consumer<String> warnings) {
+    long fitCount = tally.getAcceptedCount();
+    Example misfit = tally.getFirstMisfit();
+    if (fitCount <= valueCount / 2) {
+      return false;
+    } else if (misfit == null || valueCount - fitCount <= Math.max(1, valueCount / 100)) {
+      return true;
+    }
+    warnings.accept(
+        "%s, so it is loaded as text, although %d of its %d values are %s; to reject such rows instead, give its type with --mappings"
+            .formatted(describeValue(misfit), fitCount, valueCount, typeName));
+    return false;
+  }
+
+  ValueParser selectNumberSpelling() {
+    Example ambiguous = numbers.getFirstAmbiguous();
+    boolean usesDefault =
+        defaultsToPoint && ambiguous != null && !numbers.hasProvenSpelling() && !hasComma;
+    return usesDefault ? NumberStyle.POINT : numbers.selectParser(name);
+  }
+
+  ValueParser selectDateSpelling() {
+    return dates.selectParser(name);
+  }
+
+  private String describeValue(Example value) {
+    return "line %d: column [%s] has %s"
+        .formatted(value.line(), name, Messages.quoteValue(value.text()));
+  }
+}

@@ -1,0 +1,106 @@
+package io.cedarline.cli.input;
+
+import java.io.BufferedReader;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.text.Normalizer;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.commons.csv.CSVException;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.CSVRecord;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the records of a CSV file that are not empty, with their lines. One thread owns it. */
+final class CsvReader implements Closeable {
+  private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
+  private static final Pattern QUOTED_TEXT = Pattern.compile("\"[^\"]*\"");
+
+  /** The first line with which a file tells Excel its delimiter. */
+  private static final Pattern DELIMITER_LINE = Pattern.compile("(?i)\"?sep=(.)\"?");
+
+  /** The cells have no surrounding spaces, and are in Unicode's composed form (NFC). */
+  record Cells(long line, List<String> values) {}
+
+  private final char delimiter;
+  private final CSVParser parser;
+  private final Iterator<CSVRecord> records;
+  private final long skippedLineCount;
+
+  CsvReader(InputOptions options) throws IOException {
+    String firstLine;
+    try (BufferedReader reader = options.openReader()) {
+      do {
+        firstLine = reader.readLine();
+      } while (firstLine != null && firstLine.isBlank());
+    }
+    Matcher declaration = DELIMITER_LINE.matcher(Objects.requireNonNullElse(firstLine, ""));
+    boolean isDeclared = declaration.matches();
+    delimiter =
+        Objects.requireNonNullElse(
+            options.delimiter,
+            isDeclared
+                ? declaration.group(1).charAt(0)
+                : selectDelimiter(Objects.requireNonNullElse(firstLine, "")));
+    CSVFormat format =
+        CSVFormat.RFC4180.builder().setDelimiter(delimiter).setIgnoreSurroundingSpaces(true).get();
+    parser = format.parse(options.openReader());
+    records = parser.iterator();
+    skippedLineCount = options.skippedLineCount;
+    if (isDeclared) {
+      readCells();
+    }
+  }
+
+  private static char selectDelimiter(String header) {
+    String unquoted = QUOTED_TEXT.matcher(header).replaceAll("");
+    return Collections.max(
+        DELIMITERS,
+        Comparator.comparingLong(
+            candidate -> unquoted.chars().filter(c -> c == candidate).count()));
+  }
+
+  char getDelimiter() {
+    return delimiter;
+  }
+
+  /** Returns null at the end of the file. */
+  @Nullable Cells readCells() throws IOException {
+    while (true) {
+      long line = skippedLineCount + parser.getCurrentLineNumber() + 1;
+      try {
+        if (!records.hasNext()) {
+          return null;
+        }
+      } catch (UncheckedIOException e) {
+        if (e.getCause() instanceof CSVException) {
+          throw Messages.createFileError(
+              line,
+              "a quoted value does not end before a delimiter, so the rows cannot be told apart;"
+                  + " close the quote, and write a quote inside a value as \"\"");
+        }
+        throw Objects.requireNonNull(e.getCause());
+      }
+      List<String> values = records.next().stream().map(CsvReader::normalizeCell).toList();
+      if (!values.stream().allMatch(String::isEmpty)) {
+        return new Cells(line, values);
+      }
+    }
+  }
+
+  private static String normalizeCell(String cell) {
+    return Normalizer.normalize(cell.strip().replace("\r\n", "\n"), Normalizer.Form.NFC);
+  }
+
+  @Override
+  public void close() throws IOException {
+    parser.close();
+  }
+}

@@ -1,0 +1,197 @@
+package io.cedarline.cli.input;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.cli.input.CsvReader.Cells;
+import io.cedarline.common.json.Json;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A CSV file whose first record names the columns. Each further record is one document. */
+final class CsvSource implements RowSource {
+  private static final int NO_COLUMN = -1;
+  private static final String HEADER_ADVICE =
+      "if the column names are on a later line, pass --skip-lines; otherwise correct the header, or"
+          + " pass --delimiter";
+  private static final Pattern TOTAL_LABEL = Pattern.compile("(?i)((grand )?totals?|sum):?");
+
+  private final InputOptions options;
+  private final Cells header;
+  private final int idColumn;
+  private final List<ColumnProfile> profiles;
+  private final Map<Integer, Column> columns = new LinkedHashMap<>();
+  private Cells lastRecord;
+
+  /** Scans the file. */
+  CsvSource(InputOptions options, Runnable rowListener) throws IOException {
+    this.options = options;
+    try (CsvReader reader = new CsvReader(options)) {
+      Cells firstRecord = reader.readCells();
+      if (firstRecord == null) {
+        throw new IllegalArgumentException("[" + options.getFile() + "] is empty");
+      }
+      header = firstRecord;
+      lastRecord = firstRecord;
+      idColumn = findIdColumn(header, options.idField);
+      // Where the comma separates decimals, spreadsheets use another delimiter.
+      boolean defaultsToPoint = reader.getDelimiter() == ',';
+      profiles =
+          header.values().stream()
+              .map(name -> new ColumnProfile(name, options, defaultsToPoint))
+              .toList();
+      scanRecords(reader, rowListener);
+    }
+    checkColumnNames();
+  }
+
+  private static int findIdColumn(Cells header, @Nullable String idField) {
+    List<String> names = header.values();
+    if (idField == null || names.contains(idField)) {
+      return names.indexOf(Objects.requireNonNullElse(idField, Row.ID));
+    }
+    return IntStream.range(0, names.size())
+        .filter(i -> names.get(i).equalsIgnoreCase(idField))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                Messages.createFileError(
+                    header.line(),
+                    "--id-field [%s] is not among the columns %s; %s"
+                        .formatted(
+                            idField,
+                            Messages.quoteValue(String.join(", ", names)),
+                            HEADER_ADVICE)));
+  }
+
+  private void scanRecords(CsvReader reader, Runnable rowListener) throws IOException {
+    long fitCount = 0;
+    long misfitCount = 0;
+    Cells firstMisfit = null;
+    for (Cells cells = reader.readCells(); cells != null; cells = reader.readCells()) {
+      lastRecord = cells;
+      if (fitsHeader(cells)) {
+        fitCount++;
+        for (int i = 0; i < Math.min(profiles.size(), cells.values().size()); i++) {
+          profiles.get(i).addValue(cells.line(), cells.values().get(i));
+        }
+      } else if (misfitCount++ == 0) {
+        firstMisfit = cells;
+      }
+      rowListener.run();
+    }
+    if (firstMisfit != null && misfitCount > fitCount) {
+      throw Messages.createFileError(
+          header.line(),
+          "the header %s has %d columns, unlike most rows (line %d has %d); %s"
+              .formatted(
+                  Messages.quoteValue(String.join(", ", header.values())),
+                  header.values().size(),
+                  firstMisfit.line(),
+                  firstMisfit.values().size(),
+                  HEADER_ADVICE));
+    }
+  }
+
+  /** The longer of the two may end in empty cells. */
+  private boolean fitsHeader(Cells cells) {
+    return cells.values().stream().skip(header.values().size()).allMatch(String::isEmpty)
+        && header.values().stream().skip(cells.values().size()).allMatch(String::isEmpty);
+  }
+
+  private void checkColumnNames() {
+    Set<String> names = new HashSet<>();
+    for (int i = 0; i < profiles.size(); i++) {
+      String name = header.values().get(i);
+      if (name.isEmpty() && i > 0 && profiles.get(i).getFirstValue() != null) {
+        throw Messages.createFileError(
+            header.line(), "column " + (i + 1) + " has values but no name; " + HEADER_ADVICE);
+      } else if (!name.isEmpty() && !names.add(name)) {
+        throw Messages.createFileError(
+            header.line(),
+            "two columns are named " + Messages.quoteValue(name) + "; " + HEADER_ADVICE);
+      }
+    }
+  }
+
+  @Override
+  public Map<String, String> resolveFields(FieldMappings mappings, Consumer<String> warnings) {
+    Map<String, String> newFields = new LinkedHashMap<>();
+    for (int i = 0; i < profiles.size(); i++) {
+      String name = header.values().get(i);
+      ColumnProfile profile = profiles.get(i);
+      if ((name.equals(Row.ID) && i == idColumn)
+          || (name.isEmpty() && profile.getFirstValue() == null)) {
+        continue;
+      }
+      // Data frames are saved with their row labels in a first column that has no name.
+      String field = mappings.resolveName(name.isEmpty() ? "column_1" : name);
+      if (header.values().contains(field) && !name.isEmpty()) {
+        field = name;
+      }
+      String type = mappings.findType(field);
+      if (type == null) {
+        type = i == idColumn ? "keyword" : profile.inferType(warnings);
+        if (type != null) {
+          newFields.put(field, type);
+        }
+      }
+      // A column without values has only markers such as n/a, which any typed column omits.
+      columns.put(
+          i,
+          new Column(
+              field,
+              Objects.requireNonNullElse(type, "double"),
+              mappings.findGeoPoint(field),
+              profile));
+    }
+    String lastLabel =
+        lastRecord.values().stream().filter(cell -> !cell.isEmpty()).findFirst().orElseThrow();
+    if (TOTAL_LABEL.matcher(lastLabel).matches() && lastRecord.line() > header.line()) {
+      warnings.accept(
+          "line %d: the last row starts with %s; if it holds totals, remove it"
+              .formatted(lastRecord.line(), Messages.quoteValue(lastLabel)));
+    }
+    return newFields;
+  }
+
+  @Override
+  public void readRows(Consumer<Row> consumer) throws IOException {
+    try (CsvReader reader = new CsvReader(options)) {
+      reader.readCells();
+      for (Cells cells = reader.readCells(); cells != null; cells = reader.readCells()) {
+        consumer.accept(convertRecord(cells));
+      }
+    }
+  }
+
+  private Row convertRecord(Cells cells) {
+    List<String> values = cells.values();
+    if (!fitsHeader(cells)) {
+      return new Row.Rejected(
+          cells.line(),
+          "the row has %d values, but the header has %d; put quotes around a value that contains the delimiter"
+              .formatted(values.size(), header.values().size()));
+    }
+    String id = idColumn == NO_COLUMN ? null : values.get(idColumn);
+    if (id != null && id.isEmpty()) {
+      return new Row.Rejected(
+          cells.line(), "the id column [" + header.values().get(idColumn) + "] is empty");
+    }
+    ObjectNode document = Json.MAPPER.createObjectNode();
+    for (Map.Entry<Integer, Column> column : columns.entrySet()) {
+      String problem = column.getValue().putCell(values.get(column.getKey()), document);
+      if (problem != null) {
+        return new Row.Rejected(cells.line(), problem);
+      }
+    }
+    return Row.Write.ofDocument(cells.line(), id, document.toString());
+  }
+}

@@ -1,0 +1,168 @@
+package io.cedarline.cli.input;
+
+import java.io.BufferedReader;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.ZipException;
+import org.apache.commons.io.FilenameUtils;
+import org.apache.commons.io.input.BOMInputStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The input file and the options that say how to read it, as a picocli mixin. */
+public final class InputOptions {
+  private static final String GZIP_SUFFIX = ".gz";
+  private static final int BUFFER_BYTES = 1 << 16;
+
+  enum Format {
+    CSV,
+    NDJSON
+  }
+
+  @Parameters(
+      paramLabel = "FILE",
+      description = "A .csv, .tsv, .ndjson, .jsonl or .json file, which may also end in .gz.")
+  private Path file;
+
+  @Option(
+      names = "--index",
+      paramLabel = "NAME",
+      required = true,
+      description = "Created if it does not exist.")
+  private String index;
+
+  @Option(
+      names = "--id-field",
+      paramLabel = "NAME",
+      description = "The column or field that holds the document id. Default: ids are derived.")
+  @Nullable String idField;
+
+  @Option(
+      names = "--format",
+      paramLabel = "FORMAT",
+      description = "csv or ndjson. Default: by the file's extension.")
+  private @Nullable Format format;
+
+  @Option(
+      names = "--encoding",
+      paramLabel = "CHARSET",
+      defaultValue = "UTF-8",
+      description = "Such as windows-1252 or UTF-16.")
+  private Charset encoding;
+
+  @Option(
+      names = "--skip-lines",
+      paramLabel = "N",
+      defaultValue = "0",
+      description = "Lines to ignore at the start, such as a title above the header.")
+  int skippedLineCount;
+
+  @Option(
+      names = "--delimiter",
+      paramLabel = "CHAR",
+      description = "For CSV. Default: the header's most frequent of comma, semicolon, tab and |.")
+  @Nullable Character delimiter;
+
+  @Option(
+      names = "--decimal-separator",
+      paramLabel = "NAME",
+      description = "For CSV: point or comma. Default: the one that a column's values prove.")
+  @Nullable NumberStyle numberStyle;
+
+  @Option(
+      names = "--date-format",
+      paramLabel = "PATTERN",
+      description =
+          "For CSV: a java.time pattern such as d/M/yyyy. Default: the one that a column's values"
+              + " prove.")
+  @Nullable String datePattern;
+
+  public Path getFile() {
+    return file;
+  }
+
+  public String getIndex() {
+    return index;
+  }
+
+  /** Returns text that changes whenever an option changes what is read. */
+  public String describeOptions() {
+    return Arrays.asList(
+            idField, getFormat(), encoding, skippedLineCount, delimiter, numberStyle, datePattern)
+        .toString();
+  }
+
+  /** Reads the whole file once, and calls {@code rowListener} for every row. */
+  public RowSource scanFile(Runnable rowListener) throws IOException {
+    if (getFormat() != Format.CSV
+        && (delimiter != null || numberStyle != null || datePattern != null)) {
+      throw new IllegalArgumentException(
+          "--delimiter, --decimal-separator and --date-format apply to CSV only");
+    }
+    try {
+      return getFormat() == Format.CSV
+          ? new CsvSource(this, rowListener)
+          : new NdjsonSource(this, rowListener);
+    } catch (CharacterCodingException e) {
+      throw new IOException(
+          "[%s] is not valid %s; name its encoding, as in --encoding windows-1252 or --encoding UTF-16"
+              .formatted(file, encoding),
+          e);
+    } catch (EOFException | ZipException e) {
+      throw new IOException("[" + file + "] is not a complete gzip file: " + e.getMessage(), e);
+    }
+  }
+
+  private Format getFormat() {
+    if (format != null) {
+      return format;
+    }
+    String name = getLowerCaseName();
+    return switch (FilenameUtils.getExtension(
+        name.endsWith(GZIP_SUFFIX) ? FilenameUtils.removeExtension(name) : name)) {
+      case "csv", "tsv" -> Format.CSV;
+      case "ndjson", "jsonl", "json" -> Format.NDJSON;
+      default ->
+          throw new IllegalArgumentException(
+              "[" + file + "] has no known extension; pass --format csv or --format ndjson");
+    };
+  }
+
+  private String getLowerCaseName() {
+    return Objects.toString(file.getFileName()).toLowerCase(Locale.ROOT);
+  }
+
+  /** Returns a reader that is positioned after the skipped lines. */
+  BufferedReader openReader() throws IOException {
+    InputStream stream = Files.newInputStream(file);
+    try {
+      InputStream bytes =
+          getLowerCaseName().endsWith(GZIP_SUFFIX)
+              ? new GZIPInputStream(stream, BUFFER_BYTES)
+              : stream;
+      BufferedReader reader =
+          new BufferedReader(
+              new InputStreamReader(
+                  BOMInputStream.builder().setInputStream(bytes).get(), encoding.newDecoder()),
+              BUFFER_BYTES);
+      for (int i = 0; i < skippedLineCount; i++) {
+        reader.readLine();
+      }
+      return reader;
+    } catch (IOException e) {
+      stream.close();
+      throw e;
+    }
+  }
+}

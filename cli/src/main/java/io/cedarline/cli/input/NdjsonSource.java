@@ -1,0 +1,123 @@
+package io.cedarline.cli.input;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.cli.input.NdjsonReader.Line;
+import java.io.IOException;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A file with one JSON object on each line: documents, or the body of a bulk request if its first
+ * object is an action line. Documents are sent as they are.
+ */
+final class NdjsonSource implements RowSource {
+  private final InputOptions options;
+  private final JsonProfile profile;
+
+  /** Scans the file. */
+  NdjsonSource(InputOptions options, Runnable rowListener) throws IOException {
+    this.options = options;
+    profile = new JsonProfile(options);
+    readRows(_ -> rowListener.run(), profile::addDocument);
+  }
+
+  @Override
+  public Map<String, String> resolveFields(FieldMappings mappings, Consumer<String> warnings) {
+    return profile.resolveFields(mappings, warnings);
+  }
+
+  @Override
+  public void readRows(Consumer<Row> consumer) throws IOException {
+    readRows(consumer, (_, _) -> {});
+  }
+
+  private void readRows(Consumer<Row> consumer, ObjLongConsumer<JsonNode> documents)
+      throws IOException {
+    try (NdjsonReader reader = new NdjsonReader(options)) {
+      Line first = reader.peekLine();
+      if (first == null) {
+        throw new IllegalArgumentException("[" + options.getFile() + "] is empty");
+      } else if (first.text().startsWith("[")) {
+        throw Messages.createFileError(
+            first.number(),
+            "the file is one JSON array; write one object on each line, as jq -c '.[]' does");
+      }
+      for (; first != null && first.object() == null; first = reader.peekLine()) {
+        consumer.accept(new Row.Rejected(first.number(), first.problem()));
+        reader.takeLine();
+      }
+      boolean hasActions = first != null && first.findAction() != null;
+      for (Line line = reader.takeLine(); line != null; line = reader.takeLine()) {
+        consumer.accept(
+            hasActions
+                ? readAction(line, reader, documents)
+                : convertDocument(line, null, documents));
+      }
+    }
+  }
+
+  /** After a bad line, reading resumes at the next action line. */
+  private Row readAction(Line line, NdjsonReader reader, ObjLongConsumer<JsonNode> documents)
+      throws IOException {
+    String action = line.findAction();
+    if (action == null) {
+      String problem =
+          Messages.quoteValue(line.text())
+              + " is not an action line (index, create, update or delete), and follows none";
+      return new Row.Rejected(line.number(), line.object() == null ? line.problem() : problem);
+    }
+    ObjectNode metadata = Objects.requireNonNull(line.object()).withObjectProperty(action);
+    JsonNode index = metadata.remove("_index");
+    if (index != null && !index.asText().equals(options.getIndex())) {
+      throw Messages.createFileError(
+          line.number(),
+          "the action names index %s, but --index is [%s]; make them equal, or remove [_index]"
+              .formatted(index, options.getIndex()));
+    }
+    Row.Write write = new Row.Write(line.number(), action, metadata, null);
+    if (action.equals("delete")) {
+      return write;
+    }
+    Line body = reader.peekLine();
+    if (body == null || body.findAction() != null) {
+      return new Row.Rejected(line.number(), "the action line is not followed by a document");
+    }
+    reader.takeLine();
+    return convertDocument(body, write, documents);
+  }
+
+  /** {@code action} is the write that the line before has begun, if the file has action lines. */
+  private Row convertDocument(
+      Line line, Row.@Nullable Write action, ObjLongConsumer<JsonNode> documents) {
+    ObjectNode object = line.object();
+    if (object == null) {
+      return new Row.Rejected(line.number(), line.problem());
+    }
+    Row.Write write =
+        action == null ? Row.Write.ofDocument(line.number(), null, line.text()) : action;
+    JsonNode document = write.action().equals("update") ? object.path("doc") : object;
+    documents.accept(document, line.number());
+    String idField = options.idField == null && object.has(Row.ID) ? Row.ID : options.idField;
+    String body = line.text();
+    if (idField != null && !write.metadata().has(Row.ID)) {
+      JsonNode id =
+          document.has(idField)
+              ? document.path(idField)
+              : document.at("/" + idField.replace('.', '/'));
+      if (!(id.isTextual() || id.isNumber()) || id.asText().isEmpty()) {
+        return new Row.Rejected(
+            line.number(),
+            "the id field [" + idField + "] is missing, empty, or neither text nor a number");
+      }
+      write.metadata().put(Row.ID, id.asText());
+      if (idField.equals(Row.ID)) {
+        body = object.without(Row.ID).toString();
+      }
+    }
+    return new Row.Write(write.line(), write.action(), write.metadata(), body);
+  }
+}

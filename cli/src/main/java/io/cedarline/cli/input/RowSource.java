@@ -1,0 +1,17 @@
+package io.cedarline.cli.input;
+
+import java.io.IOException;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** A file that has been scanned once. One thread owns it. */
+public interface RowSource {
+  /**
+   * Decides how values are read, and returns the types of the fields that should be mapped before
+   * the load. Call it once, before {@link #readRows}.
+   */
+  Map<String, String> resolveFields(FieldMappings mappings, Consumer<String> warnings);
+
+  /** Passes as many rows as the scan did, in the file's order. */
+  void readRows(Consumer<Row> consumer) throws IOException;
+}

@@ -1,0 +1,98 @@
+package io.cedarline.cli.load;
+
+import io.cedarline.cli.input.Row;
+import io.cedarline.cli.load.SendOptions.UncertainRows;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+
+/** Writes consecutive batches, and keeps the checkpoint. One thread at a time uses it. */
+final class BatchWriter {
+  private final CheckpointStore store;
+  private final BulkSender sender;
+  private final SendOptions options;
+  private final Consumer<Row.Rejected> rejectionListener;
+  private Checkpoint checkpoint;
+
+  BatchWriter(
+      CheckpointStore store,
+      Checkpoint start,
+      BulkSender sender,
+      SendOptions options,
+      Consumer<Row.Rejected> rejectionListener) {
+    this.store = store;
+    this.checkpoint = start;
+    this.sender = sender;
+    this.options = options;
+    this.rejectionListener = rejectionListener;
+  }
+
+  RowCounts getCounts() {
+    return checkpoint.counts();
+  }
+
+  /** If the checkpoint has a batch in flight, {@code batch} must have exactly its rows. */
+  void writeBatch(Batch batch) throws IOException {
+    boolean isResumed = checkpoint.hasBatchInFlight();
+    if (!isResumed) {
+      beginBatch(batch);
+    }
+    List<BulkSender.Result> results = sendBulks(batch);
+    if (hasExpiredKeys(results) && isResumed && options.uncertainRows == UncertainRows.RESEND) {
+      beginBatch(batch);
+      results = sendBulks(batch);
+    }
+    if (hasExpiredKeys(results) && !(isResumed && options.uncertainRows == UncertainRows.SKIP)) {
+      throw new IOException(
+          ("the keys of %s are older than [index.idempotency.retention], so the server cannot tell"
+               + " which of those rows it has saved. Run again with --uncertain-rows resend (a row"
+               + " with an id may get a second feed event) or --uncertain-rows skip (rows may be"
+               + " missing).")
+              .formatted(batch.describeLines()));
+    }
+    finishBatch(batch, results);
+  }
+
+  private void beginBatch(Batch batch) {
+    checkpoint = checkpoint.beginBatch(checkpoint.firstRow() + batch.getRowCount());
+    store.writeCheckpoint(checkpoint);
+  }
+
+  private void finishBatch(Batch batch, List<BulkSender.Result> results) {
+    List<Row.Rejected> rejections = new ArrayList<>(batch.getRejections());
+    results.forEach(result -> rejections.addAll(result.rejections()));
+    rejections.sort(Comparator.comparingLong(Row.Rejected::line));
+    rejections.forEach(rejectionListener);
+    long writtenCount = results.stream().mapToLong(BulkSender.Result::writtenCount).sum();
+    long unchangedCount = results.stream().mapToLong(BulkSender.Result::unchangedCount).sum();
+    long skippedCount = results.stream().mapToLong(BulkSender.Result::expiredCount).sum();
+    checkpoint =
+        checkpoint.finishBatch(
+            new RowCounts(writtenCount, unchangedCount, rejections.size(), skippedCount));
+    store.writeCheckpoint(checkpoint);
+  }
+
+  private static boolean hasExpiredKeys(List<BulkSender.Result> results) {
+    return results.stream().anyMatch(result -> result.expiredCount() > 0);
+  }
+
+  private List<BulkSender.Result> sendBulks(Batch batch) {
+    Checkpoint keys = checkpoint;
+    List<Future<BulkSender.Result>> futures = new ArrayList<>();
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (List<Item> items : batch.divideItems(options.concurrency)) {
+        futures.add(executor.submit(() -> sender.sendItems(items, keys)));
+      }
+    }
+    List<BulkSender.Result> results = new ArrayList<>();
+    for (Future<BulkSender.Result> future : futures) {
+      results.add(Tasks.awaitResult(future));
+    }
+    return results;
+  }
+}

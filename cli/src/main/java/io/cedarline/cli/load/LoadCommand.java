@@ -1,0 +1,173 @@
+package io.cedarline.cli.load;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.cli.input.FieldMappings;
+import io.cedarline.cli.input.InputOptions;
+import io.cedarline.cli.input.Row;
+import io.cedarline.cli.input.RowSource;
+import io.cedarline.cli.support.ApiClient;
+import io.cedarline.cli.support.ConnectionOptions;
+import io.cedarline.cli.support.ProgressBar;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code cedarline load}. */
+@Command(
+    name = "load",
+    description =
+        "Loads a CSV or NDJSON file. After an interruption, the same command resumes without"
+            + " writing any row twice.",
+    exitCodeListHeading = "Exit codes:%n",
+    exitCodeList = {
+      "0:Every row is loaded.",
+      "1:The load did not start, or did not finish.",
+      "3:Some rows were rejected or skipped, and all others are loaded."
+    })
+public final class LoadCommand implements Callable<Integer> {
+  private static final int REJECTED_ROWS_EXIT_CODE = 3;
+
+  @Spec private CommandSpec command;
+
+  @Mixin private InputOptions input;
+
+  @Option(
+      names = "--mappings",
+      paramLabel = "FILE",
+      description =
+          "JSON with the mappings, or with \"mappings\" and \"settings\" for a new index.")
+  private @Nullable Path mappingsFile;
+
+  @Mixin private ConnectionOptions connection;
+
+  @Mixin private SendOptions sendOptions;
+
+  @Option(
+      names = "--restart",
+      description = "Loads the whole file again, although it or an earlier version was loaded.")
+  private boolean restarts;
+
+  @Option(
+      names = "--state-directory",
+      paramLabel = "DIR",
+      defaultValue = "${env:XDG_STATE_HOME:-${sys:user.home}/.local/state}/cedarline/load",
+      description = "Holds the checkpoints.")
+  private Path stateDirectory;
+
+  private long rowCount;
+
+  @Override
+  public Integer call() throws IOException {
+    sendOptions.checkOptions();
+    ApiClient client = connection.createClient();
+    client.get("/").requireSuccess();
+    ObjectNode definition = TargetIndex.readDefinition(mappingsFile);
+    FileSnapshot file = FileSnapshot.capture(input.getFile());
+    RowSource source = scanFile();
+    TargetIndex index = new TargetIndex(client, input.getIndex());
+    TargetIndex.Description description = index.prepareIndex(definition, this::printWarning);
+    Path indexDirectory = stateDirectory.resolve(description.uuid().toString());
+    RowCounts counts;
+    try (CheckpointStore store = new CheckpointStore(indexDirectory, file.contentHash())) {
+      Checkpoint start = store.findStart(file.path().toString(), input.describeOptions(), restarts);
+      counts = start.counts();
+      if (start.firstRow() > 0 && start.firstRow() == rowCount) {
+        printResult("This file was loaded before, so nothing is sent; --restart loads it again.");
+      } else {
+        mapNewFields(source, index, description.mappings());
+        counts =
+            loadRows(
+                source,
+                file,
+                start,
+                new BatchWriter(
+                    store,
+                    start,
+                    new BulkSender(client, input.getIndex(), sendOptions.retryTimeout),
+                    sendOptions,
+                    this::printRejection));
+      }
+    }
+    index.refreshIndex();
+    printResult(
+        String.format(
+            Locale.ROOT,
+            "%,d rows for index [%s]: %s.",
+            rowCount,
+            input.getIndex(),
+            counts.toText()));
+    return counts.rejectedCount() + counts.skippedCount() == 0
+        ? ExitCode.OK
+        : REJECTED_ROWS_EXIT_CODE;
+  }
+
+  private RowSource scanFile() throws IOException {
+    try (ProgressBar progress = new ProgressBar(getErrorOutput(), "Scanning rows", 0)) {
+      return input.scanFile(
+          () -> {
+            rowCount++;
+            progress.advance(1);
+          });
+    }
+  }
+
+  private void mapNewFields(RowSource source, TargetIndex index, FieldMappings mappings)
+      throws IOException {
+    Map<String, String> newFields = source.resolveFields(mappings, this::printWarning);
+    if (!newFields.isEmpty() && mappings.acceptsNewFields()) {
+      index.addFields(newFields);
+      printResult("Mapped new fields: " + newFields);
+    }
+  }
+
+  private RowCounts loadRows(
+      RowSource source, FileSnapshot file, Checkpoint start, BatchWriter writer)
+      throws IOException {
+    if (start.endRow() > 0) {
+      printResult(String.format(Locale.ROOT, "Resuming after %,d rows.", start.firstRow()));
+    }
+    try (ProgressBar progress = new ProgressBar(getErrorOutput(), "Loading", rowCount)) {
+      int batchRowCount = sendOptions.bulkSize * sendOptions.concurrency;
+      new RowPipeline(start, writer, batchRowCount, file::checkUnchanged, progress)
+          .loadRows(source);
+    }
+    return writer.getCounts();
+  }
+
+  private void printRejection(Row.Rejected rejection) {
+    printDiagnostic("Rejected line " + rejection.line() + ": " + rejection.reason());
+  }
+
+  private void printWarning(String warning) {
+    printDiagnostic("Warning: " + warning);
+  }
+
+  private void printDiagnostic(String message) {
+    getErrorOutput().println(removeControlCharacters(message));
+    getErrorOutput().flush();
+  }
+
+  private void printResult(String message) {
+    command.commandLine().getOut().println(removeControlCharacters(message));
+    command.commandLine().getOut().flush();
+  }
+
+  /** Messages quote the file, whose text must not control the terminal. */
+  private static String removeControlCharacters(String message) {
+    return message.replaceAll("\\p{Cc}", " ");
+  }
+
+  private PrintWriter getErrorOutput() {
+    return command.commandLine().getErr();
+  }
+}

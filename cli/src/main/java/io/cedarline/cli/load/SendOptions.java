@@ -1,0 +1,55 @@
+package io.cedarline.cli.load;
+
+import io.cedarline.cli.support.DurationConverter;
+import io.cedarline.common.index.Limits;
+import java.time.Duration;
+import picocli.CommandLine.Option;
+
+/** The options that say how rows are sent, as a picocli mixin. */
+final class SendOptions {
+  /** What to do with the batch in flight, once the server has forgotten its keys. */
+  enum UncertainRows {
+    STOP,
+    RESEND,
+    SKIP
+  }
+
+  @Option(
+      names = "--bulk-size",
+      paramLabel = "N",
+      defaultValue = "1000",
+      description = "Rows in a request, on average.")
+  int bulkSize;
+
+  @Option(
+      names = "--concurrency",
+      paramLabel = "N",
+      defaultValue = "8",
+      description = "Requests in flight.")
+  int concurrency;
+
+  @Option(
+      names = "--retry-timeout",
+      paramLabel = "TIME",
+      defaultValue = "2m",
+      converter = DurationConverter.class,
+      description = "How long a request is retried while the cluster is unavailable.")
+  Duration retryTimeout;
+
+  @Option(
+      names = "--uncertain-rows",
+      paramLabel = "ACTION",
+      defaultValue = "stop",
+      description =
+          "stop, resend or skip: for the rows that were in flight, when a load resumes after"
+              + " index.idempotency.retention.")
+  UncertainRows uncertainRows;
+
+  void checkOptions() {
+    if (bulkSize < 1 || concurrency < 1 || (long) bulkSize * concurrency > Limits.MAX_BULK_ITEMS) {
+      throw new IllegalArgumentException(
+          "--bulk-size (%d) and --concurrency (%d) must be at least 1, and their product at most %d"
+              .formatted(bulkSize, concurrency, Limits.MAX_BULK_ITEMS));
+    }
+  }
+}

@@ -1,0 +1,96 @@
+package io.cedarline.cli.load;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.cli.input.FieldMappings;
+import io.cedarline.cli.support.ApiClient;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.json.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The index that a file is loaded into. Thread-safe. */
+final class TargetIndex {
+  private static final int MAX_KEYWORD_LENGTH = 256;
+
+  private final ApiClient client;
+  private final String name;
+  private final String path;
+
+  /** The identity and the fields of an index. */
+  record Description(UUID uuid, FieldMappings mappings) {}
+
+  TargetIndex(ApiClient client, String name) {
+    this.client = client;
+    this.name = name;
+    path = "/" + ApiClient.encodeComponent(name);
+  }
+
+  /**
+   * Reads a file with mappings, or with a whole request body, as the body that creates an index.
+   */
+  static ObjectNode readDefinition(@Nullable Path file) throws IOException {
+    ObjectNode definition = Json.MAPPER.createObjectNode();
+    if (file == null) {
+      return definition;
+    }
+    ObjectNode content =
+        Json.parseObject(Files.readAllBytes(file), ErrorType.ILLEGAL_ARGUMENT, "[" + file + "]");
+    return content.has("mappings") || content.has("settings")
+        ? content
+        : definition.set("mappings", content);
+  }
+
+  /** Creates the index, or adds the definition's mappings to it. */
+  Description prepareIndex(ObjectNode definition, Consumer<String> warnings) throws IOException {
+    if (client.get(path).status() == 404) {
+      client.send("PUT", path, definition.toString()).requireSuccess();
+    } else {
+      if (definition.has("settings")) {
+        warnings.accept(
+            "index [" + name + "] exists, so the settings in --mappings are not applied");
+      }
+      if (definition.has("mappings")) {
+        client
+            .send("PUT", path + "/_mapping", definition.path("mappings").toString())
+            .requireSuccess();
+      }
+    }
+    JsonNode indices = client.get(path).requireSuccess();
+    if (indices.size() != 1) {
+      throw new IllegalArgumentException(
+          "--index [" + name + "] names " + indices.size() + " indices, expected 1");
+    }
+    JsonNode index = indices.values().next();
+    return new Description(
+        UUID.fromString(index.at("/settings/index/uuid").asText()),
+        new FieldMappings(index.path("mappings")));
+  }
+
+  /** Maps new fields. Text gets the same keyword multi-field as in dynamic mapping. */
+  void addFields(Map<String, String> typesByField) throws IOException {
+    ObjectNode body = Json.MAPPER.createObjectNode();
+    ObjectNode properties = body.putObject("properties");
+    typesByField.forEach(
+        (field, type) -> {
+          ObjectNode mapping = properties.putObject(field).put("type", type);
+          if (type.equals("text")) {
+            mapping
+                .putObject("fields")
+                .putObject("keyword")
+                .put("type", "keyword")
+                .put("ignore_above", MAX_KEYWORD_LENGTH);
+          }
+        });
+    client.send("PUT", path + "/_mapping", body.toString()).requireSuccess();
+  }
+
+  void refreshIndex() throws IOException {
+    client.send("POST", path + "/_refresh", null).requireSuccess();
+  }
+}
