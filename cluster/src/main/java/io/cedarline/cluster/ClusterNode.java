@@ -128,7 +128,8 @@ public final class ClusterNode {
             ports.documentStore(),
             ports.searchIndexStore(),
             new MetadataMappingRegistry(metadata),
-            config.shards());
+            config.shards(),
+            config.maxInFlightWriteBytes());
     router = new RetryingShardRouter(clock, leaders, endpoint, shards);
     reconciler = new ShardReconciler(info.id(), controlLoop, localState::get, replication, shards);
     DefinitionEditor editor = new DefinitionEditor(metadata, shortJobs);
@@ -139,7 +140,9 @@ public final class ClusterNode {
         new RoutedDocumentCoordinator(
             runtime, metadata, indices, leaders, router, refreshes, config.maxInFlightWriteBytes());
     health = new PollingHealthService(clock, timers, transport, metadata, this::createReport);
-    feed = new FeedService(runtime, metadata, router, shards, ports.sinkClient());
+    feed =
+        new FeedService(
+            runtime, metadata, router, shards, ports.sinkClient(), config.maxInFlightWriteBytes());
     search = new SearchService(runtime, transport, metadata, shards::acquireViews);
     tasks = new TaskService(clock, timers, editor);
     metadataGroup.addController(new TaskController(clock, controlLoop, metadata, router));

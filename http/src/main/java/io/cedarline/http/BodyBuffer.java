@@ -15,22 +15,19 @@ import java.util.zip.GZIPInputStream;
  * length alone holds nothing. One thread at a time owns an instance.
  */
 final class BodyBuffer {
-  /** Larger bodies are processed off the I/O threads. */
-  static final int LARGE_BODY_BYTES = 128 << 10;
 
   private static final byte[] BYTE_ORDER_MARK = {(byte) 0xef, (byte) 0xbb, (byte) 0xbf};
   private static final int INFLATE_STEP_BYTES = 16 << 10;
 
-  private final ByteBudget budget;
+  private final RequestMemory memory;
   private final int maxBytes;
   private int maxCapacity;
   private byte[] bytes = new byte[0];
   private int size;
-  private long reservedBytes;
 
   /** {@code declaredLength} is negative for a chunked body. */
-  BodyBuffer(ByteBudget budget, int maxBytes, long declaredLength) {
-    this.budget = budget;
+  BodyBuffer(RequestMemory memory, int maxBytes, long declaredLength) {
+    this.memory = memory;
     this.maxBytes = maxBytes;
     checkLength(declaredLength);
     maxCapacity = declaredLength < 0 ? maxBytes : (int) declaredLength;
@@ -52,8 +49,7 @@ final class BodyBuffer {
     checkLength((long) size + length);
     if (size + length > bytes.length) {
       int capacity = (int) Math.max(size + length, Math.min(2L * bytes.length, maxCapacity));
-      budget.reserve(capacity - bytes.length, capacity > LARGE_BODY_BYTES);
-      reservedBytes += capacity - bytes.length;
+      memory.reserveForBody(capacity - bytes.length);
       bytes = Arrays.copyOf(bytes, capacity);
     }
     content.readBytes(bytes, size, length);
@@ -63,8 +59,7 @@ final class BodyBuffer {
   /** Replaces gzip content with its inflated form, to which the limits apply again. */
   void inflate() {
     InputStream compressed = new ByteArrayInputStream(bytes, 0, size);
-    budget.release(reservedBytes);
-    reservedBytes = 0;
+    memory.releaseBody();
     bytes = new byte[0];
     size = 0;
     maxCapacity = maxBytes;
@@ -79,7 +74,7 @@ final class BodyBuffer {
     }
   }
 
-  /** Hands over the content, without a byte order mark. The reservation stays until release. */
+  /** Hands over the content, without a byte order mark. The memory stays reserved. */
   byte[] takeContent() {
     int markLength = BYTE_ORDER_MARK.length;
     boolean hasMark =
@@ -89,10 +84,5 @@ final class BodyBuffer {
         start == 0 && size == bytes.length ? bytes : Arrays.copyOfRange(bytes, start, size);
     bytes = new byte[0];
     return content;
-  }
-
-  void release() {
-    budget.release(reservedBytes);
-    reservedBytes = 0;
   }
 }

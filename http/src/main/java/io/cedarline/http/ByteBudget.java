@@ -5,10 +5,23 @@ import io.cedarline.common.error.ErrorType;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Limits the bytes that all requests and unsent responses of a server hold. Large bodies may fill
- * only three quarters of it, so that they cannot lock out small requests. Thread-safe.
+ * Limits the bytes that all requests, their results and the unsent responses of a server hold.
+ * Thread-safe.
  */
 final class ByteBudget {
+  /** How much of the budget may be in use for a reservation to succeed, in order of shedding. */
+  enum Priority {
+    READ_RESULT(2),
+    LARGE_BODY(3),
+    SMALL_BODY(4);
+
+    private final int quarterCount;
+
+    Priority(int quarterCount) {
+      this.quarterCount = quarterCount;
+    }
+  }
+
   private final long maxBytes;
   private final AtomicLong usedBytes = new AtomicLong();
 
@@ -20,14 +33,32 @@ final class ByteBudget {
     return usedBytes.get();
   }
 
-  /** Returns the size of the largest body that fits when nothing else is in flight. */
-  long getMaxLargeBytes() {
-    return maxBytes / 4 * 3;
+  long getLimitBytes(Priority priority) {
+    return maxBytes / 4 * priority.quarterCount;
   }
 
-  /** Reserves {@code byteCount} for a request body, or throws a 429. */
-  void reserve(long byteCount, boolean isLargeBody) {
-    long limit = isLargeBody ? getMaxLargeBytes() : maxBytes;
+  /** Returns whether slow clients must give their bytes back, before others are refused. */
+  boolean isScarce() {
+    return usedBytes.get() > maxBytes / 4;
+  }
+
+  /** Returns whether responses other than one of {@code ownBytes} have doubled the budget. */
+  boolean isOverdrawn(long ownBytes) {
+    return usedBytes.get() - ownBytes > 2 * maxBytes;
+  }
+
+  /**
+   * Reserves {@code byteCount} for a request that already holds {@code heldBytes}. Throws a 429, or
+   * a 413 if the request would not fit even on an idle server.
+   */
+  void reserve(long byteCount, long heldBytes, Priority priority) {
+    long limit = getLimitBytes(priority);
+    if (heldBytes + byteCount > limit) {
+      throw new CedarlineException(
+          ErrorType.CONTENT_TOO_LONG,
+          "the request needs more than the %d bytes of memory that this node allows; send or request fewer documents at once"
+              .formatted(limit));
+    }
     if (usedBytes.addAndGet(byteCount) > limit) {
       release(byteCount);
       throw new CedarlineException(

@@ -35,20 +35,26 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private static final Logger logger = LoggerFactory.getLogger(HttpConnection.class);
   private static final ErrorType REQUEST_TIMEOUT = new ErrorType(408, "request_timeout_exception");
 
+  /** The estimated heap of a decoded request head. */
+  private static final int MESSAGE_BYTES = 512;
+
   /** What all connections of a server share. */
   record Services(
       Router router, BrowserGuard guard, ByteBudget budget, int maxBodyBytes, Executor workers) {}
 
   /** A request whose body is still arriving. */
-  private record Upload(RequestHead head, ResponseFormat format, BodyBuffer body) {}
+  private record Upload(
+      RequestHead head, ResponseFormat format, BodyBuffer body, RequestMemory memory) {}
 
   private final Services services;
   private final Channel channel;
   private final ResponseWriter writer;
+  private final TransferMonitor transfers;
 
   /** Input that arrived while busy. Reading stops meanwhile, so it holds one read at most. */
   private final Queue<HttpObject> backlog = new ArrayDeque<>();
 
+  private long backlogBytes;
   private @Nullable Upload upload;
   private boolean busy;
   private boolean draining;
@@ -60,13 +66,61 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   HttpConnection(Services services, Channel channel) {
     this.services = services;
     this.channel = channel;
-    writer = new ResponseWriter(channel, services.budget());
+    transfers =
+        new TransferMonitor(channel, services.budget(), this::getHeldBytes, this::dropSlowClient);
+    writer = new ResponseWriter(channel, services.budget(), transfers::addTransferredBytes);
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
+    if (!channel.isActive()) {
+      ReferenceCountUtil.release(message);
+      return;
+    }
     backlog.add((HttpObject) message);
     drainBacklog();
+    if (!backlog.isEmpty()) {
+      countBacklog(
+          message instanceof HttpContent content
+              ? content.content().readableBytes()
+              : MESSAGE_BYTES);
+    }
+  }
+
+  /** One read can hold thousands of pipelined requests, which are decoded before they can wait. */
+  private void countBacklog(int byteCount) {
+    backlogBytes += byteCount;
+    services.budget().reserveUnconditionally(byteCount);
+    if (services.budget().isOverdrawn(0)) {
+      channel.close();
+    }
+  }
+
+  private void releaseBacklogBytes() {
+    if (backlogBytes > 0) {
+      services.budget().release(backlogBytes);
+      backlogBytes = 0;
+    }
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    transfers.watchTransfer();
+  }
+
+  /** Returns the memory that only the client can free, by sending or reading. */
+  private long getHeldBytes() {
+    return upload != null ? upload.memory().getBodyBytes() : writer.getHeldBytes();
+  }
+
+  private void dropSlowClient() {
+    if (upload != null) {
+      abort(
+          new CedarlineException(
+              REQUEST_TIMEOUT, "the request body arrives too slowly while memory is scarce"));
+    } else {
+      channel.close();
+    }
   }
 
   private void drainBacklog() {
@@ -80,6 +134,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       }
     } finally {
       draining = false;
+    }
+    if (backlog.isEmpty()) {
+      releaseBacklogBytes();
     }
     if (inputClosed && !busy) {
       channel.close();
@@ -112,9 +169,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       format = ResponseFormat.parse(target.parameters(), request.headers());
       RequestHead head = RequestHead.of(request, target, services.router());
       long length = HttpUtil.getContentLength(request, -1L);
+      RequestMemory memory = new RequestMemory(services.budget());
       upload =
-          new Upload(
-              head, format, new BodyBuffer(services.budget(), services.maxBodyBytes(), length));
+          new Upload(head, format, new BodyBuffer(memory, services.maxBodyBytes(), length), memory);
     } catch (CedarlineException e) {
       discarding = true;
       if (expectsContinue) {
@@ -138,6 +195,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       discarding = !isLast;
       return;
     }
+    transfers.addTransferredBytes(content.content().readableBytes());
     try {
       current.body().append(content.content());
     } catch (CedarlineException e) {
@@ -155,7 +213,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private void dispatch(Upload request) {
     busy = true;
-    if (request.head().gzipped() || request.body().size() > BodyBuffer.LARGE_BODY_BYTES) {
+    if (request.head().gzipped() || request.body().size() > RequestMemory.LARGE_BODY_BYTES) {
       services.workers().execute(() -> runHandler(request, services.workers()));
     } else {
       runHandler(request, channel.eventLoop());
@@ -173,7 +231,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       if (body.length > 0) {
         head.checkBodyAllowed();
       }
-      result = head.match().route().handler().handle(new RestRequest(head, body, executor));
+      result =
+          head.match()
+              .route()
+              .handler()
+              .handle(new RestRequest(head, body, executor, request.memory()));
     } catch (RuntimeException | StackOverflowError e) {
       result = CompletableFuture.failedFuture(e);
     }
@@ -183,7 +245,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         .exceptionally(ErrorResponses::createResponse)
         .thenAcceptAsync(
             response -> {
-              request.body().release();
+              request.memory().release();
               sendResponse(request.head().message(), response);
             },
             this::runOnChannelThread);
@@ -194,7 +256,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (format.equals(ResponseFormat.PLAIN)) {
       return response.toFuture();
     }
-    boolean isLarge = response.body().length > BodyBuffer.LARGE_BODY_BYTES;
+    boolean isLarge = response.body().length > RequestMemory.LARGE_BODY_BYTES;
     Executor executor = isLarge ? services.workers() : this::runOnChannelThread;
     return CompletableFuture.supplyAsync(() -> format.apply(response), executor);
   }
@@ -216,6 +278,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
           busy = false;
           drainBacklog();
         });
+    transfers.watchTransfer();
   }
 
   /** Ends the connection, with {@code error} unless the current request already has a response. */
@@ -230,7 +293,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private void dropUpload() {
     if (upload != null) {
-      upload.body().release();
+      upload.memory().release();
       upload = null;
     }
   }
@@ -254,6 +317,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     dropUpload();
     backlog.forEach(ReferenceCountUtil::release);
     backlog.clear();
+    releaseBacklogBytes();
   }
 
   @Override

@@ -53,7 +53,9 @@ public final class HttpServer implements AutoCloseable {
             router,
             new BrowserGuard(config.address().getAddress().isLoopbackAddress()),
             budget,
-            (int) Math.min(config.maxBodyBytes(), budget.getMaxLargeBytes()),
+            (int)
+                Math.min(
+                    config.maxBodyBytes(), budget.getLimitBytes(ByteBudget.Priority.LARGE_BODY)),
             workers);
     ChannelFuture binding =
         new ServerBootstrap()

@@ -10,7 +10,7 @@ import java.time.Duration;
  * @param address port 0 selects a free port
  * @param insecure allows an address other than loopback
  * @param maxBodyBytes applies both before and after gzip inflation
- * @param maxInFlightBytes for all request bodies and unsent responses together
+ * @param maxInFlightBytes for all request bodies, read results and unsent responses together
  * @param stallTimeout closes a connection that stops sending its body or reading its response
  */
 public record HttpServerConfig(
@@ -21,6 +21,9 @@ public record HttpServerConfig(
     long maxInFlightBytes,
     int maxConnectionCount,
     Duration stallTimeout) {
+
+  /** Twice what a connection can hold outside the budget: a request line and headers. */
+  private static final int HEAP_BYTES_PER_CONNECTION = 96 << 10;
 
   public HttpServerConfig {
     if (address.isUnresolved()) {
@@ -43,7 +46,7 @@ public record HttpServerConfig(
         threadCount,
         Limits.MAX_REQUEST_BYTES,
         Runtime.getRuntime().maxMemory() / 8,
-        16_384,
+        Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CONNECTION, 1024, 16_384),
         Duration.ofSeconds(30));
   }
 }

@@ -13,16 +13,21 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the responses of one connection and tracks their progress, on the channel's thread. */
 final class ResponseWriter {
+  private static final int RESPONSE_OVERHEAD_BYTES = 256;
+
   private final Channel channel;
   private final ByteBudget budget;
-  private boolean writing;
+  private final LongConsumer progressListener;
+  private long heldBytes;
   private boolean progressed;
 
-  ResponseWriter(Channel channel, ByteBudget budget) {
+  ResponseWriter(Channel channel, ByteBudget budget, LongConsumer progressListener) {
+    this.progressListener = progressListener;
     this.channel = channel;
     this.budget = budget;
   }
@@ -50,19 +55,23 @@ final class ResponseWriter {
 
     int byteCount = response.body().length;
     budget.reserveUnconditionally(byteCount);
-    writing = true;
+    heldBytes = (long) byteCount + RESPONSE_OVERHEAD_BYTES;
     progressed = true;
     ChannelProgressiveFutureListener listener =
         new ChannelProgressiveFutureListener() {
+          private long reportedBytes;
+
           @Override
           public void operationProgressed(ChannelProgressiveFuture future, long sent, long total) {
             progressed = true;
+            progressListener.accept(sent - reportedBytes);
+            reportedBytes = sent;
           }
 
           @Override
           public void operationComplete(ChannelProgressiveFuture future) {
             budget.release(byteCount);
-            writing = false;
+            heldBytes = 0;
             if (future.isSuccess() && keepAlive) {
               onReusable.run();
             } else {
@@ -71,11 +80,19 @@ final class ResponseWriter {
           }
         };
     channel.writeAndFlush(message, channel.newProgressivePromise().addListener(listener));
+    if (heldBytes > 0 && budget.isOverdrawn(byteCount)) {
+      channel.close();
+    }
+  }
+
+  /** Returns the size of the response that the socket has not taken completely, or 0. */
+  long getHeldBytes() {
+    return heldBytes;
   }
 
   /** Returns whether a response is waiting and no byte of it was sent since the previous call. */
   boolean isStalled() {
-    boolean stalled = writing && !progressed;
+    boolean stalled = heldBytes > 0 && !progressed;
     progressed = false;
     return stalled;
   }

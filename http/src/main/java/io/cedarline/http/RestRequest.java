@@ -17,8 +17,10 @@ public final class RestRequest {
   private final RequestHead head;
   private final byte[] body;
   private final Executor executor;
+  private final RequestMemory memory;
 
-  RestRequest(RequestHead head, byte[] body, Executor executor) {
+  RestRequest(RequestHead head, byte[] body, Executor executor, RequestMemory memory) {
+    this.memory = memory;
     this.head = head;
     this.body = body;
     this.executor = executor;
@@ -72,10 +74,20 @@ public final class RestRequest {
     return body;
   }
 
+  /** Counts memory that parsing the body takes, until the response. Throws a 429 or a 413. */
+  public void reserveForBody(long byteCount) {
+    memory.reserveForBody(byteCount);
+  }
+
+  /** Returns an empty reservation for the results of a read. Reads are shed before bodies. */
+  public ReadReservation openReadReservation() {
+    return memory.openReadReservation();
+  }
+
   /** Parses the body as one JSON object. A missing body is an empty object. */
   public ObjectNode parseJsonBody() {
     return hasBody()
-        ? Json.parseObject(body, ErrorType.PARSING, "request body")
+        ? Json.parseRequestObject(body, ErrorType.PARSING, "request body")
         : Json.MAPPER.createObjectNode();
   }
 

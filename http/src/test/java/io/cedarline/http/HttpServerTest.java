@@ -244,6 +244,28 @@ class HttpServerTest {
   }
 
   @Test
+  void dropsAClientThatTricklesALargeBodyWhileMemoryIsScarce() throws Exception {
+    byte[] body = new byte[MAX_BODY_BYTES];
+    try (RawClient trickler = new RawClient(server.getAddress())) {
+      trickler.sendHead("POST /_echo", "Content-Type: " + JSON, "Content-Length: " + body.length);
+      trickler.socket.getOutputStream().write(body, 0, body.length - 1);
+
+      assertThat(trickler.readReply(true).getText()).contains("too slowly");
+      assertThat(client.postBody("/_echo", JSON, "identity", body).status()).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void dropsAClientThatDoesNotReadWhileMemoryIsScarce() throws Exception {
+    client.sendHead("GET /_large");
+    client.readReply(false);
+
+    waitUntil(() -> server.getInFlightBytes() == 0);
+
+    assertThat(client.input.readAllBytes().length).isLessThan(16 << 20);
+  }
+
+  @Test
   void dropsClientsThatStall() throws Exception {
     stopServer();
     startServer(Duration.ofMillis(300));

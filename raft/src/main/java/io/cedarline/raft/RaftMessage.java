@@ -49,7 +49,23 @@ public sealed interface RaftMessage {
       long readRound,
       boolean responseRequired,
       @Nullable CatchUpTarget catchUpTarget)
-      implements RaftMessage {}
+      implements RaftMessage {
+    /**
+     * Returns a message that every log accepts and that appends nothing. A follower that cannot
+     * store entries handles it instead: a rejection would make the leader resend them at once.
+     */
+    public Append toHeartbeat() {
+      return new Append(
+          term,
+          epoch,
+          new LogPosition(0, 0),
+          List.of(),
+          commitIndex,
+          readRound,
+          responseRequired,
+          catchUpTarget);
+    }
+  }
 
   /** The leader's last index when it first heard from the suspect replica with {@code nonce}. */
   record CatchUpTarget(long nonce, long index) {}

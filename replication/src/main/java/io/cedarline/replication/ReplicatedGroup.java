@@ -34,6 +34,9 @@ public interface ReplicatedGroup {
   /** Returns whether {@link #propose} succeeds: the replica leads, and no transfer is pending. */
   boolean canPropose();
 
+  /** Returns whether the node's log is behind, so that proposals that can wait should. */
+  boolean isLogOverloaded();
+
   long getTerm();
 
   /** Any thread. Returns the node that probably leads the group. */

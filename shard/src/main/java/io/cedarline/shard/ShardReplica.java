@@ -7,7 +7,6 @@ import io.cedarline.shard.event.EventPage;
 import io.cedarline.shard.mutation.ClientMutation;
 import io.cedarline.shard.mutation.WriteOutcome;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -33,8 +32,11 @@ public interface ShardReplica {
   /** Completes once the leader has applied {@code command}. Fails as {@link #write} does. */
   CompletableFuture<Void> execute(ShardCommand command);
 
-  /** Reads documents linearizably, on any replica that can reach a quorum. */
-  CompletableFuture<List<Optional<Document>>> getDocuments(List<String> documentIds);
+  /**
+   * Reads documents linearizably, on any replica that can reach a quorum. Sources beyond {@code
+   * maxBytes} in total are deferred.
+   */
+  CompletableFuture<List<DocumentRead>> getDocuments(List<String> documentIds, long maxBytes);
 
   /**
    * Completes once this replica has applied everything that was committed before the call, so that

@@ -84,7 +84,8 @@ final class ShardCluster {
                   store,
                   searchStore,
                   this::compareAndSet,
-                  OPTIONS);
+                  OPTIONS,
+                  64 << 20);
             });
     nodes.startAll();
     nodes.createGroup(ROOT, nodes.getNodes());
@@ -179,10 +180,11 @@ final class ShardCluster {
   }
 
   Optional<String> getSource(ShardReplica replica, String id) {
-    return nodes
-        .awaitResult(replica.getDocuments(List.of(id)))
-        .getFirst()
-        .map(document -> new String(document.source(), UTF_8).replace('"', '\''));
+    DocumentRead read =
+        nodes.awaitResult(replica.getDocuments(List.of(id), Long.MAX_VALUE)).getFirst();
+    return read instanceof DocumentRead.Found(Document document)
+        ? Optional.of(new String(document.source(), UTF_8).replace('"', '\''))
+        : Optional.empty();
   }
 
   /** Reads a shard's retained history from {@code fromSequence}, in small pages. */

@@ -1,6 +1,7 @@
 package io.cedarline.cluster.document;
 
 import io.cedarline.cluster.state.IndexMetadata;
+import io.cedarline.common.runtime.MemoryReservation;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -24,8 +25,12 @@ public interface DocumentCoordinator {
   CompletableFuture<List<WriteResult>> writeBulk(
       List<WriteItem> items, @Nullable String requestKey, RefreshPolicy refresh, Duration timeout);
 
-  /** Reads documents linearizably, and completes with one result per item, in order. */
-  CompletableFuture<List<GetResult>> getDocuments(List<GetItem> items, Duration timeout);
+  /**
+   * Reads documents linearizably, and completes with one result per item, in order. Fails if {@code
+   * memory} has no room for them.
+   */
+  CompletableFuture<List<GetResult>> getDocuments(
+      List<GetItem> items, Duration timeout, MemoryReservation memory);
 
   /**
    * Completes, with the number of replicas that confirmed, once no search can miss a write to

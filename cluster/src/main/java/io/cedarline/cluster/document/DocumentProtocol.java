@@ -3,16 +3,12 @@ package io.cedarline.cluster.document;
 import io.cedarline.cluster.routing.ShardRouter;
 import io.cedarline.cluster.routing.ShardRpc;
 import io.cedarline.common.codec.Codec;
-import io.cedarline.common.error.CedarlineException;
-import io.cedarline.common.error.ErrorType;
-import io.cedarline.common.index.Limits;
 import io.cedarline.common.transport.Lane;
-import io.cedarline.shard.Document;
+import io.cedarline.shard.DocumentRead;
 import io.cedarline.shard.ShardReplica;
 import io.cedarline.shard.mutation.ClientMutation;
 import io.cedarline.shard.mutation.WriteOutcome;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** The requests from a coordinator to a shard leader. Each has one result per element, in order. */
@@ -20,7 +16,7 @@ final class DocumentProtocol {
   /**
    * One document to read.
    *
-   * @param byteAllowance this document's share of the response limit of the whole request
+   * @param byteAllowance this document's share of the memory that the coordinator has reserved
    */
   record Get(String documentId, int byteAllowance) {}
 
@@ -29,12 +25,6 @@ final class DocumentProtocol {
           (get, output) -> output.writeString(get.documentId()).writeVarLong(get.byteAllowance()),
           input -> new Get(input.readString(), input.readVarInt()));
 
-  private static final Codec<Optional<Document>> DOCUMENT_CODEC =
-      new Codec<>(
-          (document, output) ->
-              output.writeNullable(document.orElse(null), Document.CODEC.encoder()),
-          input -> Optional.ofNullable(input.readNullable(Document.CODEC.decoder())));
-
   static final ShardRpc<List<ClientMutation>, List<WriteOutcome>> WRITE =
       new ShardRpc<>(
           "document.write",
@@ -42,9 +32,9 @@ final class DocumentProtocol {
           ClientMutation.CODEC.toListCodec(),
           WriteOutcome.CODEC.toListCodec());
 
-  static final ShardRpc<List<Get>, List<Optional<Document>>> GET =
+  static final ShardRpc<List<Get>, List<DocumentRead>> GET =
       new ShardRpc<>(
-          "document.get", Lane.WRITE, GET_CODEC.toListCodec(), DOCUMENT_CODEC.toListCodec());
+          "document.get", Lane.WRITE, GET_CODEC.toListCodec(), DocumentRead.CODEC.toListCodec());
 
   private DocumentProtocol() {}
 
@@ -53,27 +43,10 @@ final class DocumentProtocol {
     router.register(GET, DocumentProtocol::readDocuments);
   }
 
-  /** Shares keep the answers of many shards from together exhausting the coordinator's heap. */
-  private static CompletableFuture<List<Optional<Document>>> readDocuments(
+  private static CompletableFuture<List<DocumentRead>> readDocuments(
       ShardReplica replica, List<Get> gets) {
-    long limit =
-        Math.max(Limits.MAX_DOCUMENT_BYTES, gets.stream().mapToLong(Get::byteAllowance).sum());
-    return replica
-        .getDocuments(gets.stream().map(Get::documentId).toList())
-        .thenApply(
-            documents -> {
-              long byteCount =
-                  documents.stream()
-                      .flatMap(Optional::stream)
-                      .mapToLong(document -> document.source().length)
-                      .sum();
-              if (byteCount > limit) {
-                throw new CedarlineException(
-                    ErrorType.CONTENT_TOO_LONG,
-                    "%d documents of one shard have %d bytes, but their share of the response is %d; request fewer at once"
-                        .formatted(gets.size(), byteCount, limit));
-              }
-              return documents;
-            });
+    return replica.getDocuments(
+        gets.stream().map(Get::documentId).toList(),
+        gets.stream().mapToLong(Get::byteAllowance).sum());
   }
 }

@@ -9,23 +9,37 @@ import io.cedarline.cluster.state.IndexNames;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.RoutingHash;
-import io.cedarline.common.index.Limits;
+import io.cedarline.common.runtime.MemoryReservation;
 import io.cedarline.shard.Document;
+import io.cedarline.shard.DocumentRead;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
+import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** Reads documents from their shard leaders. Thread-safe. */
 record GetCoordinator(MetadataClient metadata, LeaderDirectory directory) {
-  /** One document of a request, which stores its answer in {@code results[position]}. */
-  private record PendingGet(IndexMetadata index, String id, GetResult[] results, int position)
-      implements ShardBatches.Part<DocumentProtocol.Get, Optional<Document>> {
+  /** The estimated heap of an item, besides its source. */
+  private static final int ITEM_BYTES = 256;
+
+  /**
+   * One document of a request, which stores its answer in {@code results[position]}, or adds itself
+   * to {@code deferredGets} with the allowance that it needs.
+   */
+  private record PendingGet(
+      IndexMetadata index,
+      String id,
+      int byteAllowance,
+      GetResult[] results,
+      int position,
+      Queue<PendingGet> deferredGets)
+      implements ShardBatches.Part<DocumentProtocol.Get, DocumentRead> {
 
     @Override
     public UUID getIndexUuid() {
@@ -39,12 +53,22 @@ record GetCoordinator(MetadataClient metadata, LeaderDirectory directory) {
 
     @Override
     public DocumentProtocol.Get getRequest() {
-      return new DocumentProtocol.Get(id, Limits.MAX_REQUEST_BYTES / results.length);
+      return new DocumentProtocol.Get(id, byteAllowance);
     }
 
     @Override
-    public void complete(Optional<Document> document, boolean uncertain) {
-      results[position] = new GetResult(index.name(), id, document.orElse(null), null);
+    public void complete(DocumentRead read, boolean uncertain) {
+      switch (read) {
+        case DocumentRead.Found(Document document) ->
+            results[position] = new GetResult(index.name(), id, document, null);
+        case DocumentRead.Missing _ ->
+            results[position] = new GetResult(index.name(), id, null, null);
+        // The margin lets the next attempt succeed although the document grows meanwhile.
+        case DocumentRead.Deferred(int byteCount) ->
+            deferredGets.add(
+                new PendingGet(
+                    index, id, byteCount + byteCount / 8, results, position, deferredGets));
+      }
     }
 
     /** A read has no outcome that could be unknown. */
@@ -59,7 +83,8 @@ record GetCoordinator(MetadataClient metadata, LeaderDirectory directory) {
     }
   }
 
-  CompletableFuture<List<GetResult>> getDocuments(List<GetItem> items, Deadline deadline) {
+  CompletableFuture<List<GetResult>> getDocuments(
+      List<GetItem> items, Deadline deadline, MemoryReservation memory) {
     Map<String, CompletableFuture<IndexMetadata>> indices = new LinkedHashMap<>();
     for (GetItem item : items) {
       indices.computeIfAbsent(
@@ -68,11 +93,22 @@ record GetCoordinator(MetadataClient metadata, LeaderDirectory directory) {
     GetResult[] results = new GetResult[items.size()];
     return CompletableFuture.allOf(indices.values().toArray(CompletableFuture<?>[]::new))
         .exceptionally(_ -> null)
-        .thenCompose(
-            _ ->
-                new ShardBatches<>(directory, DocumentProtocol.GET, deadline)
-                    .sendAll(prepareGets(items, indices, results), false))
+        .thenCompose(_ -> sendGets(prepareGets(items, indices, results), deadline, memory))
         .thenApply(_ -> Arrays.asList(results));
+  }
+
+  /** Reserves the allowances of {@code gets}, sends them, and repeats those that were deferred. */
+  private CompletableFuture<Void> sendGets(
+      List<PendingGet> gets, Deadline deadline, MemoryReservation memory) {
+    if (gets.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    memory.reserve(gets.stream().mapToLong(get -> (long) ITEM_BYTES + get.byteAllowance).sum());
+    Queue<PendingGet> deferredGets = gets.getFirst().deferredGets;
+    deferredGets.clear();
+    return new ShardBatches<>(directory, DocumentProtocol.GET, deadline)
+        .sendAll(gets, false)
+        .thenCompose(_ -> sendGets(List.copyOf(deferredGets), deadline, memory));
   }
 
   private static List<PendingGet> prepareGets(
@@ -80,6 +116,8 @@ record GetCoordinator(MetadataClient metadata, LeaderDirectory directory) {
       Map<String, CompletableFuture<IndexMetadata>> indices,
       GetResult[] results) {
     List<PendingGet> gets = new ArrayList<>(items.size());
+    Queue<PendingGet> deferredGets = new ConcurrentLinkedQueue<>();
+    int totalBytes = DocumentRead.estimateByteCount(items.size());
     for (int i = 0; i < items.size(); i++) {
       GetItem item = items.get(i);
       CompletableFuture<IndexMetadata> index = Objects.requireNonNull(indices.get(item.index()));
@@ -87,7 +125,14 @@ record GetCoordinator(MetadataClient metadata, LeaderDirectory directory) {
         CedarlineException failure = Failures.toCedarlineException(index.exceptionNow());
         results[i] = new GetResult(item.index(), item.documentId(), null, failure);
       } else {
-        gets.add(new PendingGet(index.resultNow(), item.documentId(), results, i));
+        gets.add(
+            new PendingGet(
+                index.resultNow(),
+                item.documentId(),
+                totalBytes / items.size(),
+                results,
+                i,
+                deferredGets));
       }
     }
     return gets;

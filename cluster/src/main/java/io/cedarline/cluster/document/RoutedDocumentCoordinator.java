@@ -8,7 +8,9 @@ import io.cedarline.cluster.routing.ShardRouter;
 import io.cedarline.cluster.state.IndexMetadata;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.runtime.Clock;
+import io.cedarline.common.runtime.MemoryReservation;
 import io.cedarline.common.runtime.NodeRuntime;
+import io.cedarline.shard.ShardBudget;
 import io.cedarline.shard.mutation.IdempotencyKey;
 import java.time.Duration;
 import java.util.List;
@@ -37,7 +39,7 @@ public final class RoutedDocumentCoordinator implements DocumentCoordinator {
     this.clock = runtime.getClock();
     this.random = runtime.createRandom();
     this.refreshes = refreshes;
-    WriteBudget budget = new WriteBudget(maxInFlightWriteBytes);
+    ShardBudget budget = new ShardBudget("writes", maxInFlightWriteBytes);
     writes = new WriteCoordinator(metadata, indices, directory, refreshes, budget);
     gets = new GetCoordinator(metadata, directory);
     DocumentProtocol.registerHandlers(router);
@@ -64,8 +66,9 @@ public final class RoutedDocumentCoordinator implements DocumentCoordinator {
   }
 
   @Override
-  public CompletableFuture<List<GetResult>> getDocuments(List<GetItem> items, Duration timeout) {
-    return gets.getDocuments(items, Deadline.after(clock, timeout));
+  public CompletableFuture<List<GetResult>> getDocuments(
+      List<GetItem> items, Duration timeout, MemoryReservation memory) {
+    return gets.getDocuments(items, Deadline.after(clock, timeout), memory);
   }
 
   @Override

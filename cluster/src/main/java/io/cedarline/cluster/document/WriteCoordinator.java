@@ -14,10 +14,10 @@ import io.cedarline.cluster.routing.LeaderDirectory;
 import io.cedarline.cluster.state.IndexMetadata;
 import io.cedarline.cluster.state.IndexNames;
 import io.cedarline.common.error.CedarlineException;
-import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.index.IndexSettings;
 import io.cedarline.common.runtime.Futures;
+import io.cedarline.shard.ShardBudget;
 import io.cedarline.shard.mutation.ClientMutation;
 import io.cedarline.shard.mutation.Operation;
 import io.cedarline.shard.mutation.WriteOutcome;
@@ -38,7 +38,7 @@ final class WriteCoordinator {
   private final IndexAdministration indices;
   private final LeaderDirectory directory;
   private final RefreshCoordinator refreshes;
-  private final WriteBudget budget;
+  private final ShardBudget budget;
   private final LoadingCache<String, IndexSettings> settingsByJson =
       Caffeine.newBuilder()
           .maximumSize(MAX_CACHED_SETTINGS_COUNT)
@@ -50,7 +50,7 @@ final class WriteCoordinator {
       IndexAdministration indices,
       LeaderDirectory directory,
       RefreshCoordinator refreshes,
-      WriteBudget budget) {
+      ShardBudget budget) {
     this.metadata = metadata;
     this.indices = indices;
     this.directory = directory;
@@ -143,18 +143,17 @@ final class WriteCoordinator {
       ShardId shard,
       List<Part<ClientMutation, WriteOutcome>> parts) {
     long byteCount = parts.stream().mapToLong(part -> part.getRequest().estimateByteCount()).sum();
-    if (budget.tryAcquire(shard, byteCount)) {
-      return batches
-          .sendBatch(shard, parts, false)
-          .whenComplete((_, _) -> budget.release(shard, byteCount));
-    }
-    CedarlineException rejection =
-        new CedarlineException(
-            ErrorType.REJECTED,
-            "too many writes are in flight on this node: %d more bytes for shard [%s] exceed its share of %d"
-                .formatted(byteCount, shard.range(), budget.getLimitBytes()));
-    parts.forEach(part -> part.fail(rejection, false));
-    return completedFuture(null);
+    return budget
+        .admit(shard, byteCount, () -> batches.sendBatch(shard, parts, false))
+        .exceptionallyCompose(
+            failure -> {
+              // A batch that was sent reports its errors through its parts.
+              if (failure instanceof CedarlineException rejection) {
+                parts.forEach(part -> part.fail(rejection, false));
+                return completedFuture(null);
+              }
+              return CompletableFuture.failedFuture(failure);
+            });
   }
 
   /** A failed refresh does not change an outcome: the write is saved either way. */

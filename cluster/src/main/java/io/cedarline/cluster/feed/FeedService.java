@@ -49,7 +49,8 @@ public final class FeedService {
       MetadataClient metadata,
       ShardRouter router,
       LocalShards localShards,
-      SinkClient sinkClient) {
+      SinkClient sinkClient,
+      long readMemoryBytes) {
     this.runtime = runtime;
     this.metadata = metadata;
     this.router = router;
@@ -57,7 +58,8 @@ public final class FeedService {
     FeedPublisher publisher = new FeedPublisher(runtime, loop, sinkClient);
     CommitWaiters waiters = new CommitWaiters(loop);
     RangeReader reader = new RangeReader(waiters, runtime.getExecutor(WorkerPool.READ));
-    pullCoordinator = new PullCoordinator(loop, new RoutedReadClient(router, reader));
+    pullCoordinator =
+        new PullCoordinator(loop, new RoutedReadClient(router, reader), readMemoryBytes);
     monitor = new ConsumerMonitor(router, publisher, runtime.getClock());
     localShards.addListener(publisher);
     localShards.addListener(waiters);

@@ -7,6 +7,7 @@ import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.search.execution.Hit;
 import io.cedarline.search.execution.QueryResult;
 import io.cedarline.shard.Document;
+import io.cedarline.shard.DocumentRead;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +20,7 @@ final class NodeAnswer {
   private final NodeId node;
   private final List<HashRange> ranges;
   private final QueryResponse response;
-  private final @Nullable Document[] documents;
+  private final @Nullable DocumentRead[] documents;
 
   /** The hit at {@code rank} in the order of {@code answer}. */
   record Candidate(NodeAnswer answer, int rank) {
@@ -28,10 +29,17 @@ final class NodeAnswer {
     }
 
     @Nullable Document findDocument() {
-      return answer.documents[rank];
+      return answer.documents[rank] instanceof DocumentRead.Found found ? found.document() : null;
     }
 
-    void setDocument(Document document) {
+    /** Returns the size of the source if a node has deferred it, or else 0. */
+    int getDeferredBytes() {
+      return answer.documents[rank] instanceof DocumentRead.Deferred deferred
+          ? deferred.byteCount()
+          : 0;
+    }
+
+    void setDocument(DocumentRead document) {
       answer.documents[rank] = document;
     }
   }
@@ -41,9 +49,9 @@ final class NodeAnswer {
     this.node = node;
     this.ranges = ranges;
     this.response = response;
-    documents = new Document[response.result().hits().size()];
+    documents = new DocumentRead[response.result().hits().size()];
     int rank = documents.length - response.documents().size();
-    for (Document document : response.documents()) {
+    for (DocumentRead document : response.documents()) {
       documents[rank++] = document;
     }
   }

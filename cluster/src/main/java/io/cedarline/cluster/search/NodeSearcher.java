@@ -15,16 +15,16 @@ import io.cedarline.search.execution.SearchTarget;
 import io.cedarline.search.fetch.SourceFilter;
 import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.shard.Document;
+import io.cedarline.shard.DocumentRead;
 import io.cedarline.shard.ShardView;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 
 /** Serves queries and fetches from this node's replicas. Thread-safe; its methods block. */
 final class NodeSearcher {
-  /** Bounds the memory of one response, whose documents may each be several megabytes. */
-  private static final long MAX_FETCH_BYTES = 64 << 20;
 
   private static final byte[] NO_SOURCE = new byte[0];
 
@@ -66,16 +66,18 @@ final class NodeSearcher {
               () -> clock.getNanoTime() - deadlineNanos >= 0);
       List<Hit> hits = request.search().needsDocuments() ? result.hits() : List.of();
       int firstFetchedHit = Math.min(request.firstFetchedHit(), hits.size());
-      List<Document> documents =
+      List<DocumentRead> documents =
           readDocuments(
               hits.subList(firstFetchedHit, hits.size()),
               hit -> requireDocument(views.get(hit.targetIndex()), hit.id()),
-              request.search().source());
+              request.search().source(),
+              DocumentRead.estimateByteCount(request.search().size()));
       // If some ranges are unserved, the page may start before firstFetchedHit.
       fetchFollows =
-          firstFetchedHit > 0
-              && (request.firstFetchedHit() == SearchMessages.FETCH_LATER
-                  || !unservedRanges.isEmpty());
+          (firstFetchedHit > 0
+                  && (request.firstFetchedHit() == SearchMessages.FETCH_LATER
+                      || !unservedRanges.isEmpty()))
+              || documents.stream().anyMatch(DocumentRead.Deferred.class::isInstance);
       return new QueryResponse(
           result, unservedRanges, views.stream().map(ViewLeases::createKey).toList(), documents);
     } finally {
@@ -108,33 +110,26 @@ final class NodeSearcher {
         .orElse(latest);
   }
 
-  List<Document> fetchDocuments(FetchRequest request) {
+  List<DocumentRead> fetchDocuments(FetchRequest request) {
     return readDocuments(
         request.items(),
         item ->
             leases.readView(
                 request.views().get(item.viewIndex()), view -> requireDocument(view, item.id())),
-        request.source());
+        request.source(),
+        request.maxBytes());
   }
 
-  private static <T> List<Document> readDocuments(
-      List<T> items, Function<T, Document> reader, SourceFilter filter) {
-    List<Document> documents = new ArrayList<>(items.size());
-    long byteCount = 0;
-    for (T item : items) {
-      Document stored = reader.apply(item);
-      byte[] filtered = filter.apply(stored.source());
-      byte[] source = filtered == null ? NO_SOURCE : filtered;
-      byteCount += source.length;
-      if (byteCount > MAX_FETCH_BYTES) {
-        throw new CedarlineException(
-            ErrorType.ILLEGAL_ARGUMENT,
-            "the sources of the hits exceed %d bytes; reduce [size] or filter [_source]"
-                .formatted(MAX_FETCH_BYTES));
-      }
-      documents.add(new Document(stored.version(), stored.sequence(), source));
-    }
-    return documents;
+  private static <T> List<DocumentRead> readDocuments(
+      List<T> items, Function<T, Document> reader, SourceFilter filter, long maxBytes) {
+    return DocumentRead.readAll(
+        items, item -> Optional.of(filterSource(reader.apply(item), filter)), maxBytes);
+  }
+
+  private static Document filterSource(Document stored, SourceFilter filter) {
+    byte[] filtered = filter.apply(stored.source());
+    return new Document(
+        stored.version(), stored.sequence(), filtered == null ? NO_SOURCE : filtered);
   }
 
   /** The coordinator answers from another replica if this one is damaged. */

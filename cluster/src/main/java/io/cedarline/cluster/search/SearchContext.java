@@ -4,6 +4,7 @@ import io.cedarline.cluster.metadata.MetadataClient;
 import io.cedarline.common.codec.Empty;
 import io.cedarline.common.runtime.Clock;
 import io.cedarline.common.runtime.EventLoop;
+import io.cedarline.common.runtime.MemoryReservation;
 import io.cedarline.search.request.SearchRequest;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -12,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 record SearchContext(
     SearchRequest request,
     boolean allowPartialResults,
+    MemoryReservation memory,
     long startNanos,
     ReplicaSelector selector,
     SearchClient client,

@@ -11,7 +11,7 @@ import io.cedarline.common.transport.Rpc;
 import io.cedarline.search.execution.QueryResult;
 import io.cedarline.search.fetch.SourceFilter;
 import io.cedarline.search.request.SearchRequest;
-import io.cedarline.shard.Document;
+import io.cedarline.shard.DocumentRead;
 import java.util.List;
 import java.util.UUID;
 
@@ -27,12 +27,12 @@ final class SearchMessages {
           new Codec<>(QueryRequest::write, QueryRequest::read),
           new Codec<>(QueryResponse::write, QueryResponse::read));
 
-  static final Rpc<FetchRequest, List<Document>> FETCH =
+  static final Rpc<FetchRequest, List<DocumentRead>> FETCH =
       new Rpc<>(
           "search.fetch",
           Lane.SEARCH,
           new Codec<>(FetchRequest::write, FetchRequest::read),
-          Document.CODEC.toListCodec());
+          DocumentRead.CODEC.toListCodec());
 
   /** Answered without queueing, so that it tells a busy node from a frozen one. */
   static final Rpc<Empty, Empty> PING =
@@ -95,19 +95,19 @@ final class SearchMessages {
       QueryResult result,
       List<HashRange> unservedRanges,
       List<ViewKey> views,
-      List<Document> documents) {
+      List<DocumentRead> documents) {
     static QueryResponse read(BinaryReader input) {
       return new QueryResponse(
           QueryResult.read(input),
           input.readList(HashRange::read),
           input.readList(ViewKey::read),
-          input.readList(Document.CODEC.decoder()));
+          input.readList(DocumentRead.CODEC.decoder()));
     }
 
     void write(BinaryWriter output) {
       result.write(output);
       output.writeList(unservedRanges, HashRange::write).writeList(views, ViewKey::write);
-      output.writeList(documents, Document.CODEC.encoder());
+      output.writeList(documents, DocumentRead.CODEC.encoder());
     }
   }
 
@@ -122,15 +122,21 @@ final class SearchMessages {
     }
   }
 
-  record FetchRequest(List<ViewKey> views, List<FetchItem> items, SourceFilter source) {
+  /** Sources beyond {@code maxBytes} in total are deferred. */
+  record FetchRequest(
+      List<ViewKey> views, List<FetchItem> items, SourceFilter source, long maxBytes) {
     static FetchRequest read(BinaryReader input) {
       return new FetchRequest(
-          input.readList(ViewKey::read), input.readList(FetchItem::read), SourceFilter.read(input));
+          input.readList(ViewKey::read),
+          input.readList(FetchItem::read),
+          SourceFilter.read(input),
+          input.readVarLong());
     }
 
     void write(BinaryWriter output) {
       output.writeList(views, ViewKey::write).writeList(items, FetchItem::write);
       source.write(output);
+      output.writeVarLong(maxBytes);
     }
   }
 }

@@ -11,7 +11,7 @@ import io.cedarline.common.runtime.Futures;
 import io.cedarline.search.execution.Hit;
 import io.cedarline.search.execution.QueryResult;
 import io.cedarline.search.request.SearchRequest;
-import io.cedarline.shard.Document;
+import io.cedarline.shard.DocumentRead;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -19,6 +19,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** The phases of one search over resolved indices: query, merge and fetch. Immutable. */
 final class SearchOperation {
+  /** The estimated heap of a hit, besides its source. */
+  private static final int HIT_BYTES = 256;
+
   private final SearchContext context;
   private final SearchRequest request;
   private final List<IndexDefinition> indices;
@@ -30,6 +33,11 @@ final class SearchOperation {
   }
 
   CompletableFuture<SearchResponse> execute() {
+    context
+        .memory()
+        .reserve(
+            DocumentRead.estimateByteCount(request.size())
+                + (long) HIT_BYTES * request.getTopHitCount());
     FetchMode mode = indices.size() == 1 ? FetchMode.INLINE_IF_SINGLE_NODE : FetchMode.LATER;
     return Coverage.combineAll(
             indices.stream()
@@ -42,7 +50,8 @@ final class SearchOperation {
 
   /**
    * Fetches the page's missing documents. If a fetch fails, a new answer replaces that node's, and
-   * the page is merged again. A replacement brings all its documents, so this recursion ends.
+   * the page is merged again. Every fetch reserves memory, and gets a deferred document at the
+   * second attempt, so this recursion ends.
    */
   private CompletableFuture<SearchResponse> fetchPage(Coverage coverage) {
     checkCompleteness(coverage);
@@ -54,6 +63,7 @@ final class SearchOperation {
     if (missing.isEmpty()) {
       return CompletableFuture.completedFuture(createResponse(coverage, page));
     }
+    context.memory().reserve(computeFetchBytes(missing));
     List<CompletableFuture<Coverage>> parts = new ArrayList<>();
     parts.add(CompletableFuture.completedFuture(new Coverage(List.of(), coverage.failures())));
     for (NodeAnswer answer : coverage.answers()) {
@@ -61,6 +71,14 @@ final class SearchOperation {
           fetchOrReplace(answer, missing.stream().filter(c -> c.answer().equals(answer)).toList()));
     }
     return Coverage.combineAll(parts).thenCompose(this::fetchPage);
+  }
+
+  /** Every document that is not known to be larger gets the same allowance. */
+  private long computeFetchBytes(List<Candidate> candidates) {
+    int allowance = DocumentRead.estimateByteCount(request.size()) / request.size();
+    return candidates.stream()
+        .mapToLong(candidate -> Math.max(allowance, candidate.getDeferredBytes()))
+        .sum();
   }
 
   private void checkCompleteness(Coverage coverage) {
@@ -121,8 +139,11 @@ final class SearchOperation {
                         .coverRanges(answer.getRanges()));
   }
 
-  /** No other node has the answer's views, so a fetch that should be hedged is given up. */
-  private CompletableFuture<List<Document>> sendFetch(
+  /**
+   * No other node has the answer's views, so a fetch that should be hedged is given up, unless its
+   * documents are so large that a replacement would defer them again.
+   */
+  private CompletableFuture<List<DocumentRead>> sendFetch(
       NodeAnswer answer, List<Candidate> candidates) {
     List<FetchItem> items =
         candidates.stream()
@@ -130,18 +151,23 @@ final class SearchOperation {
                 candidate ->
                     new FetchItem(candidate.getHit().targetIndex(), candidate.getHit().id()))
             .toList();
-    CompletableFuture<List<Document>> documents = new CompletableFuture<>();
+    boolean isLarge = candidates.stream().anyMatch(candidate -> candidate.getDeferredBytes() > 0);
+    CompletableFuture<List<DocumentRead>> documents = new CompletableFuture<>();
     Futures.forward(
         context
             .client()
             .send(
                 answer.getNode(),
                 SearchMessages.FETCH,
-                new FetchRequest(answer.getViews(), items, request.source()),
+                new FetchRequest(
+                    answer.getViews(), items, request.source(), computeFetchBytes(candidates)),
                 context.getResponseTimeout(),
-                () ->
+                () -> {
+                  if (!isLarge) {
                     documents.completeExceptionally(
-                        new CedarlineException(SearchErrors.UNAVAILABLE, "the fetch is late"))),
+                        new CedarlineException(SearchErrors.UNAVAILABLE, "the fetch is late"));
+                  }
+                }),
         documents);
     return documents;
   }
@@ -159,6 +185,7 @@ final class SearchOperation {
         maxScore = result.maxScore();
       }
       if (result.aggregations() != null) {
+        context.memory().reserve(result.aggregations().length);
         aggregations.add(result.aggregations());
       }
     }

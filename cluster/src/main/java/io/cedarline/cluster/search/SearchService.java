@@ -13,6 +13,7 @@ import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.common.runtime.Clock;
 import io.cedarline.common.runtime.EventLoop;
 import io.cedarline.common.runtime.Futures;
+import io.cedarline.common.runtime.MemoryReservation;
 import io.cedarline.common.runtime.NodeRuntime;
 import io.cedarline.common.runtime.WorkerPool;
 import io.cedarline.common.transport.Transport;
@@ -63,12 +64,14 @@ public final class SearchService {
   }
 
   /**
-   * Searches the indices that {@code resolver} selects. The future may complete on an I/O thread.
+   * Searches the indices that {@code resolver} selects, and counts the results in {@code memory}.
+   * The future may complete on an I/O thread.
    */
   public CompletableFuture<SearchResponse> search(
       Function<ClusterState, List<IndexMetadata>> resolver,
       SearchRequest request,
-      SearchOptions options) {
+      SearchOptions options,
+      MemoryReservation memory) {
     ReplicaSelector selector =
         new ReplicaSelector(localNode, options.preference(), request, client::isAvoided);
     if (!searchPermits.tryAcquire()) {
@@ -81,6 +84,7 @@ public final class SearchService {
         new SearchContext(
             request,
             options.allowPartialResults(),
+            memory,
             clock.getNanoTime(),
             selector,
             client,

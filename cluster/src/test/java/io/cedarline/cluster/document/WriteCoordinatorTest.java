@@ -19,10 +19,10 @@ import io.cedarline.common.id.ShardId;
 import io.cedarline.shard.mutation.Operation;
 import io.cedarline.shard.mutation.WriteOutcome;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -259,20 +259,17 @@ class WriteCoordinatorTest {
         write(
             cluster.getProcess(0),
             createIndexItem("items", "a", "{" + " ".repeat(500_000) + "}", null)));
-    List<GetItem> items = new ArrayList<>(Collections.nCopies(150, new GetItem("items", "a")));
+    List<GetItem> items = Collections.nCopies(250, new GetItem("items", "a"));
     DocumentCoordinator documents = cluster.getProcess(1).getDocuments();
-    assertThat(cluster.await(documents.getDocuments(items.subList(0, 20), TIMEOUT)))
-        .allMatch(result -> result.document() != null);
-
-    IntStream.range(0, 1000).forEach(i -> items.add(new GetItem("items", "absent" + i)));
-
+    AtomicLong reservedBytes = new AtomicLong();
     assertThat(
-            cluster
-                .await(documents.getDocuments(items, TIMEOUT))
-                .getFirst()
-                .failure()
-                .getType()
-                .status())
-        .isEqualTo(413);
+            cluster.await(
+                documents.getDocuments(items.subList(0, 20), TIMEOUT, reservedBytes::addAndGet)))
+        .allMatch(result -> result.document() != null);
+    assertThat(reservedBytes).hasValueGreaterThan(20 * 500_000);
+
+    List<GetResult> results = cluster.await(documents.getDocuments(items, TIMEOUT, _ -> {}));
+
+    assertThat(results.getFirst().failure().getType().status()).isEqualTo(413);
   }
 }

@@ -165,7 +165,8 @@ final class SearchCluster implements AutoCloseable {
     return coordinator.service.search(
         current -> IndexNames.resolveAll(current, DEFINITION.name(), false),
         SearchRequest.parse(TestSchemas.parseJson(body), 0),
-        options);
+        options,
+        _ -> {});
   }
 
   @Override

@@ -37,7 +37,7 @@ public final class TestDocuments {
   public static CompletableFuture<GetResult> getDocument(
       ClusterNode node, String index, String id) {
     return node.getDocuments()
-        .getDocuments(List.of(new GetItem(index, id)), DocumentCoordinator.DEFAULT_TIMEOUT)
+        .getDocuments(List.of(new GetItem(index, id)), DocumentCoordinator.DEFAULT_TIMEOUT, _ -> {})
         .thenApply(List::getFirst);
   }
 

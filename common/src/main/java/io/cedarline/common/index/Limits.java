@@ -10,5 +10,8 @@ public final class Limits {
   public static final int MAX_MULTI_GET_ITEMS = 10_000;
   public static final int MAX_JSON_DEPTH = 100;
 
+  /** Names, values and brackets in a document or a body. A tree takes up to 80 bytes for each. */
+  public static final int MAX_JSON_TOKENS = 250_000;
+
   private Limits() {}
 }

@@ -28,25 +28,33 @@ public final class Json {
    * partial update does not round the fields that it leaves alone.
    */
   public static final JsonMapper MAPPER =
-      JsonMapper.builder(
-              JsonFactory.builder()
-                  .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-                  .streamReadConstraints(
-                      StreamReadConstraints.builder()
-                          .maxNestingDepth(Limits.MAX_JSON_DEPTH)
-                          .build())
-                  .build())
-          // A record maps to its components only, not to derived getters.
-          .enable(MapperFeature.REQUIRE_SETTERS_FOR_GETTERS)
-          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-          .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
-          .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
-          .build();
+      createMapper(StreamReadConstraints.DEFAULT_MAX_TOKEN_COUNT);
+
+  /** Also limits the number of tokens, because a tree can be 25 times the size of its text. */
+  public static final JsonMapper REQUEST_MAPPER = createMapper(Limits.MAX_JSON_TOKENS);
 
   private Json() {}
 
+  private static JsonMapper createMapper(long maxTokenCount) {
+    return JsonMapper.builder(
+            JsonFactory.builder()
+                .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+                .streamReadConstraints(
+                    StreamReadConstraints.builder()
+                        .maxNestingDepth(Limits.MAX_JSON_DEPTH)
+                        .maxTokenCount(maxTokenCount)
+                        .build())
+                .build())
+        // A record maps to its components only, not to derived getters.
+        .enable(MapperFeature.REQUIRE_SETTERS_FOR_GETTERS)
+        .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+        .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+        .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
+        .build();
+  }
+
   /**
-   * Parses user input that must be one JSON object.
+   * Parses bytes that must be one JSON object.
    *
    * @param errorType the type of the exception that malformed input raises
    * @param subject what the bytes are, for the error message, such as {@code "request body"}
@@ -55,10 +63,19 @@ public final class Json {
     return parseTree(() -> MAPPER.readTree(bytes), errorType, subject);
   }
 
-  /** Like {@link #parseObject}, but accepts only well-formed UTF-8 without a byte order mark. */
+  /**
+   * Like {@link #parseObject}, for a client's input: it has at most {@link Limits#MAX_JSON_TOKENS}.
+   */
+  public static ObjectNode parseRequestObject(byte[] bytes, ErrorType errorType, String subject) {
+    return parseTree(() -> REQUEST_MAPPER.readTree(bytes), errorType, subject);
+  }
+
+  /**
+   * Like {@link #parseRequestObject}, but accepts only well-formed UTF-8 without a byte order mark.
+   */
   public static ObjectNode parseUtf8Object(byte[] bytes, ErrorType errorType, String subject) {
     return parseTree(
-        () -> MAPPER.readTree(UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString()),
+        () -> REQUEST_MAPPER.readTree(UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString()),
         errorType,
         subject);
   }

@@ -7,18 +7,31 @@ import io.cedarline.common.id.RangePositions;
 import io.cedarline.common.runtime.EventLoop;
 import io.cedarline.feed.ConsumerConfig;
 import io.cedarline.feed.FeedErrors;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** Admits and starts the reads that this node coordinates. Thread-safe; the loop owns the state. */
 public final class PullCoordinator {
   private static final int MAX_ACTIVE_READ_COUNT = 256;
 
+  /** The estimated heap of a read with a full response. */
+  private static final int BYTES_PER_SLOT = 16 << 20;
+
+  /** After this, an idle read can lose its slot. Its client may have left long ago. */
+  private static final Duration MIN_WAIT = Duration.ofSeconds(1);
+
   private final EventLoop loop;
   private final RangeReadClient client;
+  private final ReadSlots slots;
   private final UnresponsiveRanges unresponsive = new UnresponsiveRanges();
-  private int activeReadCount;
 
-  public PullCoordinator(EventLoop loop, RangeReadClient client) {
+  /** In order of their start. The value tells whether a read has had {@link #MIN_WAIT}. */
+  private final Map<PullOperation, Boolean> activeReads = new LinkedHashMap<>();
+
+  public PullCoordinator(EventLoop loop, RangeReadClient client, long memoryBytes) {
+    slots = new ReadSlots(Math.clamp(memoryBytes / BYTES_PER_SLOT, 2, MAX_ACTIVE_READ_COUNT));
     this.loop = loop;
     this.client = client;
   }
@@ -43,13 +56,29 @@ public final class PullCoordinator {
       throw new CedarlineException(
           FeedErrors.CONSUMER_PAUSED, "consumer [" + consumer.name() + "] is paused");
     }
-    if (activeReadCount >= MAX_ACTIVE_READ_COUNT) {
+    if (activeReads.size() >= MAX_ACTIVE_READ_COUNT) {
+      endOldestIdleRead();
+    }
+    if (activeReads.size() >= MAX_ACTIVE_READ_COUNT) {
       throw new CedarlineException(
           ErrorType.REJECTED, MAX_ACTIVE_READ_COUNT + " feed reads are in progress on this node");
     }
-    CompletableFuture<PullResult> result =
-        new PullOperation(consumer, cursor, request, loop, client, unresponsive).start();
-    activeReadCount++;
-    return result.whenComplete((_, _) -> activeReadCount--);
+    PullOperation read =
+        new PullOperation(consumer, cursor, request, loop, client, unresponsive, slots);
+    activeReads.put(read, false);
+    EventLoop.Timer timer = loop.schedule(MIN_WAIT, () -> activeReads.replace(read, true));
+    return read.start()
+        .whenComplete(
+            (_, _) -> {
+              timer.cancel();
+              activeReads.remove(read);
+            });
+  }
+
+  private void endOldestIdleRead() {
+    activeReads.entrySet().stream()
+        .filter(entry -> entry.getValue() && entry.getKey().isIdle())
+        .findFirst()
+        .ifPresent(entry -> entry.getKey().expireWait());
   }
 }

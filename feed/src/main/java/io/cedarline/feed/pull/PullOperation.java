@@ -22,8 +22,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It works in rounds. A round divides what is left of the response among the ranges that may
  * have events, and merges their pages once all have answered, so the result does not depend on
- * their order of arrival. If nothing was found, every range is long-polled. Each range has at most
- * one request or unmerged page at a time.
+ * their order of arrival. If nothing was found, every range is long-polled, and one that reports
+ * new records starts a round. Rounds need a slot, which the read keeps until it returns or is idle.
+ * Each range has at most one request or unmerged page at a time.
  */
 final class PullOperation {
   /** How long a round waits for the other shards after the first has answered. */
@@ -43,6 +44,7 @@ final class PullOperation {
   private final EventLoop loop;
   private final RangeReadClient client;
   private final UnresponsiveRanges unresponsive;
+  private final ReadSlots slots;
   private final PageMerger merger;
   private final CompletableFuture<PullResult> result = new CompletableFuture<>();
 
@@ -57,6 +59,8 @@ final class PullOperation {
   private final Set<HashRange> unavailable = new TreeSet<>();
   private EventLoop.@Nullable Timer stragglerTimer;
   private int shardCount;
+  private boolean holdsSlot;
+  private boolean awaitsSlot;
   private boolean onlyKnownStragglersLeft;
   private boolean waitExpired;
   private boolean scanExpired;
@@ -67,7 +71,9 @@ final class PullOperation {
       PullRequest request,
       EventLoop loop,
       RangeReadClient client,
-      UnresponsiveRanges unresponsive) {
+      UnresponsiveRanges unresponsive,
+      ReadSlots slots) {
+    this.slots = slots;
     this.consumer = consumer;
     this.loop = loop;
     this.client = client;
@@ -81,7 +87,7 @@ final class PullOperation {
     scheduleUntilDone(SCAN_TIMEOUT, () -> scanExpired = true);
     waitExpired = maxWait.isZero();
     if (!waitExpired) {
-      scheduleUntilDone(maxWait, this::handleWaitExpiry);
+      scheduleUntilDone(maxWait, this::expireWait);
     }
     List<HashRange> ranges =
         client.getShards(consumer.indexUuid(), scope).stream()
@@ -92,6 +98,7 @@ final class PullOperation {
       result.completeExceptionally(new CedarlineException(ErrorType.INDEX_NOT_FOUND, reason));
     }
     shardCount = ranges.size();
+    result.whenComplete((_, _) -> releaseSlot());
     startRound(ranges);
     return result;
   }
@@ -101,7 +108,13 @@ final class PullOperation {
     result.whenComplete((_, _) -> timer.cancel());
   }
 
-  private void handleWaitExpiry() {
+  /** Returns whether the read has found nothing, and only waits for a commit. */
+  boolean isIdle() {
+    return awaited.isEmpty() && !result.isDone();
+  }
+
+  /** Ends the wait. An idle read then returns its empty page at once. */
+  void expireWait() {
     waitExpired = true;
     if (awaited.isEmpty()) {
       endRound();
@@ -110,7 +123,31 @@ final class PullOperation {
 
   private void startRound(Collection<HashRange> ranges) {
     awaited.addAll(ranges);
-    ranges.forEach(range -> sendRead(range, ranges.size(), false));
+    if (ranges.isEmpty()) {
+      releaseSlot();
+    } else if (holdsSlot) {
+      sendRound();
+    } else {
+      awaitsSlot = true;
+      slots.acquire(this::sendRound);
+    }
+  }
+
+  private void sendRound() {
+    holdsSlot = true;
+    awaitsSlot = false;
+    if (result.isDone()) {
+      releaseSlot();
+    } else {
+      awaited.forEach(range -> sendRead(range, awaited.size(), false));
+    }
+  }
+
+  private void releaseSlot() {
+    if (holdsSlot) {
+      holdsSlot = false;
+      slots.release();
+    }
   }
 
   private void sendRead(HashRange range, int rangeCount, boolean longPoll) {
@@ -174,6 +211,9 @@ final class PullOperation {
   }
 
   private void handleAnswer(HashRange range) {
+    if (awaitsSlot) {
+      return;
+    }
     awaited.remove(range);
     if (awaited.isEmpty()) {
       endRound();

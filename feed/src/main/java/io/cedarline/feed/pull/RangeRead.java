@@ -10,7 +10,8 @@ import java.time.Duration;
  * Asks a shard for the events in its part of {@code range}.
  *
  * @param positions a gap stands for the committed position
- * @param longPoll whether the shard waits up to {@link #POLL_DURATION} when it has nothing new
+ * @param longPoll whether the shard only reports if it has new records, after waiting up to {@link
+ *     #POLL_DURATION} for one
  */
 public record RangeRead(
     ConsumerConfig consumer,

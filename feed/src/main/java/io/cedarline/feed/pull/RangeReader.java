@@ -12,6 +12,7 @@ import io.cedarline.shard.ShardReplica;
 import io.cedarline.shard.consumer.ConsumerPosition;
 import io.cedarline.shard.consumer.FeedState;
 import io.cedarline.shard.event.HistoryTrimmedException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
@@ -34,7 +35,7 @@ public final class RangeReader {
               return read.longPoll()
                   ? waiters
                       .awaitRecord(replica, filter.getFirstSequence(), RangeRead.POLL_DURATION)
-                      .thenCompose(_ -> scanRange(replica, read, range, filter))
+                      .thenApply(_ -> reportNewRecords(replica, range, filter))
                   : scanRange(replica, read, range, filter);
             });
   }
@@ -76,6 +77,18 @@ public final class RangeReader {
     return new CedarlineException(
         FeedErrors.CONSUMER_NOT_READY,
         "shard [%s] has not logged consumer [%s]".formatted(replica.getShardId(), consumer.name()));
+  }
+
+  /** One commit can end hundreds of long polls, so they carry no events. */
+  private static RangePage reportNewRecords(
+      ShardReplica replica, HashRange range, EventFilter filter) {
+    long firstSequence = filter.getFirstSequence();
+    return new RangePage(
+        range,
+        filter.positions(),
+        List.of(),
+        firstSequence,
+        firstSequence < replica.getFeedState().nextSequence());
   }
 
   private CompletableFuture<RangePage> scanRange(

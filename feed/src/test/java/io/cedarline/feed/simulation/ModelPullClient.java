@@ -45,7 +45,7 @@ final class ModelPullClient implements RangeReadClient {
     this.slice = slice;
     random = cluster.scheduler.createRandom();
     SimulatedRuntime runtime = new SimulatedRuntime(cluster.scheduler, "coordinator");
-    coordinator = new PullCoordinator(runtime.createEventLoop("feed"), this);
+    coordinator = new PullCoordinator(runtime.createEventLoop("feed"), this, 0);
   }
 
   /** Reads from the current cursor without keeping the result. */

@@ -4,7 +4,7 @@ import io.cedarline.common.id.ShardId;
 import io.cedarline.common.runtime.WorkerPool;
 import io.cedarline.common.simulation.SimulatedRuntime;
 import io.cedarline.replication.NotLeaderException;
-import io.cedarline.shard.Document;
+import io.cedarline.shard.DocumentRead;
 import io.cedarline.shard.ShardListener;
 import io.cedarline.shard.ShardReplica;
 import io.cedarline.shard.ShardStatus;
@@ -17,7 +17,6 @@ import io.cedarline.shard.mutation.ClientMutation;
 import io.cedarline.shard.mutation.WriteOutcome;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -132,7 +131,8 @@ final class ModelReplica implements ShardReplica {
   }
 
   @Override
-  public CompletableFuture<List<Optional<Document>>> getDocuments(List<String> documentIds) {
+  public CompletableFuture<List<DocumentRead>> getDocuments(
+      List<String> documentIds, long maxBytes) {
     throw new AssertionError("the feed must read only the log");
   }
 

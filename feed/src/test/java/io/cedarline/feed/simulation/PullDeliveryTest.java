@@ -148,6 +148,18 @@ class PullDeliveryTest {
   }
 
   @Test
+  void abandonedLongPollsYieldTheirSlotsToNewReads() {
+    CompletableFuture<PullResult> oldest = client.requestPage(1, Duration.ofMinutes(1));
+    for (int i = 1; i < 256; i++) {
+      client.requestPage(1, Duration.ofMinutes(1));
+    }
+    cluster.scheduler.runFor(Duration.ofMillis(1500));
+
+    assertThat(client.readPage(1).events()).isEmpty();
+    assertThat(oldest).isCompletedWithValueMatching(page -> page.events().isEmpty());
+  }
+
+  @Test
   void readsBeyondTheLimitAreRejectedUntilOthersEnd() {
     for (int i = 0; i < 256; i++) {
       client.requestPage(1, Duration.ofSeconds(2));

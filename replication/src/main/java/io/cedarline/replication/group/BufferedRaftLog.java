@@ -32,6 +32,7 @@ final class BufferedRaftLog implements RaftLog {
   private List<Runnable> pendingCallbacks = new ArrayList<>();
   private @Nullable HardState pendingHardState;
   private HardState hardState;
+  private int unsyncedAppendCount;
   private long suspectUntilIndex = NO_DEFERRAL;
 
   BufferedRaftLog(GroupLog log, EntryLoader loader, Executor replicaLoop) {
@@ -94,7 +95,16 @@ final class BufferedRaftLog implements RaftLog {
         memberships.put(entry.index(), change.membership());
       }
     }
-    pendingCallbacks.add(onDurable);
+    unsyncedAppendCount++;
+    pendingCallbacks.add(
+        () -> {
+          unsyncedAppendCount--;
+          onDurable.run();
+        });
+  }
+
+  boolean hasUnsyncedEntries() {
+    return unsyncedAppendCount > 0;
   }
 
   @Override

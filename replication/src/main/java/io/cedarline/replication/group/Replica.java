@@ -235,7 +235,14 @@ public final class Replica implements ReplicatedGroup {
 
   /** Handles a message that is addressed to this replica, on its loop. */
   public void receiveMessage(NodeId sender, Envelope envelope) {
-    runGuarded(() -> raft.step(new ReplicaId(sender, envelope.senderNumber()), envelope.message()));
+    // An overloaded log takes one write at a time from each replica, so trims still get through.
+    RaftMessage message =
+        envelope.message() instanceof RaftMessage.Append append
+                && isLogOverloaded()
+                && log.hasUnsyncedEntries()
+            ? append.toHeartbeat()
+            : envelope.message();
+    runGuarded(() -> raft.step(new ReplicaId(sender, envelope.senderNumber()), message));
     requestFlush();
   }
 
@@ -331,6 +338,11 @@ public final class Replica implements ReplicatedGroup {
   @Override
   public boolean canPropose() {
     return isLeader() && raft.canPropose();
+  }
+
+  @Override
+  public boolean isLogOverloaded() {
+    return context.logStore().isOverloaded();
   }
 
   @Override

@@ -12,8 +12,14 @@ final class AggregationLimits {
   /** Buckets and aggregation results in a response; each bucket repeats its sub-aggregations. */
   static final int MAX_RESPONSE_OBJECTS = 500_000;
 
-  /** The estimated heap of one collector and its partial result. */
-  static final long MAX_COLLECTOR_BYTES = 128 << 20;
+  /**
+   * The estimated heap of one collector and its partial result. Every search thread may have one.
+   */
+  static final long MAX_COLLECTOR_BYTES =
+      Math.clamp(
+          Runtime.getRuntime().maxMemory() / 4 / Runtime.getRuntime().availableProcessors(),
+          16 << 20,
+          128 << 20);
 
   /** A 400, because a retry fails too, and clients mark a node dead when it answers 503. */
   private static final ErrorType TOO_MANY_BUCKETS =

@@ -30,7 +30,10 @@ final class CharFilters {
       case "pattern_replace" -> {
         Pattern pattern = Patterns.compile(parameters.requireString("pattern"), parameters);
         String replacement = Patterns.readReplacement(pattern, parameters);
-        yield input -> new PatternReplaceCharFilter(pattern, replacement, input);
+        PatternReplacement rule = new PatternReplacement(pattern, replacement, true);
+        yield input ->
+            new PatternReplaceCharFilter(
+                pattern, replacement, new CheckedCharFilter(input, rule::replaceMatches));
       }
       default -> throw parameters.createError("unsupported type [" + type + "]");
     };

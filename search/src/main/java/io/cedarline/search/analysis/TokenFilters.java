@@ -47,7 +47,6 @@ import org.apache.lucene.analysis.miscellaneous.TrimFilter;
 import org.apache.lucene.analysis.miscellaneous.TruncateTokenFilter;
 import org.apache.lucene.analysis.ngram.EdgeNGramTokenFilter;
 import org.apache.lucene.analysis.ngram.NGramTokenFilter;
-import org.apache.lucene.analysis.pattern.PatternReplaceFilter;
 import org.apache.lucene.analysis.reverse.ReverseStringFilter;
 import org.apache.lucene.analysis.shingle.ShingleFilter;
 import org.apache.lucene.analysis.tr.ApostropheFilter;
@@ -142,8 +141,8 @@ final class TokenFilters {
         Pattern pattern = Patterns.compile(parameters.requireString("pattern"), parameters);
         String replacement = Patterns.readReplacement(pattern, parameters);
         boolean all = parameters.getBoolean("all", true);
-        yield new Filter(
-            NORMALIZING, input -> new PatternReplaceFilter(input, pattern, replacement, all));
+        PatternReplacement rule = new PatternReplacement(pattern, replacement, all);
+        yield new Filter(NORMALIZING, input -> new PatternReplacementFilter(input, rule));
       }
       case "keyword_repeat" -> new Filter(EXPANDING, KeywordRepeatFilter::new);
       case "ngram" -> createNgram(parameters, settings.getMaxNgramDiff());

@@ -17,7 +17,6 @@ import org.apache.lucene.analysis.ngram.EdgeNGramTokenizer;
 import org.apache.lucene.analysis.ngram.NGramTokenizer;
 import org.apache.lucene.analysis.path.PathHierarchyTokenizer;
 import org.apache.lucene.analysis.path.ReversePathHierarchyTokenizer;
-import org.apache.lucene.analysis.pattern.PatternTokenizer;
 import org.apache.lucene.analysis.standard.StandardTokenizer;
 import org.apache.lucene.analysis.th.ThaiTokenizer;
 import org.apache.lucene.analysis.util.CharTokenizer;
@@ -73,7 +72,7 @@ final class Tokenizers {
   static Supplier<Tokenizer> createPattern(JsonOptions parameters) {
     Pattern pattern = Patterns.compile(parameters.getString("pattern", "\\W+"), parameters);
     int group = parameters.getInt("group", -1, -1, pattern.matcher("").groupCount());
-    return () -> new PatternTokenizer(pattern, group);
+    return () -> new MeteredPatternTokenizer(pattern, group);
   }
 
   private static Supplier<Tokenizer> createNgram(JsonOptions parameters, int maxDifference) {

@@ -12,11 +12,13 @@ import org.apache.lucene.document.Field;
  */
 final class AnalyzedField extends Field {
   private final TextFieldType textType;
+  private final TermBudget budget;
   private final List<String> values = new ArrayList<>(1);
 
-  AnalyzedField(TextFieldType textType) {
+  AnalyzedField(TextFieldType textType, TermBudget budget) {
     super(textType.getName(), textType.getLuceneType());
     this.textType = textType;
+    this.budget = budget;
   }
 
   void addValue(String text) {
@@ -29,7 +31,7 @@ final class AnalyzedField extends Field {
         reusableStream instanceof IndexableTokenStream previous
             ? previous
             : new IndexableTokenStream();
-    stream.setValues(textType, values.iterator());
+    stream.setValues(textType, values.iterator(), budget);
     return stream;
   }
 }

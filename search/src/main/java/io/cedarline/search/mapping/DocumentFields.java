@@ -13,6 +13,14 @@ final class DocumentFields {
   private final List<IndexableField> fields = new ArrayList<>(32);
   private final Map<String, AnalyzedField> textFields = new HashMap<>();
 
+  private final TermBudget textBudget = new TermBudget();
+  private final TermBudget normalizedBudget = new TermBudget();
+
+  /** Returns the budget of keywords with a normalizer, which long text cannot use up. */
+  TermBudget getNormalizedBudget() {
+    return normalizedBudget;
+  }
+
   void add(FieldType type, IndexableField field) {
     fields.add(field);
     if (type.needsFieldNameTerm()) {
@@ -24,7 +32,7 @@ final class DocumentFields {
   void addText(TextFieldType type, String text) {
     AnalyzedField field = textFields.get(type.getName());
     if (field == null) {
-      field = new AnalyzedField(type);
+      field = new AnalyzedField(type, textBudget);
       textFields.put(type.getName(), field);
       add(type, field);
     }

@@ -4,9 +4,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.json.Json;
 import io.cedarline.common.text.Wildcards;
+import io.cedarline.search.analysis.MeteredText;
 import io.cedarline.search.parse.JsonOptions;
 import java.util.Map;
 import java.util.Set;
@@ -61,12 +63,25 @@ record DynamicTemplate(
     if (pattern == null) {
       return _ -> defaultResult;
     }
+    if (!isRegex) {
+      return text -> Wildcards.matches(pattern, text);
+    }
     try {
-      return isRegex
-          ? Pattern.compile(pattern).asMatchPredicate()
-          : text -> Wildcards.matches(pattern, text);
+      Pattern expression = Pattern.compile(pattern);
+      return text -> matchExpression(expression, text);
     } catch (PatternSyntaxException _) {
       throw parameters.createValueError(key, "a regular expression");
+    }
+  }
+
+  private static boolean matchExpression(Pattern expression, String text) {
+    try {
+      return expression.matcher(new MeteredText(text)).matches();
+    } catch (StackOverflowError _) {
+      throw new CedarlineException(
+          ErrorType.MAPPER_PARSING,
+          "the pattern of a dynamic template recurses too deeply on field [%.256s]"
+              .formatted(text));
     }
   }
 

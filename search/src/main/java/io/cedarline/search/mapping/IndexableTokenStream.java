@@ -21,8 +21,6 @@ import org.slf4j.LoggerFactory;
  * whose analyzer throws. The indexing thread owns an instance.
  */
 final class IndexableTokenStream extends TokenStream {
-  /** Bounds the memory that chained n-gram and shingle filters can take for one field. */
-  private static final int MAX_TOKEN_COUNT = 1 << 22;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(IndexableTokenStream.class);
 
@@ -38,22 +36,24 @@ final class IndexableTokenStream extends TokenStream {
   private @Nullable Source source;
   private long position;
   private long emittedPosition;
-  private int tokenCount;
+  private TermBudget budget = new TermBudget();
 
-  void setValues(TextFieldType newType, Iterator<String> newValues) {
+  void setValues(TextFieldType newType, Iterator<String> newValues, TermBudget newBudget) {
     type = newType;
     values = newValues;
     position = -1;
     emittedPosition = -1;
-    tokenCount = 0;
+    budget = newBudget;
   }
 
   @Override
   public boolean incrementToken() throws IOException {
     TextFieldType textType = Objects.requireNonNull(type);
-    while ((source != null || values.hasNext()) && tokenCount < MAX_TOKEN_COUNT) {
+    while ((source != null || values.hasNext()) && !budget.isExhausted()) {
       BytesRef bytes = readTerm(textType);
-      if (position > IndexWriter.MAX_POSITION) {
+      if (position > IndexWriter.MAX_POSITION
+          || (bytes != null
+              && !budget.tryAddTerm(Math.min(bytes.length, IndexWriter.MAX_TERM_LENGTH)))) {
         return false;
       }
       if (bytes != null && bytes.length <= IndexWriter.MAX_TERM_LENGTH) {
@@ -72,7 +72,7 @@ final class IndexableTokenStream extends TokenStream {
     try {
       Source current = source == null ? openNextValue(textType) : source;
       if (current.stream().incrementToken()) {
-        tokenCount++;
+
         position += current.increment().getPositionIncrement();
         return current.term().getBytesRef();
       }

@@ -86,18 +86,19 @@ public final class KeywordFieldType extends StringFieldType {
 
   @Override
   void validateValue(JsonNode value) {
+    // Normalizers run only when indexing, because validation must not delay the event loop.
+    String text = getScalarText(value);
     // One UTF-16 unit takes at most three bytes.
-    if (getScalarText(value).length() > IndexWriter.MAX_TERM_LENGTH / 3 || normalizer != null) {
-      BytesRef _ = createTerm(value);
+    if (text.length() > IndexWriter.MAX_TERM_LENGTH / 3 && producesTerm(text)) {
+      BytesRef _ = requireIndexable(new BytesRef(text));
     }
   }
 
-  private @Nullable BytesRef createTerm(JsonNode value) {
-    String text = getScalarText(value);
-    if (text.length() > ignoreAbove || !(isIndexed() || hasDocValues())) {
-      return null;
-    }
-    BytesRef term = normalize(text);
+  private boolean producesTerm(String text) {
+    return text.length() <= ignoreAbove && (isIndexed() || hasDocValues());
+  }
+
+  private BytesRef requireIndexable(BytesRef term) {
     if (term.length > IndexWriter.MAX_TERM_LENGTH) {
       throw createError(
           "immense term of %d bytes exceeds the limit of %d; set [ignore_above] to skip such values"
@@ -108,8 +109,12 @@ public final class KeywordFieldType extends StringFieldType {
 
   @Override
   void indexValue(JsonNode value, DocumentFields fields) {
-    BytesRef term = createTerm(value);
-    if (term == null) {
+    String text = getScalarText(value);
+    if (!producesTerm(text)) {
+      return;
+    }
+    BytesRef term = requireIndexable(normalize(text));
+    if (normalizer != null && !fields.getNormalizedBudget().tryAddTerm(term.length)) {
       return;
     }
     if (isIndexed()) {

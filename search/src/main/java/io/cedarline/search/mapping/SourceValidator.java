@@ -17,11 +17,18 @@ final class SourceValidator implements SourceWalker.Visitor {
   private static final ErrorType STRICT_DYNAMIC_MAPPING =
       new ErrorType(400, "strict_dynamic_mapping_exception");
 
+  /** Multi-fields and {@code copy_to} multiply a document's values, so its size is no bound. */
+  private static final int MAX_VALUE_COUNT = 250_000;
+
+  private static final int MAX_CHARACTER_COUNT = 32 << 20;
+
   private final DynamicRules rules;
   private final MappingParser parser;
   private final Supplier<MappingNormalizer> normalizerFactory;
   private final Map<String, MappingNode> addedFields = new HashMap<>();
   private @Nullable MappingNormalizer extendedMappings;
+  private int valueCount;
+  private long characterCount;
 
   SourceValidator(
       DynamicRules rules, MappingParser parser, Supplier<MappingNormalizer> normalizerFactory) {
@@ -32,6 +39,13 @@ final class SourceValidator implements SourceWalker.Visitor {
 
   @Override
   public void visitValue(FieldType type, JsonNode value) {
+    characterCount += value.isTextual() ? value.textValue().length() : 0;
+    if (++valueCount > MAX_VALUE_COUNT || characterCount > MAX_CHARACTER_COUNT) {
+      throw new CedarlineException(
+          ErrorType.MAPPER_PARSING,
+          "the document gives its fields, multi-fields and [copy_to] targets more than %d values or %d characters"
+              .formatted(MAX_VALUE_COUNT, MAX_CHARACTER_COUNT));
+    }
     try {
       type.validateValue(value);
     } catch (CedarlineException e) {

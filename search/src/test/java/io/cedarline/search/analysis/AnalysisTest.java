@@ -40,6 +40,9 @@ class AnalysisTest {
           'analyzer': 'stop'       | The red car          | red,car
           'analyzer': 'english'    | The running shoes    | run,shoe
           'analyzer': 'german'     | die Häuser           | haus
+          'analyzer': 'pattern'    | ,A-b,,c              | a,b,c
+          'tokenizer': {'type': 'pattern', 'pattern': '<(.*?)>', 'group': 1} | <a> x <> <b> | a,b
+          'filter': [{'type': 'pattern_replace', 'pattern': 'a', 'all': false}] | banana | bnana
           'analyzer': 'cjk'        | 東京都               | 東京,京都
           'field': 'title'         | <b>BIKE</b> & lights | bicycl,and,light
           'field': 'brand'         | Citroën DS           | citroen ds
@@ -77,6 +80,28 @@ class AnalysisTest {
           """)
   void namesTheInvalidComponent(String section, String expectedText) {
     assertThatThrownBy(() -> createSchema("{'analysis': {" + section + "}}", "{}"))
+        .isInstanceOf(CedarlineException.class)
+        .hasMessageContaining(expectedText);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          'tokenizer': {'type': 'pattern', 'pattern': '(.*a){20}b'}               | backtracks
+          'filter': [{'type': 'pattern_replace', 'pattern': '(.*a){20}b'}]        | backtracks
+          'char_filter': [{'type': 'pattern_replace', 'pattern': '(.*a){20}b'}]   | backtracks
+          'filter': [{R}, {R}, {R}, {R}, {R}, {R}, {R}, {R}, {R}]                 | exceeds
+          'char_filter': [{R}, {R}, {R}, {R}, {R}, {R}, {R}, {R}, {R}]            | exceeds
+          """)
+  void endsPatternWithUnboundedWorkOrOutput(String selector, String expectedText) {
+    String expansion =
+        "{'type': 'pattern_replace', 'pattern': '.+', 'replacement': '$0$0$0$0$0$0$0$0$0$0'}";
+    String body = "{" + selector.replace("{R}", expansion) + ", 'text': '" + "a".repeat(60) + "'}";
+
+    assertThatThrownBy(() -> AnalyzeRequest.execute(parseJson(body), null))
         .isInstanceOf(CedarlineException.class)
         .hasMessageContaining(expectedText);
   }

@@ -3,6 +3,7 @@ package io.cedarline.search.mapping;
 import static io.cedarline.search.mapping.TestSchemas.createSchema;
 import static io.cedarline.search.mapping.TestSchemas.parseJson;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -119,6 +120,32 @@ class IndexingTest {
     assertThat(countMatches(new PhraseQuery("a", "a", "b"))).isOne();
     assertThat(countMatches(new PhraseQuery(99, "a", "b", "c"))).isZero();
     assertThat(countMatches(new PhraseQuery(100, "a", "b", "c"))).isOne();
+  }
+
+  @Test
+  void backtrackingPatternsEndInValidationAndIndexing() throws IOException {
+    IndexSchema schema =
+        createSchema(
+            """
+            {'analysis': {'filter': {'f': {'type': 'pattern_replace', 'pattern': '(.*a){20}b'}},
+                          'analyzer': {'slow': {'tokenizer': 'keyword', 'filter': ['f']}},
+                          'normalizer': {'slow': {'filter': ['f']}}}}
+            """,
+            """
+            {'dynamic_templates': [{'t': {'match_pattern': 'regex', 'match': '(.*a){20}b', 'mapping': {}}}],
+             'properties': {'a': {'type': 'keyword', 'normalizer': 'slow',
+                                  'fields': {'text': {'type': 'text', 'analyzer': 'slow'}}}}}
+            """);
+    String text = "a".repeat(60);
+    ObjectNode source = (ObjectNode) parseValue("{'a': ['" + text + "', 'x']}");
+
+    assertThat(schema.validate(source)).isEmpty();
+    writer.addDocument(schema.createLuceneFields(source));
+
+    assertThat(countMatches(new PhraseQuery("a", "x"))).isOne();
+    assertThat(countMatches(new PhraseQuery("a.text", "x"))).isOne();
+    assertThatThrownBy(() -> schema.validate(source.put(text, 1)))
+        .hasMessageContaining("backtracks");
   }
 
   @ParameterizedTest

@@ -6,6 +6,7 @@ import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.index.Limits;
 import io.cedarline.common.json.Json;
+import io.cedarline.common.runtime.MemoryReservation;
 import io.cedarline.search.fetch.SourceFilter;
 import io.cedarline.search.parse.JsonOptions;
 import java.util.ArrayList;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * told apart. One thread owns an instance.
  */
 final class BulkParser {
+  private static final int ITEM_BYTES = 512;
+  private static final int ITEMS_PER_RESERVATION = 16;
+
   /** One item of the request. */
   sealed interface Item {
     WriteAction.Type type();
@@ -43,13 +47,19 @@ final class BulkParser {
     this.defaultFilter = defaultFilter;
   }
 
-  List<Item> parseItems() {
+  /**
+   * {@code memory} counts the heap of the items, which can be many times the size of their lines.
+   */
+  List<Item> parseItems(MemoryReservation memory) {
     List<Item> items = new ArrayList<>();
     for (byte[] line = readLine(); line != null; line = readLine()) {
       if (items.size() == Limits.MAX_BULK_ITEMS) {
         throw new CedarlineException(
             ErrorType.CONTENT_TOO_LONG,
             "a bulk request may have at most " + Limits.MAX_BULK_ITEMS + " items");
+      }
+      if (items.size() % ITEMS_PER_RESERVATION == 0) {
+        memory.reserve((long) ITEMS_PER_RESERVATION * ITEM_BYTES);
       }
       items.add(parseItem(line));
     }
@@ -88,7 +98,7 @@ final class BulkParser {
 
   private Item parseItem(byte[] actionLine) {
     String subject = "action line [" + lineNumber + "]";
-    ObjectNode action = Json.parseObject(actionLine, ErrorType.ILLEGAL_ARGUMENT, subject);
+    ObjectNode action = Json.parseRequestObject(actionLine, ErrorType.ILLEGAL_ARGUMENT, subject);
     WriteAction.Type type = findType(action, subject);
     JsonNode metadata = action.path(type.apiName);
     byte[] source = type == WriteAction.Type.DELETE ? new byte[0] : readLine();

@@ -47,7 +47,7 @@ public final class BulkRoutes {
         DocumentParameters.parseSourceFilter(request.getParameters(), SourceFilter.NONE);
     List<BulkParser.Item> items =
         new BulkParser(request.requireBody(), request.findPathParameter("index"), filter)
-            .parseItems();
+            .parseItems(request::reserveForBody);
     List<WriteItem> writes = new ArrayList<>(items.size());
     for (BulkParser.Item item : items) {
       if (item instanceof BulkParser.Valid valid) {

@@ -105,7 +105,10 @@ public final class GetRoutes {
       RestRequest request, List<GetItem> items, Function<List<GetResult>, RestResponse> renderer) {
     request.getParameters().getBoolean("realtime", true);
     return documents
-        .getDocuments(items, DocumentParameters.parseTimeout(request.getParameters()))
+        .getDocuments(
+            items,
+            DocumentParameters.parseTimeout(request.getParameters()),
+            request.openReadReservation())
         .thenApplyAsync(renderer, request.getExecutor());
   }
 

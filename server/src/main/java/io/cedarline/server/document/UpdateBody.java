@@ -31,7 +31,7 @@ record UpdateBody(
     byte[] partialSource = null;
     byte[] upsertSource = null;
     ObjectNode otherFields = Json.MAPPER.createObjectNode();
-    try (JsonParser parser = Json.MAPPER.createParser(body)) {
+    try (JsonParser parser = Json.REQUEST_MAPPER.createParser(body)) {
       if (parser.nextToken() != JsonToken.START_OBJECT) {
         throw new CedarlineException(INVALID, "the body of an update must be a JSON object");
       }

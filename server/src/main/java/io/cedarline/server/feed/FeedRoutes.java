@@ -7,6 +7,9 @@ import static io.cedarline.http.Method.PUT;
 
 import io.cedarline.cluster.feed.ConsumerSpec;
 import io.cedarline.cluster.feed.FeedService;
+import io.cedarline.common.index.Limits;
+import io.cedarline.common.json.RawJsonWriter;
+import io.cedarline.feed.pull.PullResult;
 import io.cedarline.http.Method;
 import io.cedarline.http.RestRequest;
 import io.cedarline.http.RestResponse;
@@ -57,9 +60,15 @@ public final class FeedRoutes {
 
   private CompletableFuture<RestResponse> readEvents(RestRequest request) {
     return feed.readEvents(getName(request), FeedRequestParser.parseRead(request.parseJsonBody()))
-        .thenApplyAsync(
-            result -> RestResponse.ofJsonBytes(200, FeedResponses.renderPage(result)),
-            request.getExecutor());
+        .thenApplyAsync(result -> renderPage(request, result), request.getExecutor());
+  }
+
+  /** A read can be repeated, so its page is dropped if unsent responses have filled the memory. */
+  private static RestResponse renderPage(RestRequest request, PullResult result) {
+    int byteCount = RawJsonWriter.measureArray(result.events());
+    // A page never gets a 413, which would block its consumer for ever.
+    request.openReadReservation().reserve(Math.min(byteCount, Limits.MAX_DOCUMENT_BYTES));
+    return RestResponse.ofJsonBytes(200, FeedResponses.renderPage(result));
   }
 
   private CompletableFuture<RestResponse> createConsumer(RestRequest request) {

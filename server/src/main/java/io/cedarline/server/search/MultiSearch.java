@@ -3,16 +3,15 @@ package io.cedarline.server.search;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cedarline.cluster.search.SearchResponse;
-import io.cedarline.common.error.CedarlineException;
-import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.runtime.Clock;
+import io.cedarline.common.runtime.MemoryReservation;
 import io.cedarline.http.ErrorResponses;
+import io.cedarline.http.ReadReservation;
 import io.cedarline.http.RestRequest;
 import io.cedarline.http.RestResponse;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.Function;
 
 /**
@@ -21,18 +20,18 @@ import java.util.function.Function;
  */
 final class MultiSearch {
   private static final int MAX_CONCURRENCY = 16;
-  private static final long MAX_RESPONSE_BYTES = 128 << 20;
 
   /** Runs one search and renders its response. */
   @FunctionalInterface
   interface SearchRunner {
     CompletableFuture<RestResponse> runSearch(
-        SearchCall call, Function<SearchResponse, RestResponse> renderer);
+        SearchCall call, MemoryReservation memory, Function<SearchResponse, RestResponse> renderer);
   }
 
   private final Clock clock;
   private final SearchRunner runner;
-  private final Executor executor;
+  private final RestRequest request;
+  private final MemoryReservation responseMemory;
   private final ResponseFormat format;
   private final int concurrency;
   private final List<SearchCall> calls;
@@ -41,12 +40,12 @@ final class MultiSearch {
   private final CompletableFuture<RestResponse> result = new CompletableFuture<>();
   private int startedCount;
   private int finishedCount;
-  private long responseByteCount;
 
   MultiSearch(RestRequest request, Clock clock, SearchRunner runner) {
     this.clock = clock;
     this.runner = runner;
-    executor = request.getExecutor();
+    this.request = request;
+    responseMemory = request.openReadReservation();
     format = ResponseFormat.parse(request.getParameters());
     int requested =
         request
@@ -67,10 +66,16 @@ final class MultiSearch {
 
   private void startNextSearch() {
     int index = startedCount++;
+    ReadReservation memory = request.openReadReservation();
     CompletableFuture.completedFuture(calls.get(index))
-        .thenCompose(call -> runner.runSearch(call, response -> renderItem(call, response)))
+        .thenCompose(call -> runner.runSearch(call, memory, response -> renderItem(call, response)))
         .exceptionally(ErrorResponses::createResponse)
-        .thenAcceptAsync(response -> finishSearch(index, response), executor)
+        .thenAcceptAsync(
+            response -> {
+              memory.release();
+              finishSearch(index, response);
+            },
+            request.getExecutor())
         .exceptionally(
             failure -> {
               result.completeExceptionally(failure);
@@ -90,12 +95,7 @@ final class MultiSearch {
   }
 
   private void finishSearch(int index, RestResponse response) {
-    responseByteCount += response.body().length;
-    if (responseByteCount > MAX_RESPONSE_BYTES) {
-      throw new CedarlineException(
-          ErrorType.ILLEGAL_ARGUMENT,
-          "the responses of [_msearch] exceed " + MAX_RESPONSE_BYTES + " bytes");
-    }
+    responseMemory.reserve(response.body().length);
     responses[index] = response;
     if (++finishedCount == calls.size()) {
       result.complete(renderResponse());

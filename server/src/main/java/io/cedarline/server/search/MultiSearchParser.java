@@ -65,7 +65,8 @@ final class MultiSearchParser {
     String line = lines.get(index);
     return line.isBlank()
         ? Json.MAPPER.createObjectNode()
-        : Json.parseObject(line.getBytes(UTF_8), ErrorType.PARSING, "line [" + (index + 1) + "]");
+        : Json.parseRequestObject(
+            line.getBytes(UTF_8), ErrorType.PARSING, "line [" + (index + 1) + "]");
   }
 
   private static SearchCall createCall(

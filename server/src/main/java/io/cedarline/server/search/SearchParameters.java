@@ -14,6 +14,9 @@ import java.util.stream.Stream;
 
 /** The URL parameters of searches. Those that a body can also hold override the body's. */
 final class SearchParameters {
+  /** A search keeps its parsed query while it waits. */
+  private static final int PARSED_BYTES_PER_BODY_BYTE = 4;
+
   private static final List<String> VALUES = List.of("from", "size", "timeout", "min_score");
   private static final List<String> FLAGS =
       List.of("track_total_hits", "track_scores", "version", "seq_no_primary_term");
@@ -42,6 +45,7 @@ final class SearchParameters {
           ErrorType.CONTENT_TOO_LONG,
           "the body of a search may have at most " + SearchRequest.MAX_BODY_BYTES + " bytes");
     }
+    request.reserveForBody((long) PARSED_BYTES_PER_BODY_BYTE * request.getBody().length);
   }
 
   static ObjectNode parseBody(RestRequest request) {

@@ -8,6 +8,7 @@ import io.cedarline.cluster.search.SearchResponse;
 import io.cedarline.cluster.search.SearchService;
 import io.cedarline.common.json.Json;
 import io.cedarline.common.runtime.Clock;
+import io.cedarline.common.runtime.MemoryReservation;
 import io.cedarline.http.RestRequest;
 import io.cedarline.http.RestResponse;
 import io.cedarline.http.Route;
@@ -63,6 +64,7 @@ public final class SearchRoutes {
             IndexSelection.parse(request),
             search,
             SearchParameters.parseOptions(request.getParameters())),
+        request.openReadReservation(),
         response ->
             RestResponse.generateJson(
                 200,
@@ -86,19 +88,24 @@ public final class SearchRoutes {
             IndexSelection.parse(request),
             SearchRequest.parse(body, clock.getEpochMillis()),
             SearchParameters.parseOptions(request.getParameters())),
+        request.openReadReservation(),
         response -> RestResponse.generateJson(200, json -> SearchJson.writeCount(json, response)));
   }
 
   private CompletableFuture<RestResponse> handleMultiSearch(RestRequest request) {
-    return new MultiSearch(request, clock, (call, renderer) -> execute(request, call, renderer))
+    return new MultiSearch(
+            request, clock, (call, memory, renderer) -> execute(request, call, memory, renderer))
         .start();
   }
 
   /** Reducing aggregations can take long, so it stays off the threads that serve connections. */
   private CompletableFuture<RestResponse> execute(
-      RestRequest request, SearchCall call, Function<SearchResponse, RestResponse> renderer) {
+      RestRequest request,
+      SearchCall call,
+      MemoryReservation memory,
+      Function<SearchResponse, RestResponse> renderer) {
     CompletableFuture<SearchResponse> result =
-        searches.search(call.indices()::resolve, call.request(), call.options());
+        searches.search(call.indices()::resolve, call.request(), call.options(), memory);
     return call.request().aggregations() == null
         ? result.thenApplyAsync(renderer, request.getExecutor())
         : result.thenCompose(response -> searches.finishSearch(() -> renderer.apply(response)));

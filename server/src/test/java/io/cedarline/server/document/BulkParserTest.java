@@ -29,7 +29,7 @@ class BulkParserTest {
       """;
 
   private static List<BulkParser.Item> parseItems(byte[] body) {
-    return new BulkParser(body, "items", SourceFilter.NONE).parseItems();
+    return new BulkParser(body, "items", SourceFilter.NONE).parseItems(_ -> {});
   }
 
   @Test

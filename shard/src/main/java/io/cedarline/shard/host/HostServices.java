@@ -3,6 +3,7 @@ package io.cedarline.shard.host;
 import io.cedarline.common.runtime.NodeRuntime;
 import io.cedarline.common.transport.Transport;
 import io.cedarline.shard.MappingRegistry;
+import io.cedarline.shard.ShardBudget;
 import io.cedarline.shard.ShardListener;
 import io.cedarline.shard.ShardOptions;
 import io.cedarline.shard.view.IndexCatalog;
@@ -19,4 +20,6 @@ record HostServices(
     MappingRegistry mappingRegistry,
     IndexCatalog catalog,
     ViewRegistry viewRegistry,
+    ShardBudget writeBudget,
+    ShardBudget getBudget,
     List<ShardListener> listeners) {}

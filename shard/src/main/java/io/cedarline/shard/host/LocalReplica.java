@@ -2,16 +2,14 @@ package io.cedarline.shard.host;
 
 import io.cedarline.common.codec.CorruptDataException;
 import io.cedarline.common.error.CedarlineException;
-import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.ShardId;
-import io.cedarline.common.index.Limits;
 import io.cedarline.common.runtime.Futures;
 import io.cedarline.common.runtime.WorkerPool;
 import io.cedarline.replication.LogUnavailableException;
 import io.cedarline.replication.NotLeaderException;
 import io.cedarline.replication.ReplicatedGroup;
 import io.cedarline.replication.StateMachine;
-import io.cedarline.shard.Document;
+import io.cedarline.shard.DocumentRead;
 import io.cedarline.shard.ShardReplica;
 import io.cedarline.shard.ShardStatus;
 import io.cedarline.shard.ShardUnavailableException;
@@ -31,7 +29,6 @@ import io.cedarline.shard.write.ClientRequest;
 import io.cedarline.shard.write.CommandEvaluator;
 import io.cedarline.shard.write.Leadership;
 import io.cedarline.storage.document.StoreSnapshot;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -102,21 +99,24 @@ final class LocalReplica implements ShardReplica, ShardStateMachine.Observer {
   @Override
   public CompletableFuture<List<WriteOutcome>> write(List<ClientMutation> mutations) {
     ClientRequest request = new ClientRequest(getShardId(), mutations);
-    return callOnLoop(
-        () -> {
-          Leadership leadership = requireLeadership();
-          if (leadership.log().getPendingState().generations().active() == null) {
-            throw new ShardUnavailableException(
-                "shard [" + getShardId() + "] has no index definition yet", false);
-          }
-          updateWriteBlock();
-          String blockReason = writeBlockReason;
-          if (blockReason != null) {
-            throw new CedarlineException(StatusReports.DISK_FULL, blockReason);
-          }
-          leadership.queue().submit(request);
-          return request.getResult();
-        });
+    return services
+        .writeBudget()
+        .admit(getShardId(), request.getByteCount(), () -> callOnLoop(() -> submitWrite(request)));
+  }
+
+  private CompletableFuture<List<WriteOutcome>> submitWrite(ClientRequest request) {
+    Leadership leadership = requireLeadership();
+    if (leadership.log().getPendingState().generations().active() == null) {
+      throw new ShardUnavailableException(
+          "shard [" + getShardId() + "] has no index definition yet", false);
+    }
+    updateWriteBlock();
+    String blockReason = writeBlockReason;
+    if (blockReason != null) {
+      throw new CedarlineException(StatusReports.DISK_FULL, blockReason);
+    }
+    leadership.queue().submit(request);
+    return request.getResult();
   }
 
   /**
@@ -160,30 +160,24 @@ final class LocalReplica implements ShardReplica, ShardStateMachine.Observer {
   }
 
   @Override
-  public CompletableFuture<List<Optional<Document>>> getDocuments(List<String> documentIds) {
-    return callAtReadIndex(
+  public CompletableFuture<List<DocumentRead>> getDocuments(
+      List<String> documentIds, long maxBytes) {
+    Supplier<CompletableFuture<List<DocumentRead>>> read =
         () -> {
           StoreSnapshot snapshot = context.store().openSnapshot();
-          return callOnReadThread(() -> readDocuments(snapshot, documentIds));
-        });
+          return callOnReadThread(() -> readDocuments(snapshot, documentIds, maxBytes));
+        };
+    return services.getBudget().admit(getShardId(), maxBytes, () -> callAtReadIndex(read));
   }
 
-  private List<Optional<Document>> readDocuments(StoreSnapshot snapshot, List<String> documentIds) {
+  private List<DocumentRead> readDocuments(
+      StoreSnapshot snapshot, List<String> documentIds, long maxBytes) {
     try (snapshot) {
-      List<Optional<Document>> documents = new ArrayList<>(documentIds.size());
-      long byteCount = 0;
-      for (String id : documentIds) {
-        Optional<Document> document =
-            StoredValue.findDocument(snapshot, TableKey.ofDocument(getShardId().indexUuid(), id));
-        byteCount += document.map(found -> found.source().length).orElse(0);
-        if (byteCount > Limits.MAX_REQUEST_BYTES) {
-          throw new CedarlineException(
-              ErrorType.CONTENT_TOO_LONG,
-              "the requested documents exceed " + Limits.MAX_REQUEST_BYTES + " bytes");
-        }
-        documents.add(document);
-      }
-      return documents;
+      return DocumentRead.readAll(
+          documentIds,
+          id ->
+              StoredValue.findDocument(snapshot, TableKey.ofDocument(getShardId().indexUuid(), id)),
+          maxBytes);
     }
   }
 

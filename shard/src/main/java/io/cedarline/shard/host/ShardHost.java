@@ -15,6 +15,7 @@ import io.cedarline.replication.StateMachineFactory;
 import io.cedarline.search.index.SearchIndexStore;
 import io.cedarline.shard.LocalShards;
 import io.cedarline.shard.MappingRegistry;
+import io.cedarline.shard.ShardBudget;
 import io.cedarline.shard.ShardListener;
 import io.cedarline.shard.ShardOptions;
 import io.cedarline.shard.ShardReplica;
@@ -49,6 +50,9 @@ public final class ShardHost implements LocalShards, StateMachineFactory {
       new ConcurrentSkipListMap<>();
   private final List<ShardListener> listeners = new CopyOnWriteArrayList<>();
 
+  /**
+   * {@code maxRequestBytes} bounds the writes, and separately the gets, that wait in all replicas.
+   */
   public ShardHost(
       NodeRuntime runtime,
       Transport transport,
@@ -56,7 +60,8 @@ public final class ShardHost implements LocalShards, StateMachineFactory {
       DocumentStore store,
       SearchIndexStore searchIndexStore,
       MappingRegistry mappingRegistry,
-      ShardOptions options) {
+      ShardOptions options,
+      long maxRequestBytes) {
     this.disk = disk;
     stateStore = new StateStore(store);
     services =
@@ -68,6 +73,8 @@ public final class ShardHost implements LocalShards, StateMachineFactory {
             mappingRegistry,
             new IndexCatalog(searchIndexStore),
             new ViewRegistry(runtime.getClock()),
+            new ShardBudget("writes", maxRequestBytes),
+            new ShardBudget("gets", maxRequestBytes),
             listeners);
     transport.register(
         RepairProtocol.INSPECT,

@@ -9,6 +9,7 @@ import io.cedarline.shard.command.ShardCommand;
 import io.cedarline.shard.housekeeping.AgeLogger;
 import io.cedarline.shard.housekeeping.CopyLogger;
 import io.cedarline.shard.housekeeping.Expirer;
+import io.cedarline.shard.housekeeping.LogScrubber;
 import io.cedarline.shard.housekeeping.RolloverValidator;
 import io.cedarline.shard.housekeeping.Sweeper;
 import io.cedarline.shard.housekeeping.Trimmer;
@@ -80,6 +81,7 @@ final class ShardStateMachine implements StateMachine {
   void start() {
     views.start();
     Sweeper.startAll(context, scope);
+    LogScrubber.start(context, scope);
     scope.start(this::trimLog);
   }
 

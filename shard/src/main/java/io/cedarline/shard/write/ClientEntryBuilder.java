@@ -45,6 +45,9 @@ final class ClientEntryBuilder {
 
   private static final int MAX_MUTATIONS_PER_DOCUMENT = 10_000;
 
+  /** Bounds the sources that the updates of one request return from one shard. */
+  private static final int MAX_RETURNED_SOURCE_BYTES = 8 << 20;
+
   private static final int MAX_REASON_LENGTH = 2_000;
 
   private record Answer(RequestKey request, WriteOutcome outcome) {}
@@ -56,7 +59,11 @@ final class ClientEntryBuilder {
   private final WriteOutcome.@Nullable Refused newFieldRefusal;
   private final List<LogRecord> records = new ArrayList<>();
   private long nextSequence;
+
+  /** The bytes that evaluation has parsed or logged, as a measure of its time. */
   private long byteCount;
+
+  private long returnedSourceBytes;
   private int mutationCount;
 
   /** The latest value of the document whose mutations are being evaluated. */
@@ -64,9 +71,14 @@ final class ClientEntryBuilder {
 
   /**
    * Answers a document that needs a new field with {@code newFieldRefusal}, unless that is null.
+   * The earlier entries of the request return {@code returnedSourceBytes}.
    */
   ClientEntryBuilder(
-      LeaderLog log, long nowMillis, WriteOutcome.@Nullable Refused newFieldRefusal) {
+      LeaderLog log,
+      long nowMillis,
+      WriteOutcome.@Nullable Refused newFieldRefusal,
+      long returnedSourceBytes) {
+    this.returnedSourceBytes = returnedSourceBytes;
     this.log = log;
     this.state = log.getPendingState();
     this.nowMillis = nowMillis;
@@ -76,11 +88,19 @@ final class ClientEntryBuilder {
   }
 
   boolean isFull() {
-    return byteCount >= TARGET_BYTE_COUNT || mutationCount >= TARGET_MUTATION_COUNT;
+    return getByteCount() >= TARGET_BYTE_COUNT || mutationCount >= TARGET_MUTATION_COUNT;
   }
 
   int getMutationCount() {
     return mutationCount;
+  }
+
+  long getByteCount() {
+    return byteCount + validator.getParsedMappingBytes();
+  }
+
+  long getReturnedSourceBytes() {
+    return returnedSourceBytes;
   }
 
   List<LogRecord> getRecords() {
@@ -95,6 +115,7 @@ final class ClientEntryBuilder {
   /** Evaluates all {@code mutations} of one document, in order. Call it once per document. */
   List<WriteOutcome> addDocument(TableKey documentKey, List<ClientMutation> mutations) {
     currentValue = log.readValue(documentKey);
+    byteCount += getCurrentSourceLength();
     long byteLimit = byteCount + MAX_BYTES_PER_DOCUMENT;
     Map<TableKey, Answer> answers = new HashMap<>();
     List<WriteOutcome> outcomes = new ArrayList<>(mutations.size());
@@ -104,15 +125,37 @@ final class ClientEntryBuilder {
           && (byteCount > byteLimit || outcomes.size() >= MAX_MUTATIONS_PER_DOCUMENT)) {
         refusal = refuseExcessItems(mutation);
       }
+      if (refusal == null && returnedSourceBytes > MAX_RETURNED_SOURCE_BYTES) {
+        refusal =
+            new WriteOutcome.Refused(
+                ErrorType.CONTENT_TOO_LONG,
+                "the [_source] of earlier updates in this request exceeds %d bytes on one shard"
+                    .formatted(MAX_RETURNED_SOURCE_BYTES));
+      }
       WriteOutcome outcome = refusal != null ? refusal : answer(documentKey, mutation, answers);
       if (outcome.equals(newFieldRefusal)) {
         // A retry would apply this item after the later ones, so those are refused too.
         refusal = newFieldRefusal;
       }
+      returnedSourceBytes += getSourceLength(outcome);
       outcomes.add(outcome);
     }
     mutationCount += mutations.size();
     return outcomes;
+  }
+
+  private int getCurrentSourceLength() {
+    return currentValue instanceof StoredValue.Live live ? live.document().source().length : 0;
+  }
+
+  private static int getSourceLength(WriteOutcome outcome) {
+    byte[] source =
+        switch (outcome) {
+          case WriteOutcome.Saved saved -> saved.source();
+          case WriteOutcome.Noop noop -> noop.source();
+          default -> null;
+        };
+    return source == null ? 0 : source.length;
   }
 
   private static WriteOutcome.Refused refuseExcessItems(ClientMutation mutation) {
@@ -143,15 +186,16 @@ final class ClientEntryBuilder {
       return refusal.get();
     }
     WriteOutcome outcome = evaluate(mutation, request);
+    if (!(outcome instanceof WriteOutcome.Saved)) {
+      byteCount += (long) mutation.operation().getBodyByteCount() + getCurrentSourceLength();
+    }
     if (outcome instanceof WriteOutcome.Refused) {
       return outcome;
     }
     if (!(outcome instanceof WriteOutcome.Saved)) {
       records.add(new LogRecord.KeyOutcome(mutation.documentId(), request, outcome));
     }
-    if (outcome instanceof WriteOutcome.Noop noop && noop.source() != null) {
-      byteCount += noop.source().length;
-    }
+
     answers.put(outcomeKey, new Answer(request, outcome));
     return outcome;
   }

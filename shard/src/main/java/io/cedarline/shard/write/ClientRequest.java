@@ -25,6 +25,7 @@ public final class ClientRequest {
   private final long byteCount;
   private final CompletableFuture<List<WriteOutcome>> result = new CompletableFuture<>();
   private int loggedDocumentCount;
+  private long returnedSourceBytes;
   private int evaluatedDocumentCount;
   private WriteOutcome.@Nullable Refused newFieldRefusal;
 
@@ -50,13 +51,14 @@ public final class ClientRequest {
     return result;
   }
 
-  long getByteCount() {
+  public long getByteCount() {
     return byteCount;
   }
 
   /** Evaluates the next documents that are not logged yet, until an entry is full. */
   ClientEntryBuilder evaluateNextEntry(LeaderLog log, long nowMillis) {
-    ClientEntryBuilder builder = new ClientEntryBuilder(log, nowMillis, newFieldRefusal);
+    ClientEntryBuilder builder =
+        new ClientEntryBuilder(log, nowMillis, newFieldRefusal, returnedSourceBytes);
     evaluatedDocumentCount = loggedDocumentCount;
     while (evaluatedDocumentCount < documents.size() && !builder.isFull()) {
       DocumentItems items = documents.get(evaluatedDocumentCount++);
@@ -69,7 +71,8 @@ public final class ClientRequest {
   }
 
   /** Records that the last evaluated entry was appended, and answers once the final one applies. */
-  void markLogged(CompletableFuture<Long> applied) {
+  void markLogged(ClientEntryBuilder entry, CompletableFuture<Long> applied) {
+    returnedSourceBytes = entry.getReturnedSourceBytes();
     loggedDocumentCount = evaluatedDocumentCount;
     if (isFullyLogged()) {
       applied.whenComplete(

@@ -25,6 +25,10 @@ public final class DocumentSources {
     if (source.length > Limits.MAX_DOCUMENT_BYTES) {
       throw createTooLong(source.length);
     }
+    if (source.length > Limits.MAX_JSON_TOKENS) {
+      // Two parts within the token limit can exceed it together, and could then not be read again.
+      ObjectNode _ = parse(source);
+    }
     return source;
   }
 

@@ -14,6 +14,7 @@ import java.util.Optional;
 public final class DocumentValidator {
   private final List<IndexDefinition> definitions;
   private List<IndexSchema> schemas;
+  private long parsedMappingBytes;
 
   public DocumentValidator(List<IndexDefinition> definitions) {
     this.definitions = definitions;
@@ -31,12 +32,18 @@ public final class DocumentValidator {
     for (int i = 0; i < schemas.size(); i++) {
       IndexSchema schema = schemas.get(i);
       Optional<String> mappings = schema.validate(document);
+      parsedMappingBytes += mappings.map(String::length).orElse(0);
       extended.add(
           mappings.isEmpty()
               ? schema
               : IndexSchema.of(definitions.get(i).withMappings(mappings.get())));
     }
     schemas = extended;
+  }
+
+  /** Returns how much work new fields have caused: each makes the mappings be parsed again. */
+  long getParsedMappingBytes() {
+    return parsedMappingBytes;
   }
 
   /** Returns the next version of a definition that needs new fields, if there is one. */

@@ -26,13 +26,15 @@ import java.util.function.Supplier;
  * latest.
  */
 public final class WriteQueue {
-  private static final long MAX_QUEUED_BYTES = 32 << 20;
+
   private static final Duration MAX_QUEUE_DELAY = Duration.ofSeconds(3);
   private static final long MAX_PENDING_BYTES = 4 << 20;
   private static final Duration BACKPRESSURE_DELAY = Duration.ofMillis(2);
 
-  /** Other tasks of the event loop, such as heartbeats, run after this many records. */
+  /** Other tasks of the event loop, such as heartbeats, run after this many records or bytes. */
   private static final int RECORDS_PER_TURN = 128;
+
+  private static final int BYTES_PER_TURN = 512 << 10;
 
   private sealed interface Item {
     long admittedNanos();
@@ -54,7 +56,7 @@ public final class WriteQueue {
   /** Requests that wait for new dynamic fields. They do not delay the others. */
   private final List<ClientItem> awaitingFields = new ArrayList<>();
 
-  private long queuedByteCount;
+  private long turnByteCount;
   private boolean drainScheduled;
 
   public WriteQueue(
@@ -70,20 +72,16 @@ public final class WriteQueue {
     this.indexingLags = indexingLags;
   }
 
-  /** Queues {@code request}, or throws a 429 if the backlog is too large or too old. */
+  /** Queues {@code request}, or throws a 429 if the backlog is too old. */
   public void submit(ClientRequest request) {
     long now = context.getNanoTime();
-    boolean tooLarge =
-        queuedByteCount > 0 && queuedByteCount + request.getByteCount() > MAX_QUEUED_BYTES;
-    boolean tooOld =
-        !items.isEmpty() && now - items.getFirst().admittedNanos() > MAX_QUEUE_DELAY.toNanos();
-    if (tooLarge || tooOld) {
+    if (!items.isEmpty() && now - items.getFirst().admittedNanos() > MAX_QUEUE_DELAY.toNanos()) {
       throw new CedarlineException(
           ErrorType.REJECTED,
-          "the write queue of shard [%s] is full: %d requests of %d bytes wait"
-              .formatted(context.getShardId(), items.size(), queuedByteCount));
+          "the write queue of shard [%s] is full: %d requests wait, the first for over %d s"
+              .formatted(context.getShardId(), items.size(), MAX_QUEUE_DELAY.toSeconds()));
     }
-    queuedByteCount += request.getByteCount();
+
     items.add(new ClientItem(request, now));
     scheduleDrain();
   }
@@ -108,14 +106,16 @@ public final class WriteQueue {
 
   private void drain() {
     int recordCount = 0;
+    turnByteCount = 0;
     while (!items.isEmpty()) {
       if (!log.canAppend()
           || log.getPendingByteCount() > MAX_PENDING_BYTES
+          || context.group().isLogOverloaded()
           || indexingLags.getAsBoolean()) {
         scope.schedule(BACKPRESSURE_DELAY, this::drain);
         return;
       }
-      if (recordCount >= RECORDS_PER_TURN) {
+      if (recordCount >= RECORDS_PER_TURN || turnByteCount >= BYTES_PER_TURN) {
         scope.execute(this::drain);
         return;
       }
@@ -143,12 +143,12 @@ public final class WriteQueue {
       items.removeFirst();
       awaitFields(item, extended.get());
     } else {
-      request.markLogged(log.append(builder.getRecords()));
+      request.markLogged(builder, log.append(builder.getRecords()));
       if (request.isFullyLogged()) {
         items.removeFirst();
-        queuedByteCount -= request.getByteCount();
       }
     }
+    turnByteCount += builder.getByteCount();
     return builder.getMutationCount();
   }
 

@@ -205,7 +205,7 @@ public final class Clients {
     long startNanos = getNanoTime();
     List<GetItem> items = ids.stream().map(id -> new GetItem(INDEX, id)).toList();
     environment.call(
-        node -> node.getDocuments().getDocuments(items, REQUEST_TIMEOUT),
+        node -> node.getDocuments().getDocuments(items, REQUEST_TIMEOUT, _ -> {}),
         results -> {
           for (GetResult result : results) {
             if (result.failure() == null) {
@@ -250,7 +250,8 @@ public final class Clients {
                 .search(
                     state -> List.of(IndexNames.resolveSingle(state, INDEX)),
                     request,
-                    SearchOptions.DEFAULT),
+                    SearchOptions.DEFAULT,
+                    _ -> {}),
         response -> recordSearch(response, earliestNanos),
         _ -> {});
   }
