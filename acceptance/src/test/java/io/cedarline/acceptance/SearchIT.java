@@ -5,6 +5,7 @@ import static io.cedarline.acceptance.fixture.ApiAssertions.assertFields;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.cedarline.acceptance.fixture.Polling;
 import io.cedarline.acceptance.fixture.TestCluster;
 import io.cedarline.cli.launcher.ManagedProcess;
 import io.cedarline.cli.support.ApiClient;
@@ -142,6 +143,24 @@ class SearchIT {
 
     cluster.restart(List.of(victim));
     cluster.awaitGreen();
+  }
+
+  @Test
+  void searchesWhileIndexSplitsAndRollsOver() throws Exception {
+    ApiClient client = cluster.getClient();
+    for (String operation : List.of("_reshard", "_rollover")) {
+      String body = operation.equals("_reshard") ? "{'number_of_shards':24}" : "{}";
+      String task = post("/bikes/" + operation, body).requireSuccess().get("task").asText();
+      Polling.waitUntil(
+          operation + " completes",
+          () -> {
+            searchEveryRow(client);
+            return client.get("/_tasks/" + task).requireSuccess().get("completed").asBoolean();
+          });
+      assertThat(client.get("/_tasks/" + task).requireSuccess().has("error")).isFalse();
+    }
+    assertThat(client.get("/bikes/_count").requireSuccess().at("/_shards/total").asInt())
+        .isEqualTo(24);
   }
 
   private static void searchEveryRow(ApiClient client) throws IOException {

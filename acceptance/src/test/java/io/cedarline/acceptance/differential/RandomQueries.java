@@ -91,7 +91,7 @@ final class RandomQueries {
                   createObject(
                       "field", random.pick(field.name(), "geo0", "object", "key*", "unmapped")));
       case 5, 6 -> createPattern();
-      case 7, 8 -> createMatch();
+      case 7, 8 -> ignoreSynonymPhraseScore(createMatch());
       case 9 -> wrapField("match", field, createObject("query", createTerm(field)));
       case 10, 11 -> ignoreSynonymPhraseScore(createPhrase());
       case 12, 13 -> ignoreSynonymPhraseScore(createMultiMatch());
@@ -100,10 +100,11 @@ final class RandomQueries {
     };
   }
 
-  /** A phrase with a synonym of several words matches alike, but scores differently. */
+  /** A phrase or prefix with a synonym of several words matches alike, but scores differently. */
   private static ObjectNode ignoreSynonymPhraseScore(ObjectNode query) {
     String json = query.toString();
-    return json.contains("phrase") && (json.contains("tv") || json.contains("flat screen"))
+    return json.matches(".*(match_phrase|\"phrase|bool_prefix).*")
+            && (json.contains("tv") || json.contains("flat screen"))
         ? createObject("constant_score", createObject("filter", query))
         : query;
   }

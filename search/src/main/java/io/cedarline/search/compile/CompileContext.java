@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param nowMillis the value of {@code now} in date math, which the coordinator fixes once
  */
-public record CompileContext(IndexSchema schema, IndexSearcher searcher, long nowMillis) {
+public record CompileContext(
+    IndexSchema schema, IndexSearcher searcher, long nowMillis, CompileBudget budget) {
   /** A well-formed request that does not fit the index's mappings. */
   public static final ErrorType QUERY_SHARD = new ErrorType(400, "query_shard_exception");
 

@@ -108,6 +108,7 @@ final class MatchCompiler {
 
   /** Compiles one query over {@code fields}, which share an analyzer. */
   private Query compileGroup(List<BoostedField> fields) {
+    context.budget().addText(text, fields.size());
     BoostedField first = fields.getFirst();
     Analyzer analyzer = chooseAnalyzer(first.type());
     TextQueryBuilder builder =

@@ -5,6 +5,7 @@ import io.cedarline.search.mapping.FieldType;
 import io.cedarline.search.mapping.GeoPointFieldType;
 import io.cedarline.search.mapping.MetadataFields;
 import io.cedarline.search.mapping.TextFieldType;
+import io.cedarline.search.query.Fuzziness;
 import io.cedarline.search.query.MinimumShouldMatch;
 import io.cedarline.search.query.QueryNode;
 import io.cedarline.search.query.ScoreFunction;
@@ -53,12 +54,15 @@ public final class QueryCompiler {
               ? MatchAllDocsQuery.INSTANCE
               : context.schema().createExistsQuery(exists.fieldPattern());
       case QueryNode.Prefix(String name, String prefix, boolean caseInsensitive) ->
-          compileOnField(name, f -> PatternQueries.createPrefix(f, prefix, caseInsensitive));
+          compilePattern(
+              name, prefix, f -> PatternQueries.createPrefix(f, prefix, caseInsensitive));
       case QueryNode.Wildcard(String name, String pattern, boolean caseInsensitive) ->
-          compileOnField(name, f -> PatternQueries.createWildcard(f, pattern, caseInsensitive));
-      case QueryNode.Fuzzy fuzzy ->
-          compileOnField(
-              fuzzy.field(), f -> PatternQueries.createFuzzy(f, fuzzy.text(), fuzzy.fuzziness()));
+          compilePattern(
+              name, pattern, f -> PatternQueries.createWildcard(f, pattern, caseInsensitive));
+      case QueryNode.Fuzzy(String name, String text, Fuzziness fuzziness) -> {
+        context.budget().addFuzzyTerm();
+        yield compilePattern(name, text, f -> PatternQueries.createFuzzy(f, text, fuzziness));
+      }
       case QueryNode.Match match ->
           match.field().equals(MetadataFields.ID)
               ? createIdQuery(List.of(match.text()))
@@ -128,6 +132,11 @@ public final class QueryCompiler {
     return field == null ? MatchNoDocsQuery.INSTANCE : compiler.apply(field);
   }
 
+  private Query compilePattern(String name, String pattern, Function<FieldType, Query> compiler) {
+    context.budget().addText(pattern, 1);
+    return compileOnField(name, compiler);
+  }
+
   private Query compileOnGeoField(
       String name, boolean ignoreUnmapped, Function<GeoPointFieldType, Query> compiler) {
     return switch (context.findField(name)) {
@@ -179,15 +188,14 @@ public final class QueryCompiler {
   }
 
   private Query compileTerm(QueryNode.Term term) {
-    if (term.field().equals(MetadataFields.ID) && !term.caseInsensitive()) {
-      return createIdQuery(List.of(term.value()));
+    if (term.caseInsensitive()) {
+      String text = term.value().asText();
+      return compilePattern(
+          term.field(), text, f -> PatternQueries.createCaseInsensitiveTerm(f, text));
     }
-    return compileOnField(
-        term.field(),
-        field ->
-            term.caseInsensitive()
-                ? PatternQueries.createCaseInsensitiveTerm(field, term.value().asText())
-                : field.createTermQuery(term.value(), context.nowMillis()));
+    return term.field().equals(MetadataFields.ID)
+        ? createIdQuery(List.of(term.value()))
+        : compileOnField(term.field(), f -> f.createTermQuery(term.value(), context.nowMillis()));
   }
 
   private Query compileTerms(QueryNode.Terms terms) {

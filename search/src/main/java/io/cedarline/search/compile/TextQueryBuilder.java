@@ -122,6 +122,9 @@ class TextQueryBuilder extends QueryBuilder {
   }
 
   final Query createTermQuery(FieldType target, BytesRef term) {
+    if (options.fuzziness() != null) {
+      context.budget().addFuzzyTerm();
+    }
     return createLeniently(
         () -> {
           Fuzziness fuzziness = options.fuzziness();

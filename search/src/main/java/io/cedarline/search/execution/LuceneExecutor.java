@@ -6,6 +6,7 @@ import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.search.aggregation.AggregationCollector;
 import io.cedarline.search.aggregation.Aggregations;
+import io.cedarline.search.compile.CompileBudget;
 import io.cedarline.search.compile.CompileContext;
 import io.cedarline.search.compile.QueryCompiler;
 import io.cedarline.search.mapping.IndexSchema;
@@ -81,7 +82,8 @@ public final class LuceneExecutor {
       IndexSearcher searcher = new IndexSearcher(reader);
       searcher.setQueryCache(null);
       searcher.setTimeout(timeout);
-      CompileContext context = new CompileContext(schema, searcher, request.nowMillis());
+      CompileContext context =
+          new CompileContext(schema, searcher, request.nowMillis(), new CompileBudget());
       return new LuceneExecutor(request, targets, context).search();
     } catch (IndexSearcher.TooManyClauses _) {
       throw QueryLimits.createTooManyClausesError();

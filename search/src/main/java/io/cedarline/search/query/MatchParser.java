@@ -35,7 +35,7 @@ final class MatchParser {
   static QueryNode parseMatch(String field, JsonOptions options, MatchOptions.Type type) {
     return new QueryNode.Match(
         field,
-        requireText(options),
+        options.requireScalar("query"),
         parseOptions(options, type, !type.isPhrase(), type.isPhrase()));
   }
 
@@ -52,7 +52,7 @@ final class MatchParser {
     QueryLimits.checkLimit("the number of fields", fields.size(), QueryLimits.MAX_CLAUSE_COUNT);
     return new QueryNode.MultiMatch(
         fields.isEmpty() ? List.of(new QueryNode.FieldBoost("*", 1)) : fields,
-        requireText(options),
+        options.requireScalar("query"),
         matchOptions,
         crossFields,
         parseTieBreaker(options, type.defaultTieBreaker));
@@ -73,13 +73,6 @@ final class MatchParser {
     }
     String boost = Objects.requireNonNullElse(matcher.group(2), "1");
     return new QueryNode.FieldBoost(matcher.group(1), Float.parseFloat(boost));
-  }
-
-  private static JsonNode requireText(JsonOptions options) {
-    JsonNode text = options.requireScalar("query");
-    QueryLimits.checkLimit(
-        "the length of [query]", text.asText().length(), QueryLimits.MAX_TEXT_LENGTH);
-    return text;
   }
 
   /** Keys that are not read, because the query does not accept them, are rejected later. */

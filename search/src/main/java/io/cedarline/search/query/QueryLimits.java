@@ -14,8 +14,8 @@ public final class QueryLimits {
   /** Characters in a prefix, a wildcard pattern or a fuzzy term. */
   public static final int MAX_PATTERN_LENGTH = 1000;
 
-  /** Characters in the text of a match query. */
-  public static final int MAX_TEXT_LENGTH = 32_768;
+  /** Characters in all match texts and patterns of a request, counted once per field. */
+  public static final int MAX_TOTAL_TEXT_LENGTH = 65_536;
 
   public static final ErrorType TOO_MANY_CLAUSES = new ErrorType(400, "too_many_clauses");
 

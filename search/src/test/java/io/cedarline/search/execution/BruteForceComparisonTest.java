@@ -18,6 +18,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -156,6 +157,34 @@ class BruteForceComparisonTest {
       nonEmptyCount += actual.hits().isEmpty() ? 0 : 1;
     }
     assertThat(nonEmptyCount).isGreaterThan(150);
+  }
+
+  /** A sort by id first cannot skip by score, so it scores every match. */
+  @Test
+  void skippingByScoreLosesNoHit() {
+    createCorpus(1, 3000);
+    for (int i = 0; i < 300; i++) {
+      String query = new RandomQueries(random).createScoredQuery();
+      List<String> expected =
+          shards
+              .search("{'query':%s,'sort':['_id','_score'],'size':3000}".formatted(query))
+              .hits()
+              .stream()
+              .sorted(
+                  Comparator.comparingDouble(Hit::score)
+                      .reversed()
+                      .thenComparingLong(Hit::routingHash))
+              .limit(5)
+              .map(Hit::id)
+              .toList();
+      assertThat(
+              shards
+                  .search("{'query':%s,'size':5,'track_total_hits':false}".formatted(query))
+                  .hits())
+          .as(query)
+          .extracting(Hit::id)
+          .isEqualTo(expected);
+    }
   }
 
   @ParameterizedTest

@@ -47,6 +47,18 @@ final class RandomQueries {
     };
   }
 
+  /** Returns a query with real scores, for which there is no evaluator. */
+  String createScoredQuery() {
+    String clauses =
+        IntStream.range(0, random.nextInt(1, 4))
+            .mapToObj(_ -> createLeaf().json())
+            .collect(Collectors.joining(",", "[", "]"));
+    return pick(
+            List.of("{'bool':{'should':%s}}", "{'bool':{'must':%s}}", "{'dis_max':{'queries':%s}}"),
+            random)
+        .formatted(clauses);
+  }
+
   private List<Case> createQueries(int depth, int minimumCount, int maximumCount) {
     return IntStream.range(0, random.nextInt(minimumCount, maximumCount + 1))
         .mapToObj(_ -> createQuery(depth))

@@ -109,6 +109,18 @@ class SearchExamplesTest {
   }
 
   @Test
+  void scoresKeywordTermAsConstant() {
+    assertThat(shards.search("{'query':{'term':{'tags':'x'}}}").maxScore()).isEqualTo(1);
+  }
+
+  @Test
+  void includesWholeCellOfGeohashCorner() {
+    String box =
+        "{'query':{'geo_bounding_box':{'location':{'top_left':'s0','bottom_right':'s0'}}}}";
+    assertThat(shards.search(box).hits()).extracting(Hit::id).containsExactlyInAnyOrder("a", "b");
+  }
+
+  @Test
   void randomScoreDependsOnSeedAndDocumentOnly() {
     String body =
         "{'query':{'function_score':{'random_score':{'seed':%d}}},'sort':['_id','_score']}";
@@ -195,6 +207,9 @@ class SearchExamplesTest {
     String deep = "{'constant_score':{'filter':".repeat(30) + "{'match_all':{}}" + "}}".repeat(30);
     String wide = "{'bool':{'should':[" + "{'match_all':{}},".repeat(1024) + "{'match_all':{}}]}}";
     String manyTerms = "{'terms':{'prices':[" + "1,".repeat(65_536) + "1]}}";
+    String longPhrase = "{'multi_match':{'type':'phrase','query':'" + "a ".repeat(10_000) + "'}}";
+    String fuzzyMatch = "{'match':{'title':{'fuzziness':1,'query':'" + "a ".repeat(600) + "'}}}";
+    String fuzzyWords = "{'bool':{'should':[" + fuzzyMatch + "," + fuzzyMatch + "]}}";
     String manyWords = "{'match':{'title':'" + "a ".repeat(1025) + "'}}";
 
     assertThatThrownBy(() -> shards.search("{'query':" + deep + "}")).hasMessageContaining("depth");
@@ -202,6 +217,10 @@ class SearchExamplesTest {
         .hasMessageContaining("1024 clauses");
     assertThatThrownBy(() -> shards.search("{'query':" + manyTerms + "}"))
         .hasMessageContaining("65536");
+    assertThatThrownBy(() -> shards.search("{'query':" + longPhrase + "}"))
+        .hasMessageContaining("once per field");
+    assertThatThrownBy(() -> shards.search("{'query':" + fuzzyWords + "}"))
+        .hasMessageContaining("fuzzy terms");
     assertThatThrownBy(() -> shards.search("{'query':" + manyWords + "}"))
         .hasMessageContaining("1024 clauses");
   }
