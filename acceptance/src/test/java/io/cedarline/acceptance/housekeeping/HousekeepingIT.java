@@ -28,6 +28,7 @@ class HousekeepingIT {
 
   private final Catalog catalog = new Catalog(cluster);
   private FeedReader optedIn;
+  private FeedReader pull;
 
   /** The events of one operation: how many of each origin and op, and for which listings. */
   private record Received(Map<String, Integer> counts, BitSet listings) {}
@@ -37,7 +38,7 @@ class HousekeepingIT {
     catalog.create();
     String index = "{\"index\": \"listings\"}";
     FeedReader push = FeedReader.createPushConsumer(cluster, "push", index);
-    FeedReader pull = FeedReader.createPullConsumer(cluster, "pull", index);
+    pull = FeedReader.createPullConsumer(cluster, "pull", index);
     optedIn =
         FeedReader.createPushConsumer(
             cluster,
@@ -138,6 +139,8 @@ class HousekeepingIT {
   /** Reads the opted-in consumer's new events, of which no two may name the same listing. */
   private Received receive() throws Exception {
     catalog.awaitDelivery("all");
+    pull.readAvailableEvents();
+    pull.commit();
     Received received = new Received(new TreeMap<>(), new BitSet());
     Set<JsonNode> markerIds = new HashSet<>();
     optedIn.visitAvailableEvents(

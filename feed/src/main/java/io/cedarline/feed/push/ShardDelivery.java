@@ -80,9 +80,13 @@ final class ShardDelivery {
       refusedCursor = null;
       confirmed = true;
       error = null;
-    } else {
+    } else if (replica.isLeader()) {
       refusedCursor = cursor;
       suspend(problem);
+    } else {
+      // The next leader, or a child of this shard, has moved the sink. That is not a failure.
+      handleUnknownOutcome();
+      suspendedUntilTick = true;
     }
   }
 
