@@ -9,6 +9,7 @@ import io.cedarline.cli.feed.FeedCommand;
 import io.cedarline.cli.load.LoadCommand;
 import io.cedarline.cli.node.NodeCommand;
 import io.cedarline.cli.node.QueueCommand;
+import io.cedarline.cli.verify.VerifyCommand;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.server.monitoring.BuildInfo;
 import java.io.IOException;
@@ -38,6 +39,7 @@ import picocli.CommandLine.ScopeType;
       ReshardCommand.class,
       StatusCommand.class,
       LoadCommand.class,
+      VerifyCommand.class,
       BenchCommand.class,
     })
 public final class Main {

@@ -135,7 +135,7 @@ public final class ManagedProcess {
   }
 
   /** Sends SIGTERM without waiting. A paused process could not act on it, and is killed. */
-  void requestStop() {
+  public void requestStop() {
     if (paused) {
       kill();
     } else {
@@ -144,7 +144,7 @@ public final class ManagedProcess {
   }
 
   /** Waits for the exit, and kills the process after {@code timeout}. */
-  void awaitStop(Duration timeout) {
+  public void awaitStop(Duration timeout) {
     try {
       getProcess().waitFor(timeout);
     } catch (InterruptedException _) {

@@ -1,0 +1,24 @@
+package io.cedarline.cli.verify.fault;
+
+/** The faults that a local run injects. A victim is usually a node that leads a shard. */
+public enum Fault {
+  KILL_NODE,
+  PAUSE_NODE,
+  /** Kills all nodes but one, which must then acknowledge nothing. */
+  KILL_MAJORITY,
+  PAUSE_MAJORITY,
+  /** Kills the second node just after the first is back, before it can have caught up. */
+  KILL_IN_SUCCESSION,
+  /** Kills all nodes and the queue. */
+  KILL_ALL,
+  KILL_QUEUE,
+  PAUSE_QUEUE,
+  /** Kills a node and deletes its restart marker, as a reboot of its machine does. */
+  REBOOT_NODE,
+  REBOOT_ALL,
+  WIPE_DISK,
+  /** Restores an earlier copy of a node's disk, with or without its restart marker. */
+  OLD_DISK,
+  /** Stops each node in turn with SIGTERM. */
+  ROLLING_RESTART
+}

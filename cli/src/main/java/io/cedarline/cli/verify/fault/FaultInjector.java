@@ -1,0 +1,279 @@
+package io.cedarline.cli.verify.fault;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cedarline.cli.launcher.LocalCluster;
+import io.cedarline.cli.launcher.ManagedProcess;
+import io.cedarline.cli.verify.client.Client;
+import io.cedarline.cli.verify.client.Deadline;
+import io.cedarline.cli.verify.client.Reply;
+import io.cedarline.cli.verify.client.Session;
+import io.cedarline.cli.verify.history.History;
+import io.cedarline.cli.verify.history.Promise;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * Injects one fault at a time, heals it, and waits until the cluster is green. Every kind of fault
+ * occurs once before any repeats. It belongs to one thread.
+ */
+public final class FaultInjector {
+  /** A signal takes effect some time after it is sent. */
+  private static final Duration SIGNAL_DELAY = Duration.ofMillis(500);
+
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(300);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
+
+  private final LocalCluster cluster;
+  private final NodeDisks disks;
+  private final History history;
+  private final Function<URI, Client> clientFactory;
+  private final List<Fault> enabledFaults;
+  private final SplittableRandom random;
+  private final Consumer<String> log;
+  private final List<Fault> upcomingFaults = new ArrayList<>();
+  private final Map<Fault, Integer> counts = new EnumMap<>(Fault.class);
+
+  /** {@code clientFactory} creates a client that talks to one node only. */
+  public FaultInjector(
+      LocalCluster cluster,
+      Path runtimeDirectory,
+      History history,
+      Function<URI, Client> clientFactory,
+      Set<Fault> enabledFaults,
+      SplittableRandom random,
+      Consumer<String> log) {
+    this.cluster = cluster;
+    disks = new NodeDisks(runtimeDirectory);
+    this.history = history;
+    this.clientFactory = clientFactory;
+    this.enabledFaults = enabledFaults.stream().sorted().toList();
+    this.random = random;
+    this.log = log;
+  }
+
+  public Map<Fault, Integer> getCounts() {
+    return counts;
+  }
+
+  /** Injects faults until {@code end}, or until the cluster fails to recover. */
+  public void injectUntil(Deadline end, Duration meanInterval) throws InterruptedException {
+    try {
+      while (true) {
+        Thread.sleep(meanInterval.toMillis() / 2 + random.nextLong(meanInterval.toMillis() + 1));
+        if (end.hasPassed()) {
+          return;
+        }
+        if (upcomingFaults.isEmpty()) {
+          upcomingFaults.addAll(enabledFaults);
+          Collections.shuffle(upcomingFaults, random);
+        }
+        Fault fault = upcomingFaults.removeLast();
+        counts.merge(fault, 1, Integer::sum);
+        log.accept("fault " + fault);
+        inject(fault);
+        awaitGreen();
+      }
+    } catch (IOException e) {
+      history.getFindings().check(Promise.RECOVERY, false, e::toString);
+    }
+  }
+
+  /** Reports the processes that have exited by themselves. */
+  public void checkProcesses() {
+    for (ManagedProcess process : cluster.getProcesses()) {
+      history
+          .getFindings()
+          .check(
+              Promise.RECOVERY,
+              process.isAlive(),
+              () -> "process [" + process.getName() + "] has exited; see " + process.getLogFile());
+    }
+  }
+
+  private void inject(Fault fault) throws IOException, InterruptedException {
+    List<ManagedProcess> nodes = drawVictims();
+    ManagedProcess victim = nodes.getFirst();
+    List<ManagedProcess> allButOne = nodes.subList(0, nodes.size() - 1);
+    switch (fault) {
+      case KILL_NODE -> killTemporarily(List.of(victim));
+      case KILL_QUEUE -> killTemporarily(List.of(cluster.getQueue()));
+      case KILL_ALL -> killTemporarily(cluster.getProcesses());
+      case PAUSE_NODE -> pauseTemporarily(victim);
+      case PAUSE_QUEUE -> pauseTemporarily(cluster.getQueue());
+      case KILL_MAJORITY -> {
+        kill(allButOne);
+        probeWithoutMajority(nodes.getLast());
+        start(allButOne);
+      }
+      case PAUSE_MAJORITY -> {
+        pause(allButOne);
+        Thread.sleep(SIGNAL_DELAY);
+        probeWithoutMajority(nodes.getLast());
+        resume(allButOne);
+      }
+      case KILL_IN_SUCCESSION -> {
+        killTemporarily(List.of(victim));
+        killTemporarily(List.of(nodes.get(1)));
+      }
+      case REBOOT_NODE -> reboot(List.of(victim));
+      case REBOOT_ALL -> reboot(nodes);
+      case WIPE_DISK -> {
+        kill(List.of(victim));
+        disks.wipe(victim);
+        log.accept("wiped " + victim.getName());
+        start(List.of(victim));
+      }
+      case OLD_DISK -> restoreOldDisk(victim);
+      case ROLLING_RESTART -> {
+        for (ManagedProcess node : nodes) {
+          log.accept("SIGTERM " + node.getName());
+          node.checkAlive();
+          node.requestStop();
+          node.awaitStop(STOP_TIMEOUT);
+          start(List.of(node));
+        }
+      }
+    }
+  }
+
+  /** Returns the nodes in random order. Three times in four, the first one leads a shard. */
+  private List<ManagedProcess> drawVictims() throws InterruptedException {
+    List<ManagedProcess> nodes = new ArrayList<>(cluster.getNodes());
+    Collections.shuffle(nodes, random);
+    Reply shards = createSession(nodes.getFirst()).send("GET", "/_cat/shards?format=json", "");
+    if (random.nextInt(4) != 0) {
+      List<String> leaderNames = new ArrayList<>();
+      for (JsonNode replica : shards.body()) {
+        if (replica.path("prirep").asText().equals("p")) {
+          leaderNames.add(replica.path("node").asText());
+        }
+      }
+      for (int i = 0; i < nodes.size() && !leaderNames.contains(nodes.getFirst().getName()); i++) {
+        Collections.rotate(nodes, 1);
+      }
+    }
+    return nodes;
+  }
+
+  private void killTemporarily(List<ManagedProcess> victims)
+      throws IOException, InterruptedException {
+    kill(victims);
+    Thread.sleep(random.nextLong(2500));
+    start(victims);
+  }
+
+  /** Some pauses exceed the staleness bound of searches, and the timeouts of clients. */
+  private void pauseTemporarily(ManagedProcess victim) throws IOException, InterruptedException {
+    pause(List.of(victim));
+    Thread.sleep(random.nextLong(300, 9000));
+    resume(List.of(victim));
+  }
+
+  private void reboot(List<ManagedProcess> victims) throws IOException, InterruptedException {
+    kill(victims);
+    startWithoutMarkers(victims);
+  }
+
+  private void restoreOldDisk(ManagedProcess victim) throws IOException, InterruptedException {
+    kill(List.of(victim));
+    disks.saveCopy(victim);
+    start(List.of(victim));
+    awaitGreen();
+    Thread.sleep(random.nextLong(1000, 5000));
+    kill(List.of(victim));
+    disks.restoreCopy(victim);
+    log.accept("restored the old disk of " + victim.getName());
+    if (random.nextBoolean()) {
+      startWithoutMarkers(List.of(victim));
+    } else {
+      start(List.of(victim));
+    }
+  }
+
+  private void probeWithoutMajority(ManagedProcess survivor) throws InterruptedException {
+    history.beginMajorityLoss();
+    clientFactory.apply(survivor.getUrl()).probeWithoutMajority();
+    history.endMajorityLoss();
+  }
+
+  private void kill(List<ManagedProcess> victims) throws IOException {
+    for (ManagedProcess victim : victims) {
+      victim.checkAlive();
+      log.accept("SIGKILL " + victim.getName());
+    }
+    // In parallel, because each call waits for the exit.
+    victims.parallelStream().forEach(ManagedProcess::kill);
+  }
+
+  private void pause(List<ManagedProcess> victims) throws IOException, InterruptedException {
+    for (ManagedProcess victim : victims) {
+      victim.pause();
+      log.accept("SIGSTOP " + victim.getName());
+    }
+  }
+
+  private void resume(List<ManagedProcess> victims) throws IOException, InterruptedException {
+    for (ManagedProcess victim : victims) {
+      victim.resume();
+      log.accept("SIGCONT " + victim.getName());
+    }
+  }
+
+  private void startWithoutMarkers(List<ManagedProcess> nodes)
+      throws IOException, InterruptedException {
+    log.accept("removed the restart markers of the stopped nodes");
+    disks.hideMarkers();
+    start(nodes);
+    disks.restoreMarkers();
+  }
+
+  private void start(List<ManagedProcess> processes) throws IOException, InterruptedException {
+    for (ManagedProcess process : processes) {
+      process.start();
+    }
+    for (ManagedProcess process : processes) {
+      process.awaitReady();
+      log.accept("started " + process.getName());
+    }
+  }
+
+  /** Asks every node twice in a row, because one node's view may predate the fault. */
+  private void awaitGreen() throws IOException, InterruptedException {
+    List<ManagedProcess> nodes = cluster.getNodes();
+    String path =
+        "/_cluster/health?wait_for_status=green&timeout=2s&wait_for_nodes=" + nodes.size();
+    Deadline deadline = Deadline.after(Session.RECOVERY_TIMEOUT);
+    int greenCount = 0;
+    while (greenCount < 2 * nodes.size()) {
+      for (ManagedProcess process : cluster.getProcesses()) {
+        process.checkAlive();
+      }
+      Reply reply = createSession(nodes.get(greenCount % nodes.size())).send("GET", path, "");
+      greenCount = reply.isSuccessful() ? greenCount + 1 : 0;
+      if (greenCount == 0 && deadline.hasPassed()) {
+        throw new IOException("not green after " + Session.RECOVERY_TIMEOUT + ": " + reply);
+      }
+      if (greenCount == 0 || greenCount == nodes.size()) {
+        Thread.sleep(POLL_INTERVAL);
+      }
+    }
+    history.getFindings().countPassedCheck(Promise.RECOVERY);
+    log.accept("green");
+  }
+
+  /** The session has its own generator, so that the number of polls does not change the faults. */
+  private Session createSession(ManagedProcess node) {
+    return new Session(List.of(node.getUrl()), new SplittableRandom(0), history.getFindings());
+  }
+}
