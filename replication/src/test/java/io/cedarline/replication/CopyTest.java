@@ -116,6 +116,26 @@ class CopyTest extends ListClusterFixture {
   }
 
   @Test
+  void copyIsDiscardedIfTheLogCaughtUpMeanwhile() {
+    slowDownCopies();
+    n2.kill();
+    ListStateMachine untrimmed = n1.getFactory().getMachine(SHARD);
+    untrimmed.setApplyEnabled(false);
+    appendValues(SHARD, 3);
+    trimLog(SHARD);
+    restart(n2);
+    cluster.runUntil(() -> chunkRequestCount.get() > 0);
+
+    n0.getHost().transferLeadership(SHARD, getStatus(n1, SHARD).replicaId());
+    awaitAllValues(n2);
+    untrimmed.setApplyEnabled(true);
+    appendValues(SHARD, 3);
+    cluster.runUntil(() -> chunkRequestCount.get() > 8 && listCopyFiles(n2).isEmpty());
+    assertThat(n2.getFactory().getInstallCount()).isZero();
+    awaitAllValues(n2);
+  }
+
+  @Test
   void copyResumesAfterRestartUnderNewIdentity() {
     slowDownCopies();
     n3.getHost().joinGroup(SHARD, n0.getId());

@@ -91,6 +91,21 @@ class DiskRecoveryTest extends ListClusterFixture {
   }
 
   @Test
+  void removedIdentityOnOldDiskIgnoresMessagesForItsSuccessor() {
+    SimulatedDisk oldDisk = n2.getDisk().copy();
+    long lastIndex = n2.getLogStore().getGroups().get(SHARD).getLastIndex();
+    cluster.removeMember(SHARD, n2);
+    cluster.addVoter(SHARD, n2);
+    n2.replaceDisk(oldDisk);
+    restart(n2);
+    cluster.awaitResult(n2.getHost().trustDisk());
+    appendValues(SHARD, 3);
+    cluster.runFor(Duration.ofSeconds(5));
+    assertThat(n2.getLogStore().getGroups().get(SHARD).getLastIndex()).isEqualTo(lastIndex);
+    assertThat(getStatus(n2, SHARD).leader()).isNull();
+  }
+
+  @Test
   void deletedInitialMemberIsNotCreatedAgain() {
     DiskIncarnation assignee = n2.getHost().getIncarnation();
     cluster.removeMember(SHARD, n2);

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * Runs writes, reads, trims, splits and replica moves under random faults. Only one node ever gets
@@ -211,19 +212,22 @@ final class FaultSimulation {
    */
   private void overrideStallsOnLostVoters() {
     for (TestNode<ListStore> node : cluster.getNodes()) {
-      boolean awaitsLostVoter =
+      boolean isStalled =
           node.getHost().getStatuses().stream()
-              .anyMatch(
-                  status ->
-                      status.awaitedPeers().stream()
-                          .anyMatch(
-                              peer ->
-                                  peer.node().equals(RESTORED_NODE)
-                                      && !exists(peer, status.shardId().range().start())));
-      if (awaitsLostVoter && !node.getId().equals(RESTORED_NODE)) {
+              .anyMatch(status -> status.suspect() && hasLostVoter(status.shardId()));
+      if (isStalled && !node.getId().equals(RESTORED_NODE)) {
         node.getHost().trustDisk();
       }
     }
+  }
+
+  /** The suspect replica's own log may predate the lost voter, so every log counts. */
+  private boolean hasLostVoter(ShardId shardId) {
+    return cluster.getNodes().stream()
+        .flatMap(node -> Stream.ofNullable(node.getLogStore().getGroups().get(shardId)))
+        .flatMap(log -> log.getMemberships().lastEntry().getValue().voters().stream())
+        .anyMatch(
+            voter -> voter.node().equals(RESTORED_NODE) && !exists(voter, shardId.range().start()));
   }
 
   private boolean exists(ReplicaId member, long hash) {
@@ -288,6 +292,15 @@ final class FaultSimulation {
                 node.getHost()
                     .getStatuses()
                     .forEach(status -> description.append('\n').append(status)));
+    for (TestNode<ListStore> node : cluster.getNodes()) {
+      node.getLogStore()
+          .getGroups()
+          .forEach(
+              (shardId, log) ->
+                  description.append(
+                      "\nlog of %s on %s: %s"
+                          .formatted(shardId.range(), node, log.getMemberships().lastEntry())));
+    }
     return description.toString();
   }
 }

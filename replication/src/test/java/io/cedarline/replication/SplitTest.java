@@ -19,18 +19,14 @@ class SplitTest extends ListClusterFixture {
     return node.getHost().getStatuses().stream().map(ReplicaStatus::shardId).toList();
   }
 
-  private void assertSplitNeedsNoElectionTimeout() {
+  @Test
+  void parentLeaderLeadsBothChildrenAtOnce() {
+    appendValues(SHARD, 5);
     long startNanos = cluster.getScheduler().getNanoTime();
     splitGroup(SHARD);
     assertThat(Duration.ofNanos(cluster.getScheduler().getNanoTime() - startNanos))
         .isLessThan(ELECTION_FREE_BOUND);
     assertThat(List.of(cluster.awaitLeader(LOWER), cluster.awaitLeader(UPPER))).containsOnly(n0);
-  }
-
-  @Test
-  void parentLeaderLeadsBothChildrenAtOnce() {
-    appendValues(SHARD, 5);
-    assertSplitNeedsNoElectionTimeout();
     appendValues(LOWER, 2);
     appendValues(UPPER, 3);
     List.of(n0, n1, n2).forEach(this::awaitAllValues);
@@ -43,8 +39,15 @@ class SplitTest extends ListClusterFixture {
     n2.kill();
     ListStateMachine follower = n1.getFactory().getMachine(SHARD);
     follower.setApplyEnabled(false);
-    cluster.getScheduler().schedule(Duration.ofMillis(20), () -> follower.setApplyEnabled(true));
-    assertSplitNeedsNoElectionTimeout();
+    execute(SHARD, new ListCommand.Split(SHARD));
+    cluster.runFor(Duration.ofMillis(20));
+
+    // Only a pre-vote that arrived before the split can now let the election start.
+    cluster.getNetwork().blockLink(n0.getId(), n1.getId());
+    long term = n0.getLogStore().getGroups().get(LOWER).getHardState().term();
+    follower.setApplyEnabled(true);
+    cluster.runFor(ELECTION_FREE_BOUND);
+    assertThat(n0.getLogStore().getGroups().get(LOWER).getHardState().term()).isEqualTo(term + 1);
   }
 
   @Test
