@@ -135,7 +135,8 @@ public final class ClusterNode {
     DefinitionEditor editor = new DefinitionEditor(metadata, shortJobs);
     indices = new MetadataIndexAdministration(clock, editor, router);
     RefreshCoordinator refreshes =
-        new RefreshCoordinator(clock, timers, transport, router, replication, shards);
+        new RefreshCoordinator(
+            clock, timers, transport, router, replication, shards, metadata::getState);
     documents =
         new RoutedDocumentCoordinator(
             runtime, metadata, indices, leaders, router, refreshes, config.maxInFlightWriteBytes());

@@ -4,6 +4,7 @@ import io.cedarline.common.id.NodeId;
 import io.cedarline.common.id.ReplicaId;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.raft.Membership;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -59,6 +60,13 @@ public interface ReplicationHost {
 
   /** Returns the status of every local replica, ordered by shard id. */
   List<ReplicaStatus> getStatuses();
+
+  /**
+   * Returns false only if the local replica knows that its group's membership has not changed
+   * within {@code period}. A replica that opened during that period cannot tell when its last
+   * change was.
+   */
+  boolean mayHaveChangedMembership(ShardId shardId, Duration period);
 
   /**
    * Registers a callback for changes of the set of replicas, or of a replica's state, leader,

@@ -145,6 +145,7 @@ final class ClusterSimulation {
     schedule.repeatOnMachine("full-disk", 8, 15_000, diskFaults::fillDisk);
     schedule.repeatOnMachine("empty-disk", 5, 8000, diskFaults::wipeDisk);
     schedule.repeatOnMachine("old-disk", 4, 4000, diskFaults::backUpOrRollBackDisk);
+    schedule.repeatOnMachine("recent-rollback", 4, 3000, diskFaults::rollBackRecentWrites);
     schedule.repeatOnMachine("bit-flip", 8, 15_000, diskFaults::flipLogBit);
     schedule.repeatOnMachine("destroy-machine", 12, 15_000, diskFaults::destroyMachine);
 

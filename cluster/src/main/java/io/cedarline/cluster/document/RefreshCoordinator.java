@@ -7,6 +7,7 @@ import io.cedarline.cluster.routing.Deadline;
 import io.cedarline.cluster.routing.ShardResult;
 import io.cedarline.cluster.routing.ShardRouter;
 import io.cedarline.cluster.routing.ShardRpc;
+import io.cedarline.cluster.state.ClusterState;
 import io.cedarline.cluster.state.IndexMetadata;
 import io.cedarline.common.codec.Codec;
 import io.cedarline.common.codec.Empty;
@@ -34,7 +35,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Makes acknowledged writes searchable. Each leader logs a refresh and names its members; each
@@ -47,12 +51,22 @@ public final class RefreshCoordinator {
   /** Asks one node to cover, in its views of a shard's range, everything that is committed. */
   record Confirmation(ShardId shardId, int generation, boolean immediate) {}
 
-  private static final ShardRpc<RefreshPolicy, Membership> BEGIN =
+  /**
+   * Asks a leader for its members, and whether another may have left within the staleness bound.
+   */
+  record BeginRequest(RefreshPolicy policy, long maxStalenessMillis) {}
+
+  record Members(boolean mayHaveChanged, Membership membership) {}
+
+  private static final ShardRpc<BeginRequest, Members> BEGIN =
       new ShardRpc<>(
           "refresh.begin",
           Lane.WRITE,
-          Codec.ofJson(RefreshPolicy.class),
-          new Codec<>(Membership::write, Membership::read));
+          Codec.ofJson(BeginRequest.class),
+          new Codec<>(
+              (members, output) ->
+                  members.membership.write(output.writeBoolean(members.mayHaveChanged)),
+              input -> new Members(input.readBoolean(), Membership.read(input))));
 
   private static final Rpc<Confirmation, Empty> CONFIRM =
       new Rpc<>("refresh.confirm", Lane.WRITE, Codec.ofJson(Confirmation.class), Empty.CODEC);
@@ -63,6 +77,7 @@ public final class RefreshCoordinator {
   private final ShardRouter router;
   private final ReplicationHost replication;
   private final LocalShards localShards;
+  private final Supplier<ClusterState> clusterState;
 
   public RefreshCoordinator(
       Clock clock,
@@ -70,7 +85,9 @@ public final class RefreshCoordinator {
       Transport transport,
       ShardRouter router,
       ReplicationHost replication,
-      LocalShards localShards) {
+      LocalShards localShards,
+      Supplier<ClusterState> clusterState) {
+    this.clusterState = clusterState;
     this.clock = clock;
     this.timers = timers;
     this.transport = transport;
@@ -84,9 +101,11 @@ public final class RefreshCoordinator {
   /** Completes with the number of replicas that confirmed. */
   CompletableFuture<Integer> refresh(
       IndexMetadata index, HashRange range, RefreshPolicy policy, Deadline deadline) {
+    BeginRequest request =
+        new BeginRequest(policy, index.parseSettings().getMaxStaleness().toMillis());
     CompletableFuture<Integer> refresh =
         router
-            .callLeaders(index.uuid(), range, BEGIN, _ -> policy, deadline.getRemaining())
+            .callLeaders(index.uuid(), range, BEGIN, _ -> request, deadline.getRemaining())
             .thenCompose(shards -> confirmMembers(index, shards, policy, deadline));
     // A replica that misses its periodic refresh can only be waited out after a logged one.
     return policy == RefreshPolicy.WAIT_FOR
@@ -97,17 +116,26 @@ public final class RefreshCoordinator {
 
   private CompletableFuture<Integer> confirmMembers(
       IndexMetadata index,
-      List<ShardResult<Membership>> shards,
+      List<ShardResult<Members>> shards,
       RefreshPolicy policy,
       Deadline deadline) {
     Deadline lapse = Deadline.after(clock, index.parseSettings().getMaxStaleness());
     boolean immediate = policy == RefreshPolicy.IMMEDIATE;
     List<CompletableFuture<Boolean>> confirmations = new ArrayList<>();
-    for (ShardResult<Membership> shard : shards) {
+    for (ShardResult<Members> shard : shards) {
       Confirmation request =
           new Confirmation(shard.shardId(), index.definition().generation(), immediate);
-      for (ReplicaId member : shard.value().getMembers()) {
-        confirmations.add(confirmNode(member.node(), request, lapse, deadline));
+      List<NodeId> memberNodes =
+          shard.value().membership.getMembers().stream().map(ReplicaId::node).toList();
+      Set<NodeId> nodes = new TreeSet<>(memberNodes);
+      if (shard.value().mayHaveChanged) {
+        // A removed replica is not told, and serves its view until its lease ends.
+        nodes.addAll(clusterState.get().nodes().keySet());
+      }
+      for (NodeId node : nodes) {
+        confirmations.add(
+            confirmNode(node, request, lapse, deadline)
+                .thenApply(confirmed -> confirmed && memberNodes.contains(node)));
       }
     }
     return Futures.collectAll(confirmations)
@@ -146,9 +174,10 @@ public final class RefreshCoordinator {
     return result;
   }
 
-  private CompletableFuture<Membership> beginOnLeader(ShardReplica replica, RefreshPolicy policy) {
+  private CompletableFuture<Members> beginOnLeader(ShardReplica replica, BeginRequest request) {
+    Duration maxStaleness = Duration.ofMillis(request.maxStalenessMillis);
     CompletableFuture<Void> begun =
-        policy == RefreshPolicy.IMMEDIATE
+        request.policy == RefreshPolicy.IMMEDIATE
             ? replica.execute(new ShardCommand.Refresh())
             : replica.awaitCommittedState();
     return begun.thenApply(
@@ -157,6 +186,12 @@ public final class RefreshCoordinator {
                 .filter(status -> status.shardId().equals(replica.getShardId()))
                 .map(ReplicaStatus::membership)
                 .filter(Objects::nonNull)
+                .map(
+                    membership ->
+                        new Members(
+                            replication.mayHaveChangedMembership(
+                                replica.getShardId(), maxStaleness),
+                            membership))
                 .findFirst()
                 .orElseThrow(() -> new NotLeaderException(replica.getShardId(), null)));
   }

@@ -10,8 +10,11 @@ import io.cedarline.cluster.health.HealthStatus;
 import io.cedarline.cluster.simulation.SimulatedCluster;
 import io.cedarline.cluster.simulation.SimulatedNode;
 import io.cedarline.cluster.state.IndexMetadata;
+import io.cedarline.cluster.state.ShardRoute;
 import io.cedarline.common.id.HashRange;
+import io.cedarline.common.id.ReplicaId;
 import io.cedarline.common.id.ShardId;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -92,5 +95,45 @@ class RefreshTest {
       assertThat(cluster.await(count)).isEqualTo(writeCount);
     }
     assertThat(writeCount).isPositive();
+  }
+
+  @Test
+  void refreshCoversReplicaThatWasJustRemoved() {
+    SimulatedCluster cluster = SimulatedCluster.start(1, 3);
+    IndexMetadata index = createIndex(cluster, "-1");
+    cluster.runFor(Duration.ofSeconds(1));
+    ShardRoute route = cluster.getState().getRoutes(index.uuid()).getFirst();
+    SimulatedNode leader = cluster.awaitLeader(route.shardId());
+    ReplicaId removed =
+        route.membership().voters().stream()
+            .filter(voter -> !voter.node().equals(leader.getId()))
+            .findFirst()
+            .orElseThrow();
+    cluster.getNetwork().isolate(removed.node());
+    cluster.await(
+        leader
+            .getProcess()
+            .getReplication()
+            .changeMembership(
+                route.shardId(), route.membership(), route.membership().without(removed)));
+
+    WriteItem item = createIndexItem("items", "d0", "{}", null);
+    assertThat(
+            cluster
+                .await(
+                    leader
+                        .getProcess()
+                        .getDocuments()
+                        .write(item, RefreshPolicy.IMMEDIATE, TIMEOUT))
+                .refreshed())
+        .isTrue();
+
+    assertThat(
+            cluster
+                .getNode(removed.node())
+                .getProcess()
+                .getLocalShards()
+                .acquireViews(index.uuid(), 1, route.shardId().range()))
+        .isEmpty();
   }
 }

@@ -26,6 +26,7 @@ import io.cedarline.replication.StateMachineFactory;
 import io.cedarline.storage.disk.DiskFullException;
 import io.cedarline.storage.log.GroupLog;
 import io.cedarline.storage.log.LogTrimmedException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,7 @@ public final class Replica implements ReplicatedGroup {
   private final RaftNode raft;
   private final PendingReads reads;
   private final LogRetention retention;
+  private final MembershipAge membershipAge;
   private final FollowerMonitor followers;
   private final MembershipChanger membershipChanger;
   private final ReplicaHandle handle;
@@ -84,6 +86,7 @@ public final class Replica implements ReplicatedGroup {
             this::sendMessage,
             context.runtime().createRandom());
     reads = new PendingReads(raft, this::createNotLeaderException);
+    membershipAge = new MembershipAge(context.runtime().getClock(), log.getMembershipIndex());
     retention = new LogRetention(raft, log);
     followers = new FollowerMonitor(this, raft, listener);
     membershipChanger = new MembershipChanger(this, raft, log, followers);
@@ -233,6 +236,11 @@ public final class Replica implements ReplicatedGroup {
     return groupLog;
   }
 
+  /** Any thread. See {@code ReplicationHost.mayHaveChangedMembership}. */
+  public boolean mayHaveChangedMembership(Duration period) {
+    return membershipAge.isBelow(period);
+  }
+
   /** Handles a message that is addressed to this replica, on its loop. */
   public void receiveMessage(NodeId sender, Envelope envelope) {
     // An overloaded log takes one write at a time from each replica, so trims still get through.
@@ -273,6 +281,7 @@ public final class Replica implements ReplicatedGroup {
   void flush() {
     runGuarded(
         () -> {
+          membershipAge.observe(log.getMembershipIndex());
           reads.markSent();
           raft.flush();
           log.writePending();

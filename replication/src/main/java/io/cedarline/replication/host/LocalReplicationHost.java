@@ -27,6 +27,7 @@ import io.cedarline.storage.disk.Disk;
 import io.cedarline.storage.log.DiskStatus;
 import io.cedarline.storage.log.LogStore;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -258,6 +259,12 @@ public final class LocalReplicationHost implements ReplicationHost {
   @Override
   public List<ReplicaStatus> getStatuses() {
     return table.getSlots().stream().map(ReplicaSlot::getStatus).toList();
+  }
+
+  @Override
+  public boolean mayHaveChangedMembership(ShardId shardId, Duration period) {
+    Replica replica = table.getReplica(shardId);
+    return replica == null || replica.mayHaveChangedMembership(period);
   }
 
   @Override

@@ -4,6 +4,7 @@ import static io.cedarline.common.simulation.InvariantViolation.check;
 
 import io.cedarline.cluster.state.ClusterState;
 import io.cedarline.cluster.state.IndexMetadata;
+import io.cedarline.cluster.state.NodeMetadata;
 import io.cedarline.cluster.state.ShardRoute;
 import io.cedarline.cluster.state.Task;
 import io.cedarline.common.id.ReplicaId;
@@ -48,6 +49,15 @@ public final class ClusterInspector {
     ClusterState state = environment.getLatestState();
     if (!state.routes().containsKey(ShardId.METADATA)) {
       return Optional.of("no node has the cluster state");
+    }
+    for (Machine machine : environment.getMachines()) {
+      NodeMetadata metadata = state.nodes().get(machine.getId());
+      // A new index would be placed on a disk that the metadata wrongly believes to exist.
+      if (metadata != null
+          && metadata.live()
+          && !(machine.isReady() && metadata.info().equals(machine.getNode().getInfo()))) {
+        return Optional.of("the metadata about " + machine + " is outdated");
+      }
     }
     for (ShardRoute route : state.routes().values()) {
       List<ReplicaId> voters = route.membership().voters();

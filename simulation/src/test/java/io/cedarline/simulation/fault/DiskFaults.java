@@ -15,7 +15,9 @@ import io.cedarline.storage.disk.SimulatedDisk;
 import io.cedarline.storage.document.StoreBatch;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -41,6 +43,8 @@ public final class DiskFaults {
 
   /** A flipped bit may stay unnoticed, so no other disk may lose data after it. */
   private boolean hasFlippedBit;
+
+  private boolean rollbackPending;
 
   public DiskFaults(Environment environment, FaultTimer timer, ClusterInspector inspector) {
     this.environment = environment;
@@ -71,7 +75,7 @@ public final class DiskFaults {
   }
 
   private boolean tryBeginDataLoss(Machine machine) {
-    if (hasFlippedBit || inspector.findReplicationProblem().isPresent()) {
+    if (hasFlippedBit || rollbackPending || inspector.findReplicationProblem().isPresent()) {
       environment.trace("skipped, because the cluster has no redundancy to spare");
       return false;
     }
@@ -86,9 +90,11 @@ public final class DiskFaults {
     }
   }
 
-  /** Ends one machine for good, and adds another. */
+  /** Ends one machine per run for good, so that seeds remain, and adds another. */
   public void destroyMachine(Machine machine) {
-    if (environment.canAddMachine() && tryBeginDataLoss(machine)) {
+    if (environment.canAddMachine()
+        && environment.getMachines().stream().noneMatch(Machine::isRetired)
+        && tryBeginDataLoss(machine)) {
       machine.retire();
       environment.addMachine();
     }
@@ -105,10 +111,44 @@ public final class DiskFaults {
             .add(each.getSimulatedNode().createBackup());
       }
     } else if (tryBeginDataLoss(machine)) {
-      timer.stopTemporarily(machine, random.nextBoolean() ? Machine::kill : Machine::losePower);
-      machine.getSimulatedNode().restoreBackup(environment.pickFrom(candidates));
-      machine.getSimulatedNode().getDisk().removeCapacityLimit();
+      restoreBackup(machine, environment.pickFrom(candidates));
     }
+  }
+
+  /**
+   * Lets writes commit while one machine is down, then rolls {@code machine} back to before them
+   * and stops a third. Without the rules for suspects, the first two would elect a leader that
+   * lacks them.
+   */
+  public void rollBackRecentWrites(Machine machine) {
+    List<Machine> others = new ArrayList<>(environment.getReadyMachines());
+    others.remove(machine);
+    if (!tryBeginDataLoss(machine)) {
+      return;
+    }
+    Collections.shuffle(others, random);
+    SimulatedNode.Backup backup = machine.getSimulatedNode().createBackup();
+    others.get(0).kill();
+    rollbackPending = true;
+    timer.undoAfter(
+        environment.drawDelay(Duration.ofSeconds(3)),
+        () -> {
+          environment.trace(
+              "rolling back {}; starting {}; stopping {}", machine, others.get(0), others.get(1));
+          rollbackPending = false;
+          restoreBackup(machine, backup);
+          machine.start();
+          others.get(0).start();
+          timer.undoAfter(
+              environment.drawDelay(Duration.ofMillis(environment.pick(0, 0, 10, 60))),
+              () -> timer.stopTemporarily(others.get(1), Machine::kill));
+        });
+  }
+
+  private void restoreBackup(Machine machine, SimulatedNode.Backup backup) {
+    timer.stopTemporarily(machine, random.nextBoolean() ? Machine::kill : Machine::losePower);
+    machine.getSimulatedNode().restoreBackup(backup);
+    machine.getSimulatedNode().getDisk().removeCapacityLimit();
   }
 
   /** Flips one bit in the write-ahead log, a segment or the manifest, and often restarts. */
