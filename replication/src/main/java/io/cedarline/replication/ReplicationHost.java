@@ -43,6 +43,9 @@ public interface ReplicationHost {
   CompletableFuture<Void> changeMembership(
       ShardId shardId, Membership expected, Membership updated);
 
+  /** Yields one element for each committed member. Fails unless the local replica leads. */
+  CompletableFuture<List<ReadIndexAge>> measureReadIndexAges(ShardId shardId);
+
   /** Starts a leadership transfer, if the local replica leads. */
   void transferLeadership(ShardId shardId, ReplicaId target);
 

@@ -35,7 +35,8 @@ public interface DocumentCoordinator {
   /**
    * Completes, with the number of replicas that confirmed, once no search can miss a write to
    * {@code index} that was acknowledged before the call. A replica that does not confirm delays it
-   * by {@code index.search.max_staleness}. Fails if a shard has no leader within {@code timeout}.
+   * by at most {@code index.search.max_staleness}. Fails if a shard has no leader within {@code
+   * timeout}.
    */
   CompletableFuture<Integer> refresh(IndexMetadata index, Duration timeout);
 }

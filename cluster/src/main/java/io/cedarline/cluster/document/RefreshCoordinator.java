@@ -15,7 +15,6 @@ import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.NodeId;
-import io.cedarline.common.id.ReplicaId;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.runtime.Clock;
 import io.cedarline.common.runtime.EventLoop;
@@ -23,9 +22,7 @@ import io.cedarline.common.runtime.Futures;
 import io.cedarline.common.transport.Lane;
 import io.cedarline.common.transport.Rpc;
 import io.cedarline.common.transport.Transport;
-import io.cedarline.raft.Membership;
-import io.cedarline.replication.NotLeaderException;
-import io.cedarline.replication.ReplicaStatus;
+import io.cedarline.replication.ReadIndexAge;
 import io.cedarline.replication.ReplicationHost;
 import io.cedarline.shard.LocalShards;
 import io.cedarline.shard.ShardReplica;
@@ -34,15 +31,14 @@ import io.cedarline.shard.command.ShardCommand;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
  * Makes acknowledged writes searchable. Each leader logs a refresh and names its members; each
- * member then confirms, or is waited out until its views have exceeded the staleness bound.
+ * member then confirms, or is waited out until the lease of its last ReadIndex has expired.
  * Thread-safe.
  */
 public final class RefreshCoordinator {
@@ -56,7 +52,7 @@ public final class RefreshCoordinator {
    */
   record BeginRequest(RefreshPolicy policy, long maxStalenessMillis) {}
 
-  record Members(boolean mayHaveChanged, Membership membership) {}
+  record Members(boolean mayHaveChanged, List<ReadIndexAge> ages) {}
 
   private static final ShardRpc<BeginRequest, Members> BEGIN =
       new ShardRpc<>(
@@ -65,8 +61,10 @@ public final class RefreshCoordinator {
           Codec.ofJson(BeginRequest.class),
           new Codec<>(
               (members, output) ->
-                  members.membership.write(output.writeBoolean(members.mayHaveChanged)),
-              input -> new Members(input.readBoolean(), Membership.read(input))));
+                  output
+                      .writeBoolean(members.mayHaveChanged)
+                      .writeList(members.ages, ReadIndexAge::write),
+              input -> new Members(input.readBoolean(), input.readList(ReadIndexAge::read))));
 
   private static final Rpc<Confirmation, Empty> CONFIRM =
       new Rpc<>("refresh.confirm", Lane.WRITE, Codec.ofJson(Confirmation.class), Empty.CODEC);
@@ -119,20 +117,31 @@ public final class RefreshCoordinator {
       List<ShardResult<Members>> shards,
       RefreshPolicy policy,
       Deadline deadline) {
-    Deadline lapse = Deadline.after(clock, index.parseSettings().getMaxStaleness());
+    Duration staleness = index.parseSettings().getMaxStaleness();
     boolean immediate = policy == RefreshPolicy.IMMEDIATE;
     List<CompletableFuture<Boolean>> confirmations = new ArrayList<>();
     for (ShardResult<Members> shard : shards) {
       Confirmation request =
           new Confirmation(shard.shardId(), index.definition().generation(), immediate);
-      List<NodeId> memberNodes =
-          shard.value().membership.getMembers().stream().map(ReplicaId::node).toList();
-      Set<NodeId> nodes = new TreeSet<>(memberNodes);
+      Map<NodeId, Duration> leases = new TreeMap<>();
+      shard
+          .value()
+          .ages
+          .forEach(member -> leases.put(member.node(), staleness.minus(member.age())));
+      List<NodeId> memberNodes = List.copyOf(leases.keySet());
       if (shard.value().mayHaveChanged) {
         // A removed replica is not told, and serves its view until its lease ends.
-        nodes.addAll(clusterState.get().nodes().keySet());
+        clusterState.get().nodes().keySet().forEach(node -> leases.putIfAbsent(node, staleness));
       }
-      for (NodeId node : nodes) {
+      for (Map.Entry<NodeId, Duration> lease : leases.entrySet()) {
+        NodeId node = lease.getKey();
+        if (!immediate && !lease.getValue().isPositive()) {
+          return failedFuture(
+              createUnconfirmedError(
+                  shard.shardId(), "the lease of node [" + node + "] has expired"));
+        }
+        // A lease counts from its ReadIndex, and any later ReadIndex covers the logged refresh.
+        Deadline lapse = Deadline.after(clock, immediate ? lease.getValue() : staleness);
         confirmations.add(
             confirmNode(node, request, lapse, deadline)
                 .thenApply(confirmed -> confirmed && memberNodes.contains(node)));
@@ -180,20 +189,11 @@ public final class RefreshCoordinator {
         request.policy == RefreshPolicy.IMMEDIATE
             ? replica.execute(new ShardCommand.Refresh())
             : replica.awaitCommittedState();
-    return begun.thenApply(
-        _ ->
-            replication.getStatuses().stream()
-                .filter(status -> status.shardId().equals(replica.getShardId()))
-                .map(ReplicaStatus::membership)
-                .filter(Objects::nonNull)
-                .map(
-                    membership ->
-                        new Members(
-                            replication.mayHaveChangedMembership(
-                                replica.getShardId(), maxStaleness),
-                            membership))
-                .findFirst()
-                .orElseThrow(() -> new NotLeaderException(replica.getShardId(), null)));
+    ShardId shardId = replica.getShardId();
+    return begun
+        .thenCompose(_ -> replication.measureReadIndexAges(shardId))
+        .thenApply(
+            ages -> new Members(replication.mayHaveChangedMembership(shardId, maxStaleness), ages));
   }
 
   private CompletableFuture<Empty> confirmLocally(Confirmation request) {

@@ -71,6 +71,53 @@ class RefreshTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"IMMEDIATE, 1s", "WAIT_FOR, 1s", "IMMEDIATE, -1", "WAIT_FOR, -1"})
+  void expiredReplicaDelaysNoRefreshAndMissesNoneWhenItReturns(
+      RefreshPolicy policy, String refreshInterval) {
+    SimulatedCluster cluster = SimulatedCluster.start(1, 3);
+    IndexMetadata index = createIndex(cluster, refreshInterval);
+    SimulatedNode leader = cluster.awaitLeader(new ShardId(index.uuid(), HashRange.ALL));
+    SimulatedNode isolated =
+        cluster.getNodes().stream().filter(node -> node != leader).findFirst().orElseThrow();
+    DocumentCoordinator documents = leader.getProcess().getDocuments();
+    cluster.getNetwork().isolate(isolated.getId());
+    cluster.await(documents.refresh(index, TIMEOUT));
+
+    // The timeout is far below the staleness bound, so waiting for that bound fails the refresh.
+    WriteResult result =
+        cluster.await(
+            documents.write(
+                createIndexItem("items", "a", "{}", null), policy, Duration.ofSeconds(1)));
+
+    assertThat(result.refreshed()).isTrue();
+    cluster.getNetwork().heal();
+    for (int i = 0; i < 300; i++) {
+      assertThat(cluster.await(countDocuments(isolated.getProcess(), "items"))).isEqualTo(1);
+      cluster.runFor(Duration.ofMillis(10));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void newLeaderWaitsForTheLeaseOfTheIsolatedOldLeader(long seed) {
+    SimulatedCluster cluster = SimulatedCluster.start(seed, 3);
+    IndexMetadata index = createIndex(cluster, "1s");
+    cluster.runFor(Duration.ofSeconds(10));
+    SimulatedNode isolated = cluster.awaitLeader(new ShardId(index.uuid(), HashRange.ALL));
+    SimulatedNode other =
+        cluster.getNodes().stream().filter(node -> node != isolated).findFirst().orElseThrow();
+    cluster.getNetwork().isolate(isolated.getId());
+    cluster.runFor(Duration.ofSeconds(2));
+    assertThat(cluster.await(countDocuments(isolated.getProcess(), "items"))).isZero();
+
+    assertThat(cluster.await(other.getProcess().getDocuments().refresh(index, TIMEOUT)))
+        .isEqualTo(2);
+
+    assertThat(isolated.getProcess().getLocalShards().acquireViews(index.uuid(), 1, HashRange.ALL))
+        .isEmpty();
+  }
+
+  @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
   void refreshHoldsWhileShardsSplit(long seed) {
     SimulatedCluster cluster = SimulatedCluster.start(seed, 3);

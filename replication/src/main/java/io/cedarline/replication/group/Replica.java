@@ -48,6 +48,7 @@ public final class Replica implements ReplicatedGroup {
   private final BufferedRaftLog log;
   private final RaftNode raft;
   private final PendingReads reads;
+  private final ReadIndexHistory readHistory;
   private final LogRetention retention;
   private final MembershipAge membershipAge;
   private final FollowerMonitor followers;
@@ -87,6 +88,7 @@ public final class Replica implements ReplicatedGroup {
             context.runtime().createRandom());
     reads = new PendingReads(raft, this::createNotLeaderException);
     membershipAge = new MembershipAge(context.runtime().getClock(), log.getMembershipIndex());
+    readHistory = new ReadIndexHistory(raft, context.runtime().getClock());
     retention = new LogRetention(raft, log);
     followers = new FollowerMonitor(this, raft, listener);
     membershipChanger = new MembershipChanger(this, raft, log, followers);
@@ -96,6 +98,7 @@ public final class Replica implements ReplicatedGroup {
             raft,
             log,
             membershipChanger,
+            readHistory,
             new ReplicaExporter(this, raft, groupLog, retention));
     status = new StatusPublisher(groupLog, raft, log, followers, listener);
   }
@@ -250,6 +253,9 @@ public final class Replica implements ReplicatedGroup {
                 && log.hasUnsyncedEntries()
             ? append.toHeartbeat()
             : envelope.message();
+    if (message instanceof RaftMessage.ReadRequest) {
+      readHistory.recordRequest(sender);
+    }
     runGuarded(() -> raft.step(new ReplicaId(sender, envelope.senderNumber()), message));
     requestFlush();
   }
@@ -269,6 +275,7 @@ public final class Replica implements ReplicatedGroup {
           }
           loader.tick();
           followers.tick();
+          readHistory.observeLeadership();
           retention.trimLog(getAppliedIndex());
           if (runner != null) {
             status.publish(runner);
@@ -315,7 +322,7 @@ public final class Replica implements ReplicatedGroup {
     return runner == null ? 0 : runner.getAppliedIndex();
   }
 
-  private NotLeaderException createNotLeaderException() {
+  NotLeaderException createNotLeaderException() {
     return new NotLeaderException(getShardId(), getLeaderHint());
   }
 

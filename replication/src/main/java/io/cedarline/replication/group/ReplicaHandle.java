@@ -6,8 +6,11 @@ import io.cedarline.raft.LogEntry;
 import io.cedarline.raft.LogPosition;
 import io.cedarline.raft.Membership;
 import io.cedarline.raft.RaftNode;
+import io.cedarline.raft.RoleType;
+import io.cedarline.replication.ReadIndexAge;
 import io.cedarline.replication.copy.ReplicaExport;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -21,6 +24,7 @@ public final class ReplicaHandle {
   private final RaftNode raft;
   private final BufferedRaftLog log;
   private final MembershipChanger membershipChanger;
+  private final ReadIndexHistory readHistory;
   private final ReplicaExporter exporter;
 
   ReplicaHandle(
@@ -28,11 +32,13 @@ public final class ReplicaHandle {
       RaftNode raft,
       BufferedRaftLog log,
       MembershipChanger membershipChanger,
+      ReadIndexHistory readHistory,
       ReplicaExporter exporter) {
     this.replica = replica;
     this.raft = raft;
     this.log = log;
     this.membershipChanger = membershipChanger;
+    this.readHistory = readHistory;
     this.exporter = exporter;
   }
 
@@ -54,6 +60,24 @@ public final class ReplicaHandle {
 
   public CompletableFuture<ReplicaExport> exportReplica(Path directory) {
     return composeOnLoop(() -> exporter.exportReplica(replica.requireStateMachine(), directory));
+  }
+
+  public CompletableFuture<List<ReadIndexAge>> measureReadIndexAges() {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          Membership membership = replica.getStatus().membership();
+          if (!replica.isLeader() || raft.getRole() != RoleType.LEADER || membership == null) {
+            throw replica.createNotLeaderException();
+          }
+          return membership.getMembers().stream()
+              .map(
+                  member ->
+                      member.equals(replica.getReplicaId())
+                          ? new ReadIndexAge(member.node(), Duration.ZERO)
+                          : readHistory.measureAge(member.node()))
+              .toList();
+        },
+        replica.getLoop());
   }
 
   /** Clears the suspect flag, and yields whether it was set. */

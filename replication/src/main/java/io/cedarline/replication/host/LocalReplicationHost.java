@@ -11,6 +11,8 @@ import io.cedarline.common.runtime.WorkerPool;
 import io.cedarline.common.transport.Transport;
 import io.cedarline.raft.Membership;
 import io.cedarline.replication.DiskIncarnation;
+import io.cedarline.replication.NotLeaderException;
+import io.cedarline.replication.ReadIndexAge;
 import io.cedarline.replication.ReplicaState;
 import io.cedarline.replication.ReplicaStatus;
 import io.cedarline.replication.ReplicationHost;
@@ -200,6 +202,14 @@ public final class LocalReplicationHost implements ReplicationHost {
       ShardId shardId, Membership expected, Membership updated) {
     return runOnControlLoop(
         () -> table.requireReplica(shardId).getHandle().changeMembership(expected, updated));
+  }
+
+  @Override
+  public CompletableFuture<List<ReadIndexAge>> measureReadIndexAges(ShardId shardId) {
+    Replica replica = table.getReplica(shardId);
+    return replica == null
+        ? CompletableFuture.failedFuture(new NotLeaderException(shardId, null))
+        : replica.getHandle().measureReadIndexAges();
   }
 
   @Override
