@@ -20,6 +20,11 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 class DiskLossIT {
   @RegisterExtension static final TestCluster cluster = new TestCluster(3);
 
+  private static RecordedWrites createIndex(String name, int shardCount) throws Exception {
+    cluster.createIndex(name, "{\"settings\":{\"number_of_shards\":" + shardCount + "}}");
+    return new RecordedWrites(cluster, name);
+  }
+
   private static void copyDirectory(Path source, Path target) throws IOException {
     try (Stream<Path> paths = Files.walk(source)) {
       for (Path path : paths.toList()) {
@@ -36,7 +41,7 @@ class DiskLossIT {
 
   @Test
   void everyDiskCanBeWipedInTurnWhileTheSinkIsDown() throws Exception {
-    RecordedWrites writes = new RecordedWrites(cluster, "wiped", 2);
+    RecordedWrites writes = createIndex("wiped", 2);
     cluster.getQueue().kill();
     for (ManagedProcess node : cluster.getNodes()) {
       writes.writeDocuments(60);
@@ -57,7 +62,7 @@ class DiskLossIT {
 
   @Test
   void oldDiskFormsNoMajorityWithReplicaThatMissedTheWrites() throws Exception {
-    RecordedWrites writes = new RecordedWrites(cluster, "restored", 1);
+    RecordedWrites writes = createIndex("restored", 1);
     ManagedProcess restored = cluster.getNode(0);
     ManagedProcess lagging = cluster.getNode(1);
     ManagedProcess complete = cluster.getNode(2);
@@ -85,7 +90,7 @@ class DiskLossIT {
 
   @Test
   void trustDiskResumesWritesAfterRebootWithOneNodeAbsent() throws Exception {
-    RecordedWrites writes = new RecordedWrites(cluster, "rebooted", 1);
+    RecordedWrites writes = createIndex("rebooted", 1);
     List<ManagedProcess> rebooted = cluster.getNodes().subList(0, 2);
     writes.writeDocuments(50);
     cluster.getNodes().forEach(ManagedProcess::kill);

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cedarline.acceptance.fixture.Polling;
 import io.cedarline.acceptance.fixture.RecordedWrites;
 import io.cedarline.acceptance.fixture.TestCluster;
+import io.cedarline.acceptance.housekeeping.Catalog;
 import io.cedarline.cli.Main;
 import io.cedarline.cli.launcher.ManagedProcess;
 import io.cedarline.cli.support.ApiClient;
@@ -16,14 +17,17 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** Replicas move between real processes while writes continue and the sink is down. */
+/**
+ * Replicas move between real processes while writes continue and the sink is down. The system
+ * property {@code cedarline.listings} sets the size of the shard.
+ */
 class PlacementIT {
   @RegisterExtension static final TestCluster cluster = new TestCluster(6);
 
   private static List<String> listReplicaNodes() throws IOException {
     return cluster
         .getClient()
-        .get("/_cat/shards/items?format=json")
+        .get("/_cat/shards/listings?format=json")
         .requireSuccess()
         .findValuesAsText("node");
   }
@@ -36,7 +40,10 @@ class PlacementIT {
 
   @Test
   void sinkGetsEverythingOnceAfterAllReplicasWereReplacedAndSplitTwice() throws Exception {
-    RecordedWrites writes = new RecordedWrites(cluster, "items", 1);
+    new Catalog(cluster).create(1);
+    // Every replica must count all listings, because that count is the baseline of the final check.
+    cluster.getClient().send("POST", "/listings/_refresh", null).requireSuccess();
+    RecordedWrites writes = new RecordedWrites(cluster, "listings");
     writes.writeDocuments(50);
     cluster.getQueue().kill();
     writes.writeDocuments(200);
@@ -67,7 +74,7 @@ class PlacementIT {
 
     String task =
         client
-            .send("POST", "/items/_reshard", "{\"number_of_shards\":4}")
+            .send("POST", "/listings/_reshard", "{\"number_of_shards\":4}")
             .requireSuccess()
             .path("task")
             .asText();

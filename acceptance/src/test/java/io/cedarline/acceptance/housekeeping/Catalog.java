@@ -27,13 +27,13 @@ import java.util.stream.IntStream;
  * The index {@code listings}. Every fifth listing has an {@code ends_at} in the past, and expires
  * once {@link #enableExpiry} is called. Thread-safe.
  */
-record Catalog(TestCluster cluster) {
+public record Catalog(TestCluster cluster) {
   static final int LISTING_COUNT = Integer.getInteger("cedarline.listings", 10_000);
   static final int SHARD_COUNT = Integer.getInteger("cedarline.shards", 2);
   static final int EXPIRING_COUNT = Math.ceilDiv(LISTING_COUNT, 5);
 
   /** Only keeps a broken test from hanging. */
-  static final Duration TIMEOUT = Duration.ofSeconds(180 + LISTING_COUNT / 5_000);
+  public static final Duration TIMEOUT = Duration.ofSeconds(180 + LISTING_COUNT / 5_000);
 
   static final String NEW_MAPPINGS =
       """
@@ -60,13 +60,18 @@ record Catalog(TestCluster cluster) {
   }
 
   void create() throws Exception {
+    create(SHARD_COUNT);
+  }
+
+  /** Creates the index, and waits until all its listings are searchable. */
+  public void create(int shardCount) throws Exception {
     cluster.createIndex(
         "listings",
         """
         {"settings": {"number_of_shards": %d}, "mappings": {"dynamic": false, "properties": {
           "title": {"type": "text"}, "price": {"type": "long"}, "ends_at": {"type": "date"}}}}
         """
-            .formatted(SHARD_COUNT));
+            .formatted(shardCount));
     List<Callable<JsonNode>> bulks =
         IntStream.range(0, Math.ceilDiv(LISTING_COUNT, BULK_SIZE))
             .<Callable<JsonNode>>mapToObj(i -> () -> loadBulk(i * BULK_SIZE))
