@@ -25,7 +25,7 @@ public record ReplicationSettings(
   public static final long MIN_COPY_BYTES_PER_SECOND = 2 << 20;
 
   public ReplicationSettings withCopyRate(long bytesPerSecond) {
-    return new ReplicationSettings(loopCount, raft, bytesPerSecond);
+    return new ReplicationSettings(loopCount, raft, bytesPerSecond, tickInterval);
   }
 
   public static ReplicationSettings createDefault(int processorCount) {

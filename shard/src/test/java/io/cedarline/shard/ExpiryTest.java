@@ -1,10 +1,15 @@
 package io.cedarline.shard;
 
+import static io.cedarline.search.mapping.TestSchemas.parseJson;
+import static io.cedarline.shard.Mutations.describe;
 import static io.cedarline.shard.Mutations.index;
 import static io.cedarline.shard.Mutations.update;
 import static io.cedarline.shard.ShardCluster.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cedarline.common.index.IndexDefinition;
+import io.cedarline.search.mapping.IndexSchema;
+import io.cedarline.shard.command.ShardCommand;
 import io.cedarline.shard.event.Event;
 import io.cedarline.shard.event.EventType;
 import io.cedarline.shard.event.Origin;
@@ -58,5 +63,44 @@ class ExpiryTest {
         .doesNotHaveDuplicates()
         .doesNotContainAnyElementsOf(renewedIds)
         .hasSize(ids.size() - renewedIds.size());
+  }
+
+  @Test
+  void largeDocumentsExpireInEntriesOfBoundedSize() {
+    String padding = ",'padding':'" + "x".repeat(300_000) + "'}";
+    List<String> ids = cluster.loadDocuments(12, createSource(Duration.ZERO).replace("}", padding));
+    ShardReplica leader = cluster.getLeader(ROOT);
+    long sequence = ids.size();
+    while (sequence < 2L * ids.size()) {
+      long previous = sequence;
+      cluster.nodes.runUntil(() -> leader.getFeedState().nextSequence() > previous);
+      sequence = leader.getFeedState().nextSequence();
+      assertThat(sequence - previous).as("deletes in one entry").isLessThanOrEqualTo(2);
+    }
+  }
+
+  @Test
+  void documentThatAnUpdateRewritesWithALongerNumberStaysUpdatableAndExpires() {
+    String number = ",'code':" + "1".repeat(999) + "e9}";
+    cluster.write(index("defines-keyword", "k", "{'code':'text'}"));
+    cluster.write(index("a", "1", createSource(Duration.ZERO).replace("}", number)));
+    assertThat(describe(cluster.write(update("a", "2", "{'price':2}")))).startsWith("UPDATE v2");
+    assertThat(describe(cluster.write(update("a", "3", "{'price':3}")))).startsWith("UPDATE v3");
+    cluster.nodes.runFor(Duration.ofSeconds(40));
+    assertThat(cluster.getSource(cluster.getLeader(ROOT), "a")).isEmpty();
+  }
+
+  @Test
+  void documentWithAFieldNameOfManyMultiByteCharactersExpires() {
+    IndexDefinition definition = cluster.getDefinition(1);
+    String mappings = IndexSchema.of(definition).mergeMappings(parseJson("{'dynamic':false}"));
+    cluster.execute(ROOT, new ShardCommand.UpdateDefinition(definition.withMappings(mappings)));
+    String field = ",'" + "\u4e00".repeat(20_000) + "':1}";
+    assertThat(
+            describe(
+                cluster.write(index("a", "k", createSource(Duration.ZERO).replace("}", field)))))
+        .startsWith("CREATE");
+    cluster.nodes.runFor(Duration.ofSeconds(40));
+    assertThat(cluster.getSource(cluster.getLeader(ROOT), "a")).isEmpty();
   }
 }

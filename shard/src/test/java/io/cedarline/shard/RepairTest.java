@@ -9,6 +9,7 @@ import static io.cedarline.shard.ShardCluster.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.id.ReplicaId;
 import io.cedarline.common.id.RoutingHash;
@@ -146,5 +147,25 @@ class RepairTest {
     assertThat(cluster.readEvents(ROOT, 50))
         .extracting(Event::origin, Event::type)
         .containsExactly(tuple(Origin.REPAIR, EventType.MARKER));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, HashRange.HASH_COUNT - 1})
+  void documentUnderAWrongHashInOneSearchIndexIsNotDeleted(long wrongHash) {
+    TestNode<ShardHost> node = cluster.getFollowerNode(ROOT);
+    node.kill();
+    cluster.getSearchStore(node).crash();
+    IndexSchema schema = IndexSchema.of(cluster.getDefinition(1));
+    try (SearchIndex index = cluster.getSearchStore(node).open(new SearchIndexId(ROOT, 1))) {
+      index.upsert(schema, "d1", wrongHash, 1, 1, toBytes(SOURCE));
+      index.upsert(schema, "extra", wrongHash, 1, 1, toBytes(SOURCE));
+      index.commit(index.getCommittedLogIndex(), index.getCommittedUserData());
+    }
+    cluster.nodes.startAll();
+
+    runRound(1);
+    assertThat(cluster.getSource(cluster.getLeader(ROOT), "d1")).hasValue(SOURCE);
+    cluster.awaitSearchableIds(1, ids);
+    assertThat(runRound(2)).isEqualTo(new ShardStatus.Repair(2, 1, true, 0, 0));
   }
 }

@@ -6,8 +6,12 @@ import static io.cedarline.shard.ShardCluster.INDEX_UUID;
 import static io.cedarline.shard.ShardCluster.ROOT;
 import static io.cedarline.shard.ShardCluster.findSearchableIds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cedarline.common.id.HashRange;
+import io.cedarline.common.id.ReplicaId;
+import io.cedarline.common.index.IndexDefinition;
+import io.cedarline.common.index.IndexSettings;
 import io.cedarline.replication.testing.TestNode;
 import io.cedarline.search.index.SearchIndexId;
 import io.cedarline.shard.command.ShardCommand;
@@ -83,5 +87,58 @@ class ViewTest {
     cluster.nodes.startAll();
     cluster.awaitSearchableIds(1, ids);
     assertThat(cluster.getSearchStore(node).list()).containsExactly(new SearchIndexId(ROOT, 1));
+  }
+
+  @Test
+  void shorterRefreshIntervalTakesEffectDespiteALongStalenessBound() {
+    ShardCluster cluster =
+        new ShardCluster(1, "{'index.refresh_interval':'-1','index.search.max_staleness':'1h'}");
+    cluster.nodes.runFor(Duration.ofSeconds(10));
+    cluster.write(index("a", "k", "{}"));
+    IndexDefinition defaults =
+        cluster.getDefinition(1).withSettings(IndexSettings.DEFAULT.toJson());
+    cluster.execute(ROOT, new ShardCommand.UpdateDefinition(defaults));
+    cluster.nodes.runFor(Duration.ofSeconds(5));
+    for (TestNode<ShardHost> node : cluster.nodes.getNodes()) {
+      assertThat(findSearchableIds(node, 1)).hasValue(List.of("a"));
+    }
+  }
+
+  @Test
+  void lowestAcceptedStalenessBoundServesWithoutGaps() {
+    assertThatThrownBy(() -> new ShardCluster(1, "{'index.search.max_staleness':'199ms'}"))
+        .hasMessageContaining("at least 200ms");
+    ShardCluster cluster = new ShardCluster(1, "{'index.search.max_staleness':'200ms'}");
+    cluster.awaitSearchableIds(1, List.of());
+    for (int i = 0; i < 300; i++) {
+      cluster.nodes.runFor(Duration.ofMillis(7));
+      assertThat(findSearchableIds(cluster.nodes.getNode(0), 1)).isPresent();
+    }
+  }
+
+  @Test
+  void replicaThatIsDeletedWhileItAppliesASplitReleasesItsViewAndIndex() {
+    ShardCluster cluster = new ShardCluster();
+    cluster.awaitSearchableIds(1, cluster.loadDocuments(10, "{}"));
+    TestNode<ShardHost> node = cluster.getFollowerNode(ROOT);
+    ReplicaId replicaId = node.findStatus(ROOT).orElseThrow().replicaId();
+    node.getFactory()
+        .addListener(
+            new ShardListener() {
+              @Override
+              public void onApply(ShardReplica replica) {
+                node.getHost().deleteReplica(ROOT, replicaId);
+              }
+            });
+    // Both entries apply in one batch, so the deletion is requested just before the fork.
+    ShardReplica leader = cluster.getLeader(ROOT);
+    leader.execute(new ShardCommand.Refresh());
+    leader.execute(new ShardCommand.Split());
+    cluster.nodes.runFor(Duration.ofSeconds(1));
+
+    assertThat(node.getHost().getStatuses()).isEmpty();
+    assertThat(findSearchableIds(node, 1)).isEmpty();
+    cluster.nodes.runFor(ShardCluster.CHECKPOINT_INTERVAL.multipliedBy(2));
+    assertThat(cluster.getSearchStore(node).list()).isEmpty();
   }
 }

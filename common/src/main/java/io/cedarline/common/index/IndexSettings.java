@@ -28,6 +28,9 @@ import java.util.function.Predicate;
 public final class IndexSettings {
   public static final int MAX_SHARD_COUNT = 1024;
 
+  /** Replicas cannot renew the leases of their views often enough for a lower bound. */
+  private static final Duration MIN_STALENESS = Duration.ofMillis(200);
+
   private static final String ANALYSIS_PREFIX = "index.analysis.";
 
   private static final Setting<Integer> SHARD_COUNT =
@@ -48,7 +51,7 @@ public final class IndexSettings {
   private static final Setting<Integer> DEPTH_LIMIT =
       Setting.ofInteger("index.mapping.depth.limit", 20, 1, 40, DYNAMIC);
   private static final Setting<Duration> MAX_STALENESS =
-      Setting.ofDynamic("index.search.max_staleness", "5s", Setting::parsePositiveDuration);
+      Setting.ofDynamic("index.search.max_staleness", "5s", IndexSettings::parseStaleness);
   private static final Setting<Duration> IDEMPOTENCY_RETENTION =
       Setting.ofDynamic("index.idempotency.retention", "24h", Setting::parsePositiveDuration);
   private static final Setting<Boolean> IDEMPOTENCY_REQUIRED =
@@ -121,6 +124,10 @@ public final class IndexSettings {
   public static IndexSettings fromJson(String settingsJson) {
     return parse(
         Json.parseObject(settingsJson.getBytes(UTF_8), ErrorType.ILLEGAL_ARGUMENT, "settings"));
+  }
+
+  private static Duration parseStaleness(String key, String text) {
+    return Setting.parseDuration(key, text, MIN_STALENESS);
   }
 
   private static Optional<Duration> parseInterval(String key, String text) {

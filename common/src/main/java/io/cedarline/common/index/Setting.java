@@ -59,9 +59,13 @@ record Setting<T>(
   }
 
   static Duration parsePositiveDuration(String key, String text) {
+    return parseDuration(key, text, Duration.ofMillis(1));
+  }
+
+  static Duration parseDuration(String key, String text, Duration minimum) {
     Duration duration = TimeValues.parse(key, text);
-    if (duration.toMillis() == 0) {
-      throw createError(key, text, "at least 1ms");
+    if (duration.compareTo(minimum) < 0) {
+      throw createError(key, text, "at least " + minimum.toMillis() + "ms");
     }
     return duration;
   }

@@ -26,24 +26,28 @@ public final class Json {
   /**
    * Refuses duplicate keys, trailing tokens and deep nesting. Decimals stay exact, so that a
    * partial update does not round the fields that it leaves alone.
+   *
+   * <p>It reads every document that {@link #REQUEST_MAPPER} has accepted, also after an update has
+   * rewritten it. A name's limit counts characters in text but UTF-8 bytes in an array, and a
+   * rewritten decimal can gain digits in its exponent.
    */
   public static final JsonMapper MAPPER =
-      createMapper(StreamReadConstraints.DEFAULT_MAX_TOKEN_COUNT);
+      createMapper(
+          StreamReadConstraints.builder()
+              .maxNameLength(3 * StreamReadConstraints.DEFAULT_MAX_NAME_LEN)
+              .maxNumberLength(2 * StreamReadConstraints.DEFAULT_MAX_NUM_LEN));
 
   /** Also limits the number of tokens, because a tree can be 25 times the size of its text. */
-  public static final JsonMapper REQUEST_MAPPER = createMapper(Limits.MAX_JSON_TOKENS);
+  public static final JsonMapper REQUEST_MAPPER =
+      createMapper(StreamReadConstraints.builder().maxTokenCount(Limits.MAX_JSON_TOKENS));
 
   private Json() {}
 
-  private static JsonMapper createMapper(long maxTokenCount) {
+  private static JsonMapper createMapper(StreamReadConstraints.Builder limits) {
     return JsonMapper.builder(
             JsonFactory.builder()
                 .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-                .streamReadConstraints(
-                    StreamReadConstraints.builder()
-                        .maxNestingDepth(Limits.MAX_JSON_DEPTH)
-                        .maxTokenCount(maxTokenCount)
-                        .build())
+                .streamReadConstraints(limits.maxNestingDepth(Limits.MAX_JSON_DEPTH).build())
                 .build())
         // A record maps to its components only, not to derived getters.
         .enable(MapperFeature.REQUIRE_SETTERS_FOR_GETTERS)

@@ -146,13 +146,6 @@ final class LuceneSearchIndex implements SearchIndex {
   }
 
   @Override
-  public void verifyChecksums() {
-    if (lastCommit.logIndex() > 0) {
-      LuceneCalls.run(id, () -> CommitFiles.verifyChecksums(writer.getDirectory()));
-    }
-  }
-
-  @Override
   public void close() {
     LuceneCalls.run(id, () -> IOUtils.close(readers, writer, writer.getDirectory()));
   }

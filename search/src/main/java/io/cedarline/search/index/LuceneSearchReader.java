@@ -83,6 +83,13 @@ record LuceneSearchReader(SearchIndexId id, IndexReader reader) implements Searc
     LuceneCalls.run(id, () -> visitMatches(LuceneDocuments.createRangeQuery(range), visitor));
   }
 
+  @Override
+  public void verifyChecksums() {
+    for (LeafReaderContext leaf : reader.leaves()) {
+      LuceneCalls.run(id, leaf.reader()::checkIntegrity);
+    }
+  }
+
   /** Visits live matches until {@code visitor} returns false. */
   private void visitMatches(Query query, Predicate<IndexedDocument> visitor) throws IOException {
     IndexSearcher searcher = new IndexSearcher(reader);

@@ -40,9 +40,6 @@ public interface SearchIndex extends AutoCloseable {
    */
   void dropDeletedDocuments();
 
-  /** Reads every file of the last commit and compares it with its checksum. */
-  void verifyChecksums();
-
   /** Discards the changes since the last commit. */
   @Override
   void close();

@@ -31,4 +31,10 @@ public interface SearchReader {
 
   /** Passes each document in {@code range} to {@code consumer}, in no particular order. */
   void scanDocuments(HashRange range, Consumer<IndexedDocument> consumer);
+
+  /**
+   * Compares the view's data files with their checksums, and throws {@code CorruptDataException}.
+   * The other files were checked when they were opened.
+   */
+  void verifyChecksums();
 }

@@ -77,12 +77,6 @@ final class InMemorySearchIndex implements SearchIndex {
     requireOpen();
   }
 
-  /** There are no files to damage. */
-  @Override
-  public void verifyChecksums() {
-    requireOpen();
-  }
-
   @Override
   public void close() {
     if (!closed) {

@@ -106,6 +106,12 @@ final class InMemorySearchReader implements SearchReader {
         .forEach(consumer);
   }
 
+  /** There are no files to damage. */
+  @Override
+  public void verifyChecksums() {
+    requireRetained();
+  }
+
   private void requireRetained() {
     if (referenceCount == 0) {
       throw new IllegalStateException("the reader has been released");

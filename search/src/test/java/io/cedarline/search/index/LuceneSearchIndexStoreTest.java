@@ -126,7 +126,12 @@ class LuceneSearchIndexStoreTest extends SearchIndexStoreContract {
 
   private void openAndVerify() {
     try (SearchIndex index = store.open(ID)) {
-      index.verifyChecksums();
+      SearchReader verified = index.refresh();
+      try {
+        verified.verifyChecksums();
+      } finally {
+        verified.release();
+      }
     }
   }
 }

@@ -121,7 +121,12 @@ abstract class SearchIndexStoreContract {
     store.install(ID, export);
 
     try (SearchIndex index = store.open(ID)) {
-      index.verifyChecksums();
+      SearchReader verified = index.refresh();
+      try {
+        verified.verifyChecksums();
+      } finally {
+        verified.release();
+      }
       assertThat(index.getCommittedLogIndex()).isEqualTo(7);
       assertThat(scanAll(index)).containsExactlyInAnyOrderElementsOf(expected);
     }

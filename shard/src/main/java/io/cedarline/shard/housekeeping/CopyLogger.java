@@ -54,7 +54,11 @@ public final class CopyLogger implements Job {
         page.items().stream().map(item -> createCopy(job.origin(), item.documentId())).toList();
     List<LogRecord> records =
         HousekeepingEvaluator.evaluate(
-            leadership.log(), copies, leadership.context().getEpochMillis());
+            leadership.log(),
+            copies.iterator(),
+            copies.size(),
+            Long.MAX_VALUE,
+            leadership.context().getEpochMillis());
     records.add(new LogRecord.CopyProgress(job.id(), page.nextHash()));
     return records;
   }

@@ -10,11 +10,10 @@ import io.cedarline.shard.view.ReplicaViews;
 import io.cedarline.shard.write.HousekeepingEvaluator;
 import io.cedarline.shard.write.Leadership;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -25,13 +24,16 @@ public final class Expirer implements Job {
   private static final int MAX_CANDIDATE_COUNT = 10_000;
   private static final int DOCUMENTS_PER_STEP = 50;
 
+  /** A step parses its documents on the event loop, and logs them in one entry. */
+  private static final int BYTES_PER_STEP = 512 << 10;
+
   /** With the step size, this limits a shard to 2,500 deletes per second. */
   private static final Duration STEP_DELAY = Duration.ofMillis(20);
 
   private final Leadership leadership;
   private final ReplicaContext context;
   private final ReplicaViews views;
-  private final Queue<String> candidates = new ArrayDeque<>();
+  private Iterator<Expire> candidates = Collections.emptyIterator();
   private long lastScanNanos;
   private boolean scanDue = true;
   private boolean lastScanWasFull;
@@ -44,7 +46,7 @@ public final class Expirer implements Job {
 
   @Override
   public CompletableFuture<Duration> runStep() {
-    if (!candidates.isEmpty()) {
+    if (candidates.hasNext()) {
       return deleteCandidates();
     }
     IndexSettings settings = context.getState().generations().getSettings();
@@ -67,10 +69,10 @@ public final class Expirer implements Job {
                         WorkerPool.BACKGROUND, () -> findCandidates(field.get(), cutoffMillis)))
         .thenApply(
             ids -> {
-              candidates.addAll(ids);
+              candidates = ids.stream().map(Expire::new).iterator();
               lastScanWasFull = ids.size() == MAX_CANDIDATE_COUNT;
               scanDue = false;
-              return Duration.ZERO;
+              return STEP_DELAY;
             });
   }
 
@@ -83,17 +85,17 @@ public final class Expirer implements Job {
   }
 
   private CompletableFuture<Duration> deleteCandidates() {
-    List<Expire> mutations = new ArrayList<>();
-    while (mutations.size() < DOCUMENTS_PER_STEP && !candidates.isEmpty()) {
-      mutations.add(new Expire(candidates.remove()));
-    }
     scanDue = lastScanWasFull;
     return leadership
         .queue()
         .submitBackground(
             () ->
                 HousekeepingEvaluator.evaluate(
-                    leadership.log(), mutations, context.getEpochMillis()))
+                    leadership.log(),
+                    candidates,
+                    DOCUMENTS_PER_STEP,
+                    BYTES_PER_STEP,
+                    context.getEpochMillis()))
         .thenApply(_ -> STEP_DELAY);
   }
 }

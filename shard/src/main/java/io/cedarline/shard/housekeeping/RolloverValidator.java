@@ -62,7 +62,7 @@ public final class RolloverValidator implements Job {
       DocumentPage page = DocumentPage.read(leadership.context().store(), remainder);
       for (DocumentPage.Item item : page.items()) {
         try {
-          validator.validate(DocumentSources.parse(item.source()));
+          validator.validate(DocumentSources.parseStored(item.source()));
         } catch (CedarlineException e) {
           String failure =
               "document [%s] does not fit the new mappings: %s"

@@ -33,6 +33,8 @@ public final class SliceInspector {
   private final TaskScope scope;
   private final ReplicaViews views;
   private @Nullable Capture capture;
+  private CompletableFuture<Void> verification = CompletableFuture.completedFuture(null);
+  private long verifiedRound;
 
   public SliceInspector(ReplicaContext context, TaskScope scope, ReplicaViews views) {
     this.context = context;
@@ -74,11 +76,25 @@ public final class SliceInspector {
                   !request.listsKeys()
                       && current.slice.start() == context.getShardId().range().start();
               CompletableFuture<Void> verified =
-                  startsRound ? views.verifyChecksums() : CompletableFuture.completedFuture(null);
+                  startsRound ? verifyChecksums() : CompletableFuture.completedFuture(null);
               return verified.thenApplyAsync(
                   _ -> createReport(current, request.listsKeys()),
                   context.runtime().getExecutor(WorkerPool.BACKGROUND));
             });
+  }
+
+  /**
+   * A large index can outlast the leader's request, so a repeated request joins the first check.
+   */
+  private CompletableFuture<Void> verifyChecksums() {
+    long round = context.getState().repair().round();
+    if (verifiedRound != round || verification.isCompletedExceptionally()) {
+      verifiedRound = round;
+      verification =
+          CompletableFuture.runAsync(
+              views::verifyChecksums, context.runtime().getExecutor(WorkerPool.BACKGROUND));
+    }
+    return verification;
   }
 
   private Capture getCapture(long logIndex) {

@@ -1,5 +1,7 @@
 package io.cedarline.shard.view;
 
+import io.cedarline.common.codec.CorruptDataException;
+import io.cedarline.common.id.RoutingHash;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.search.index.IndexedDocument;
 import io.cedarline.search.index.SearchReader;
@@ -19,13 +21,22 @@ import java.util.TreeSet;
 final class IndexAudit {
   private IndexAudit() {}
 
-  /** Returns the documents of {@code slice} that are missing, extra, doubled or different. */
+  /**
+   * Returns the documents of {@code slice} that are missing, extra, doubled or different. Throws
+   * {@link CorruptDataException} for one under a wrong hash: its key can lie outside the slice,
+   * where repair would take it for absent on every replica.
+   */
   static List<TableKey> findDifferences(SearchReader reader, StoreReader snapshot, ShardId slice) {
     Set<String> differentIds = new TreeSet<>();
     Map<String, IndexedDocument> indexed = new HashMap<>();
     reader.scanDocuments(
         slice.range(),
         document -> {
+          if (document.routingHash() != RoutingHash.compute(document.id())) {
+            throw new CorruptDataException(
+                "the search index holds document [%s] under the wrong hash %d"
+                    .formatted(document.id(), document.routingHash()));
+          }
           if (indexed.put(document.id(), document) != null) {
             differentIds.add(document.id());
           }

@@ -43,8 +43,9 @@ public final class IndexCatalog {
     setObsoleteGenerations(shardId, _ -> false);
   }
 
+  /** Also removes the children of a shard that is deleted between its split and their opening. */
   public synchronized void removeShard(ShardId shardId) {
-    hostedShards.remove(shardId);
+    hostedShards.keySet().removeIf(shardId::overlaps);
   }
 
   synchronized void setObsoleteGenerations(ShardId shardId, IntPredicate isObsolete) {
@@ -52,8 +53,8 @@ public final class IndexCatalog {
   }
 
   synchronized void replaceByChildren(ShardId parent) {
-    parent.getChildren().forEach(this::addShard);
     removeShard(parent);
+    parent.getChildren().forEach(this::addShard);
   }
 
   /** Reserves {@code id}, after the indexers of its ancestors have made their last commits. */

@@ -194,10 +194,6 @@ final class Indexer implements AutoCloseable {
     index.dropDeletedDocuments();
   }
 
-  void verifyChecksums() {
-    index.verifyChecksums();
-  }
-
   /** Discards the changes since the last commit. */
   @Override
   public void close() {

@@ -1,5 +1,7 @@
 package io.cedarline.shard.view;
 
+import io.cedarline.common.codec.CorruptDataException;
+import io.cedarline.common.codec.Empty;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.index.IndexDefinition;
@@ -24,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +41,9 @@ public final class ReplicaViews {
 
   private static final int CONFIRMATIONS_PER_LEASE = 4;
   private static final Duration MIN_CONFIRMATION_DELAY = Duration.ofMillis(50);
+
+  /** Bounds the time until a change of the refresh interval or staleness bound takes effect. */
+  private static final Duration MAX_CONFIRMATION_DELAY = Duration.ofMillis(1250);
 
   /**
    * The progress of the search indices, for status reports.
@@ -145,8 +151,9 @@ public final class ReplicaViews {
   /** Returns a delay that renews the lease in time, and divides the refresh interval evenly. */
   private static Duration computeConfirmationDelay(
       Duration staleness, @Nullable Duration interval) {
-    long delayNanos = staleness.toNanos() / CONFIRMATIONS_PER_LEASE;
-    if (interval != null && delayNanos > 0) {
+    long delayNanos =
+        Math.min(staleness.toNanos() / CONFIRMATIONS_PER_LEASE, MAX_CONFIRMATION_DELAY.toNanos());
+    if (interval != null) {
       long stepCount = Math.max(1, Math.ceilDiv(interval.toNanos(), delayNanos));
       delayNanos = Math.ceilDiv(interval.toNanos(), stepCount);
     }
@@ -259,18 +266,42 @@ public final class ReplicaViews {
 
   /** Any thread; blocks. Returns the documents in which the active view differs from its store. */
   public List<TableKey> findMisindexedDocuments(HashRange slice) {
+    ShardId sliceId = new ShardId(context.getShardId().indexUuid(), slice);
+    return auditView(
+        view -> IndexAudit.findDifferences(view.getReader(), view.getSnapshot(), sliceId));
+  }
+
+  /**
+   * Any thread; blocks. Checks the files of the active view. It is not a step of the indexer, which
+   * could not renew the view meanwhile, on any replica of the shard.
+   */
+  public void verifyChecksums() {
+    Empty _ =
+        auditView(
+            view -> {
+              view.getReader().verifyChecksums();
+              return Empty.INSTANCE;
+            });
+  }
+
+  /** Rebuilds the search index of the active view if {@code audit} finds damage. */
+  private <T> T auditView(Function<SharedView.Reference, T> audit) {
     try (SharedView.Reference view = acquireOwnView()) {
-      ShardId sliceId = new ShardId(context.getShardId().indexUuid(), slice);
-      return IndexAudit.findDifferences(view.getReader(), view.getSnapshot(), sliceId);
+      try {
+        return audit.apply(view);
+      } catch (CorruptDataException e) {
+        int generation = view.getSchema().getDefinition().generation();
+        scope.execute(() -> rebuildIndex(generation, e));
+        throw e;
+      }
     }
   }
 
-  /** Checks the files of the active search index, which is rebuilt if they are damaged. */
-  public CompletableFuture<Void> verifyChecksums() {
-    ViewMaintainer active = maintainers.get(getActiveId().generation());
-    return active != null && active.isBuilt()
-        ? active.submit(Indexer::verifyChecksums)
-        : CompletableFuture.completedFuture(null);
+  private void rebuildIndex(int generation, CorruptDataException damage) {
+    ViewMaintainer maintainer = maintainers.get(generation);
+    if (maintainer != null) {
+      maintainer.rebuild(damage);
+    }
   }
 
   /** Exports each built index. The receiver builds any other from its store. */

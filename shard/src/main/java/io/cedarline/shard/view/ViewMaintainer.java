@@ -1,5 +1,6 @@
 package io.cedarline.shard.view;
 
+import io.cedarline.common.codec.CorruptDataException;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.common.runtime.Futures;
@@ -65,6 +66,7 @@ final class ViewMaintainer {
   private long appliedByteCount;
   private long indexedByteCount;
   private boolean reopenRequested;
+  private boolean rebuildRequested;
 
   /** Whether the view, and the last commit, may still contain a sibling's documents. */
   private boolean viewHoldsSibling;
@@ -143,6 +145,26 @@ final class ViewMaintainer {
     requests.add(request);
     startNextStep();
     return request.done;
+  }
+
+  /** Withdraws the view, and rebuilds the index from the store, unless that is in progress. */
+  void rebuild(CorruptDataException damage) {
+    if (rebuildRequested || !isBuilt()) {
+      return;
+    }
+    rebuildRequested = true;
+    submit(
+            _ -> {
+              throw damage;
+            })
+        .whenComplete(
+            (_, _) -> {
+              rebuildRequested = false;
+              if (!closed) {
+                viewIndex = -1;
+                registry.remove(id.shardId(), generation -> generation == id.generation());
+              }
+            });
   }
 
   private void startNextStep() {

@@ -90,10 +90,13 @@ public final class ViewRegistry {
     }
   }
 
-  /** Withdraws the views of {@code shardId} in every generation that {@code selector} accepts. */
+  /**
+   * Withdraws the views in the range of {@code shardId}, in every generation that {@code selector}
+   * accepts.
+   */
   public synchronized void remove(ShardId shardId, IntPredicate selector) {
     for (SearchIndexId id : List.copyOf(leases.keySet())) {
-      if (id.shardId().equals(shardId) && selector.test(id.generation())) {
+      if (id.shardId().overlaps(shardId) && selector.test(id.generation())) {
         release(leases.remove(id));
       }
     }

@@ -13,11 +13,16 @@ public final class DocumentSources {
   private DocumentSources() {}
 
   /** Parses a source that responses and events can then embed without another check. */
-  public static ObjectNode parse(byte[] source) {
+  static ObjectNode parse(byte[] source) {
     if (source.length > Limits.MAX_DOCUMENT_BYTES) {
       throw createTooLong(source.length);
     }
     return Json.parseUtf8Object(source, ErrorType.MAPPER_PARSING, "document");
+  }
+
+  /** Parses a source from the store, which the limits on client input do not apply to. */
+  public static ObjectNode parseStored(byte[] source) {
+    return Json.parseObject(source, ErrorType.INTERNAL, "stored document");
   }
 
   static byte[] serialize(ObjectNode document) {
@@ -26,7 +31,7 @@ public final class DocumentSources {
       throw createTooLong(source.length);
     }
     if (source.length > Limits.MAX_JSON_TOKENS) {
-      // Two parts within the token limit can exceed it together, and could then not be read again.
+      // Two parts within the token limit can exceed it together.
       ObjectNode _ = parse(source);
     }
     return source;

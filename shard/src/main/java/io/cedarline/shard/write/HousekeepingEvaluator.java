@@ -10,6 +10,7 @@ import io.cedarline.shard.mutation.HousekeepingMutation;
 import io.cedarline.shard.store.StoredValue;
 import io.cedarline.shard.store.TableKey;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -18,17 +19,27 @@ import java.util.UUID;
 public final class HousekeepingEvaluator {
   private HousekeepingEvaluator() {}
 
-  /** Returns the events of {@code mutations}, which name distinct documents. */
+  /**
+   * Takes from {@code mutations}, which name distinct documents, until it has taken {@code
+   * maxCount} or read {@code maxByteCount} bytes of documents, and returns their events.
+   */
   public static List<LogRecord> evaluate(
-      LeaderLog log, List<? extends HousekeepingMutation> mutations, long nowMillis) {
+      LeaderLog log,
+      Iterator<? extends HousekeepingMutation> mutations,
+      int maxCount,
+      long maxByteCount,
+      long nowMillis) {
     UUID indexUuid = log.getPendingState().shardId().indexUuid();
     IndexDefinition definition = log.getPendingState().generations().active();
     List<LogRecord> records = new ArrayList<>();
-    for (HousekeepingMutation mutation : mutations) {
+    long byteCount = 0;
+    for (int i = 0; i < maxCount && byteCount < maxByteCount && mutations.hasNext(); i++) {
+      HousekeepingMutation mutation = mutations.next();
       TableKey key = TableKey.ofDocument(indexUuid, mutation.documentId());
       if (!(log.readValue(key) instanceof StoredValue.Live(Document document))) {
         continue;
       }
+      byteCount += document.source().length;
       switch (mutation) {
         case HousekeepingMutation.Expire _ -> {
           if (definition != null && isExpired(IndexSchema.of(definition), document, nowMillis)) {
@@ -53,7 +64,7 @@ public final class HousekeepingEvaluator {
     Optional<String> field = settings.getExpiryField();
     return field.isPresent()
         && schema
-                .readDate(field.get(), DocumentSources.parse(document.source()))
+                .readDate(field.get(), DocumentSources.parseStored(document.source()))
                 .orElse(Long.MAX_VALUE)
             <= nowMillis - settings.getExpiryAfter().toMillis();
   }

@@ -67,7 +67,7 @@ final class OperationEvaluator {
       return createPut(upsertSource, null);
     }
     checkPrecondition(mutation, current);
-    ObjectNode merged = DocumentSources.parse(current.source());
+    ObjectNode merged = DocumentSources.parseStored(current.source());
     boolean changed = DocumentSources.merge(merged, DocumentSources.parse(update.partialSource()));
     if (!changed && update.detectsNoop()) {
       byte[] source = update.returnsSource() ? current.source() : null;

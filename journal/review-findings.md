@@ -1,0 +1,19 @@
+# Review of the data path
+
+A model that had not written the code read `shard`, `feed`, `queue`, the routing, index and task
+packages of `cluster`, and the fork and copy code of `replication`. It looked for what the simulator
+cannot see: threads, the real stores, large documents and unusual settings. Unless an entry says
+otherwise, its test failed before the fix.
+
+## Defects
+
+| Defect | Cause | Fix | Test |
+|---|---|---|---|
+| Repair deleted a live document on all replicas | One search index held the document under a wrong hash. The audit reported its true key, which lay outside the slice. No replica lists such a key, which counted as a majority for "absent". | A wrong hash is damage, and the index is rebuilt. | `RepairTest.documentUnderAWrongHash…` |
+| An accepted document was not searchable and never expired | Writes parse text and indexing parses bytes. Jackson's name limit counts characters in one and bytes in the other: 20,000 CJK characters passed, then failed. | Stored documents are read with limits that cover all that requests admit. | `ExpiryTest.documentWithAFieldName…` |
+| After one update, a document could not be updated again | A decimal of 999 digits with `e9` is rewritten with a four-digit exponent, beyond the limit of 1,000 digits. Expiry parses on the event loop, where that exception stops the node. | The same. | `ExpiryTest.documentThatAnUpdateRewrites…` |
+| Expiry could log 200 MB in one entry | A step took 50 documents of up to 4 MiB, and parsed them in one turn of the loop. | A step also ends at 512 KiB. | `ExpiryTest.largeDocumentsExpire…` |
+| Searches stayed stale for up to 15 minutes after a settings change | With `max_staleness` at `1h` and no refresh, the next confirmation was a quarter of that away, and nothing read the new settings before it. | The delay is at most 1.25 s. | `ViewTest.shorterRefreshInterval…` |
+| A `max_staleness` below the 50 ms between confirmations was accepted | Leases lapsed between renewals, so searches failed. | The minimum is 200 ms. | `ViewTest.lowestAcceptedStalenessBound…` |
+| A replica that was deleted while it applied a split leaked its view, snapshot and search index | The split had passed them to the children, and the deletion removed only the parent's entries. | Deletion removes the whole range. | `ViewTest.replicaThatIsDeleted…` |
+| Repair could stop the searches of a large shard | The checksum pass over the whole search index was a step of the indexer, on all replicas at once, so no view was renewed meanwhile. A pass longer than the 30 s request was repeated for ever. | It reads the view on a background thread, once per round. | Found by reading: the simulator's disk takes no time. |
