@@ -1,50 +1,92 @@
 package io.cedarline.cli.verify;
 
+import io.cedarline.cli.verify.client.Deadline;
 import io.cedarline.cli.verify.client.Operator;
 import io.cedarline.cli.verify.history.History;
 import io.cedarline.cli.verify.history.Promise;
 import java.time.Duration;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Supplier;
 
-/** Runs splits, rollovers and repairs in turn. It belongs to one thread until that has stopped. */
+/**
+ * Runs splits and rollovers in turn on one thread. Repairs have another, because one can take
+ * minutes and may overlap the others.
+ */
 final class Housekeeper {
   private static final String RESHARD = "_reshard";
   private static final String ROLLOVER = "_rollover";
   private static final String REPAIR = "_repair";
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
-  private final Operator operator;
+  private final Operator layoutOperator;
+  private final Operator repairOperator;
   private final WorkloadOptions options;
   private final RunLog log;
-  private final Map<String, Integer> completedCounts = new TreeMap<>();
-  private int stepNumber;
+  private final Map<String, Integer> completedCounts = new ConcurrentSkipListMap<>();
+  private Deadline nextLayoutTask = Deadline.after(Duration.ZERO);
+  private Deadline nextRepair = Deadline.after(Duration.ZERO);
+  private boolean isReshardNext = true;
   private int shardCount = Operator.INITIAL_SHARD_COUNT;
 
-  Housekeeper(Operator operator, WorkloadOptions options, RunLog log) {
-    this.operator = operator;
+  Housekeeper(Supplier<Operator> operatorFactory, WorkloadOptions options, RunLog log) {
+    layoutOperator = operatorFactory.get();
+    repairOperator = operatorFactory.get();
     this.options = options;
     this.log = log;
   }
 
-  void runNextTask() throws InterruptedException {
-    Duration interval = options.duration.dividedBy(24);
-    Thread.sleep(Math.min(interval.toMillis(), 10_000));
-    switch (stepNumber++ % 3) {
-      case 0 -> {
-        int currentCount = operator.getShardCount();
-        int nextCount = 2 * currentCount;
-        if (currentCount > 0
-            && nextCount <= options.maxShardCount
-            && runTask(RESHARD, "{\"number_of_shards\": " + nextCount + "}")) {
-          shardCount = nextCount;
-        }
-      }
-      case 1 -> runTask(ROLLOVER, "{}");
-      default -> runTask(REPAIR, "");
+  void start(Workers workers) {
+    scheduleLayoutTask();
+    scheduleRepair();
+    workers.startLoop("layout-tasks", this::runLayoutTaskIfDue);
+    workers.startLoop("repairs", this::runRepairIfDue);
+  }
+
+  private void scheduleLayoutTask() {
+    nextLayoutTask = Deadline.after(options.duration.dividedBy(12));
+  }
+
+  private void scheduleRepair() {
+    nextRepair = Deadline.after(options.duration.dividedBy(5));
+  }
+
+  /** A task that does not start is tried again at once. */
+  private void runLayoutTaskIfDue() throws InterruptedException {
+    Thread.sleep(POLL_INTERVAL);
+    if (!nextLayoutTask.hasPassed()) {
+      return;
+    }
+    boolean reshards = isReshardNext && 2 * shardCount <= options.maxShardCount;
+    if (reshards ? runReshard() : runTask(layoutOperator, ROLLOVER, "{}")) {
+      isReshardNext = !reshards;
+      scheduleLayoutTask();
     }
   }
 
-  private boolean runTask(String endpoint, String body) throws InterruptedException {
+  /** An earlier request with an ambiguous outcome may have done the work already. */
+  private boolean runReshard() throws InterruptedException {
+    int nextCount = 2 * shardCount;
+    int currentCount = layoutOperator.getShardCount();
+    boolean isDone =
+        currentCount == nextCount
+            || (currentCount > 0
+                && runTask(layoutOperator, RESHARD, "{\"number_of_shards\": " + nextCount + "}"));
+    if (isDone) {
+      shardCount = nextCount;
+    }
+    return isDone;
+  }
+
+  private void runRepairIfDue() throws InterruptedException {
+    Thread.sleep(POLL_INTERVAL);
+    if (nextRepair.hasPassed() && runTask(repairOperator, REPAIR, "")) {
+      scheduleRepair();
+    }
+  }
+
+  private boolean runTask(Operator operator, String endpoint, String body)
+      throws InterruptedException {
     log.addEntry("task " + endpoint + " " + body);
     boolean isCompleted = operator.runTask(endpoint, body);
     log.addEntry("task " + endpoint + (isCompleted ? " completed" : " did not start or failed"));
@@ -58,7 +100,10 @@ final class Housekeeper {
     return completedCounts;
   }
 
-  /** Requires a marker for each split, and for each initial shard in each rollover. */
+  /**
+   * Requires a marker for each split, and for each initial shard in each rollover. Call it after
+   * the threads have stopped.
+   */
   void checkMarkers(History history) {
     checkMarkerCount(history, "reshard", shardCount - Operator.INITIAL_SHARD_COUNT);
     int rolloverCount = completedCounts.getOrDefault(ROLLOVER, 0);

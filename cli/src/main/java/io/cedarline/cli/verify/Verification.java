@@ -60,7 +60,7 @@ final class Verification {
     history = new History(options.documentCount, log::getNanos, findings);
     random = new SplittableRandom(options.seed);
     operator = createOperator();
-    housekeeper = new Housekeeper(createOperator(), options, log);
+    housekeeper = new Housekeeper(this::createOperator, options, log);
   }
 
   History getHistory() {
@@ -127,7 +127,7 @@ final class Verification {
       try {
         startClients(workers);
         startConsumerOutage(workers);
-        workers.startLoop("housekeeper", housekeeper::runNextTask);
+        housekeeper.start(workers);
         workers.startLoop("progress", () -> reportProgress(progress));
         faults.injectUntil(Deadline.after(options.duration));
       } finally {

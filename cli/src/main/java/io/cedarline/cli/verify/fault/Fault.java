@@ -4,6 +4,10 @@ package io.cedarline.cli.verify.fault;
 public enum Fault {
   KILL_NODE,
   PAUSE_NODE,
+  /** With more than three nodes, only some shards lose their majority. */
+  KILL_TWO_NODES,
+  /** Freezes a node until its shards have other leaders, then kills another as it resumes. */
+  PAUSE_THEN_KILL,
   /** Kills all nodes but one, which must then acknowledge nothing. */
   KILL_MAJORITY,
   PAUSE_MAJORITY,

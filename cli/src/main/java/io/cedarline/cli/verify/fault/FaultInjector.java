@@ -107,6 +107,11 @@ public final class FaultInjector {
     List<ManagedProcess> allButOne = nodes.subList(0, nodes.size() - 1);
     switch (fault) {
       case KILL_NODE -> killTemporarily(List.of(victim));
+      case KILL_TWO_NODES -> killTemporarily(nodes.subList(0, 2));
+      case PAUSE_THEN_KILL -> {
+        pauseTemporarily(victim);
+        killTemporarily(List.of(nodes.get(1)));
+      }
       case KILL_QUEUE -> killTemporarily(List.of(cluster.getQueue()));
       case KILL_ALL -> killTemporarily(cluster.getProcesses());
       case PAUSE_NODE -> pauseTemporarily(victim);
