@@ -47,7 +47,7 @@ public final class SearchService {
     clock = runtime.getClock();
     loop = runtime.createEventLoop("search");
     client = new SearchClient(transport, clock, loop);
-    queue = new SearchQueue(runtime.getExecutor(WorkerPool.SEARCH));
+    queue = new SearchQueue(runtime.getExecutor(WorkerPool.SEARCH), clock);
     leases = new ViewLeases(clock, loop);
     searcher = new NodeSearcher(shards, metadata, leases, clock);
     transport.register(SearchMessages.QUERY, (_, request) -> handleQuery(request));

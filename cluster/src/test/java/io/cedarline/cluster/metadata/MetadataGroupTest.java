@@ -16,6 +16,7 @@ import io.cedarline.cluster.routing.Failures;
 import io.cedarline.cluster.simulation.EditWorkload;
 import io.cedarline.cluster.simulation.SimulatedCluster;
 import io.cedarline.cluster.simulation.SimulatedNode;
+import io.cedarline.cluster.simulation.TestSearches;
 import io.cedarline.cluster.state.ClusterState;
 import io.cedarline.cluster.state.IndexMetadata;
 import io.cedarline.cluster.state.IndexNames;
@@ -149,6 +150,10 @@ class MetadataGroupTest {
     workload.awaitMoreEdits(50);
 
     workload.stopAndVerify();
+    for (SimulatedNode node : cluster.getRunningNodes()) {
+      assertThat(cluster.await(TestSearches.countDocuments(node.getProcess(), "items")))
+          .isEqualTo(workload.getDocumentCount());
+    }
     assertThat(cluster.findLeader(ShardId.METADATA)).isEmpty();
     assertThat(cluster.getState().routes()).containsKey(shard);
     assertThat(

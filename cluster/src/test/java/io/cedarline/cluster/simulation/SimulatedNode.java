@@ -10,6 +10,7 @@ import io.cedarline.shard.DiskExportFiles;
 import io.cedarline.storage.disk.SimulatedDisk;
 import io.cedarline.storage.document.InMemoryDocumentStore;
 import io.cedarline.storage.log.DurableLogStore;
+import io.cedarline.storage.log.LogStore;
 import io.cedarline.storage.log.LogStoreOptions;
 import io.cedarline.storage.log.RestartMarker;
 import java.nio.file.Path;
@@ -34,6 +35,7 @@ public final class SimulatedNode {
   private InMemorySearchIndexStore searchIndices;
   private @Nullable SimulatedRuntime runtime;
   private @Nullable InMemoryDocumentStore documentStore;
+  private @Nullable LogStore logStore;
   private @Nullable ClusterNode process;
   private @Nullable CompletableFuture<Void> startup;
 
@@ -57,17 +59,19 @@ public final class SimulatedNode {
     documentStore =
         new InMemoryDocumentStore(
             disk, DATA_DIRECTORY.resolve("documents"), runtime.createRandom());
+    logStore =
+        DurableLogStore.open(
+            runtime,
+            disk,
+            DATA_DIRECTORY.resolve("log"),
+            new RestartMarker(markerDisk, RUNTIME_DIRECTORY.resolve("marker")),
+            LogStoreOptions.createMinimal());
     NodePorts ports =
         new NodePorts(
             runtime,
             cluster.getNetwork().createTransport(id, runtime),
             disk,
-            DurableLogStore.open(
-                runtime,
-                disk,
-                DATA_DIRECTORY.resolve("log"),
-                new RestartMarker(markerDisk, RUNTIME_DIRECTORY.resolve("marker")),
-                LogStoreOptions.createMinimal()),
+            logStore,
             documentStore,
             searchIndices,
             cluster.getSink().createClient(runtime));
@@ -147,6 +151,11 @@ public final class SimulatedNode {
   /** Returns the document store of the latest process. */
   public InMemoryDocumentStore getDocumentStore() {
     return documentStore;
+  }
+
+  /** Returns the log store of the latest process. */
+  public LogStore getLogStore() {
+    return logStore;
   }
 
   public SimulatedDisk getDisk() {

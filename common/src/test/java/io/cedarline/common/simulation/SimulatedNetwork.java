@@ -2,12 +2,16 @@ package io.cedarline.common.simulation;
 
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.transport.Lane;
+import io.cedarline.common.transport.Rpc;
 import io.cedarline.common.transport.Transport;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
@@ -27,6 +31,8 @@ public final class SimulatedNetwork {
   private final Map<Connection, Long> lastArrivalNanos = new HashMap<>();
   private NetworkConditions conditions = NetworkConditions.RELIABLE;
   private Predicate<Packet> dropFilter = _ -> false;
+  private BiConsumer<Packet, byte[]> messageObserver = (_, _) -> {};
+  private final Map<String, Rpc<?, ?>> registeredRpcs = new TreeMap<>();
 
   public SimulatedNetwork(SimulatedScheduler scheduler) {
     this.scheduler = scheduler;
@@ -47,6 +53,24 @@ public final class SimulatedNetwork {
   /** Drops every message that {@code filter} matches when it is sent, until {@link #heal}. */
   public void setDropFilter(Predicate<Packet> filter) {
     dropFilter = filter;
+  }
+
+  /** Passes every encoded request and response to {@code observer}. */
+  public void setMessageObserver(BiConsumer<Packet, byte[]> observer) {
+    messageObserver = observer;
+  }
+
+  void observeMessage(Packet packet, byte[] bytes) {
+    messageObserver.accept(packet, bytes);
+  }
+
+  /** Returns every RPC that any node has a handler for. */
+  public List<Rpc<?, ?>> getRegisteredRpcs() {
+    return List.copyOf(registeredRpcs.values());
+  }
+
+  void addRegisteredRpc(Rpc<?, ?> rpc) {
+    registeredRpcs.put(rpc.name(), rpc);
   }
 
   /** Drops what {@code sender} sends to {@code target}; the other direction is unaffected. */

@@ -59,8 +59,10 @@ final class SimulatedTransport implements Transport {
 
   @Override
   public <Q, R> void register(Rpc<Q, R> rpc, Handler<Q, R> handler) {
+    network.addRegisteredRpc(rpc);
     EncodedHandler encodedHandler =
         (sender, bytes, isOneWay) -> {
+          network.observeMessage(new Packet(sender, localNode, rpc.name(), false), bytes);
           Q request = rpc.requestCodec().decode(bytes);
           try {
             return handler
@@ -153,6 +155,7 @@ final class SimulatedTransport implements Transport {
                 .whenComplete(
                     (response, failure) -> {
                       if (failure == null) {
+                        network.observeMessage(packet, response);
                         respond.accept(() -> result.complete(rpc.responseCodec().decode(response)));
                       } else {
                         CedarlineException error = peer.convertFailure(rpc, failure);

@@ -1,5 +1,6 @@
 package io.cedarline.search.execution;
 
+import static io.cedarline.common.codec.MessageDamage.damageMessage;
 import static io.cedarline.search.execution.Listing.pick;
 import static io.cedarline.search.mapping.TestSchemas.parseJson;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,7 +15,6 @@ import io.cedarline.search.mapping.TestSchemas;
 import io.cedarline.search.request.SearchRequest;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -130,9 +130,7 @@ class SearchFuzzTest {
     assertThat(codec.encode(codec.decode(encoded))).isEqualTo(encoded);
     int corruptCount = 0;
     for (int i = 0; i < 2000; i++) {
-      byte[] damaged =
-          Arrays.copyOf(encoded, i % 4 == 0 ? random.nextInt(1, encoded.length) : encoded.length);
-      damaged[random.nextInt(damaged.length)] = (byte) random.nextInt();
+      byte[] damaged = damageMessage(encoded, random);
       try {
         codec.decode(damaged);
       } catch (CorruptDataException _) {

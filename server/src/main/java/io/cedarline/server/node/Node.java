@@ -7,6 +7,7 @@ import io.cedarline.cluster.placement.PlacementSettings;
 import io.cedarline.cluster.transport.HostAndPort;
 import io.cedarline.cluster.transport.NettyTransport;
 import io.cedarline.cluster.transport.TransportConfig;
+import io.cedarline.common.codec.CorruptDataException;
 import io.cedarline.common.runtime.Futures;
 import io.cedarline.common.runtime.ThreadedRuntime;
 import io.cedarline.feed.push.HttpSinkClient;
@@ -51,6 +52,14 @@ public final class Node implements AutoCloseable {
 
   /** Recovers the data directory, then listens on both ports. */
   public static Node start(NodeConfig config) throws IOException, InterruptedException {
+    try {
+      return recoverAndListen(config);
+    } catch (CorruptDataException e) {
+      throw new DamagedDataException(config.dataDirectory(), e);
+    }
+  }
+
+  private static Node recoverAndListen(NodeConfig config) throws IOException, InterruptedException {
     int processorCount = Runtime.getRuntime().availableProcessors();
     // This refuses a host other than loopback, for both ports, before anything is created.
     HttpServerConfig httpConfig =
@@ -71,6 +80,9 @@ public final class Node implements AutoCloseable {
     try {
       clusterNode.start().get();
     } catch (ExecutionException e) {
+      if (Futures.unwrap(e) instanceof CorruptDataException corruption) {
+        throw corruption;
+      }
       throw new IllegalStateException(
           "cannot recover [" + config.dataDirectory() + "]", Futures.unwrap(e));
     }

@@ -1,5 +1,6 @@
 package io.cedarline.shard.log;
 
+import static io.cedarline.common.codec.MessageDamage.damageMessage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -22,7 +23,6 @@ import io.cedarline.shard.mutation.WriteOutcome;
 import io.cedarline.shard.store.StoreChange;
 import io.cedarline.shard.store.StoredValue;
 import io.cedarline.shard.store.TableKey;
-import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
@@ -88,11 +88,7 @@ class ShardEntryTest {
     SplittableRandom random = new SplittableRandom(1);
     int rejectedCount = 0;
     for (int i = 0; i < 50_000; i++) {
-      byte[] damaged =
-          Arrays.copyOf(encoded, encoded.length - (i % 4 == 0 ? random.nextInt(99) : 0));
-      for (int flip = random.nextInt(1, 4); flip > 0; flip--) {
-        damaged[random.nextInt(damaged.length)] = (byte) random.nextInt();
-      }
+      byte[] damaged = damageMessage(encoded, random);
       try {
         ShardEntry.CODEC.decode(damaged).getEvents();
       } catch (CorruptDataException e) {

@@ -1,5 +1,6 @@
 package io.cedarline.storage.document;
 
+import io.cedarline.common.codec.CorruptDataException;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.storage.disk.Disk;
 import io.cedarline.storage.disk.FileSystemDisk;
@@ -59,6 +60,7 @@ public final class RocksDocumentStore extends EncodedReader implements DocumentS
   public static RocksDocumentStore open(
       Path directory, long memoryBytes, int backgroundThreadCount) {
     DISK.createDirectories(directory);
+    requireCurrentFile(directory);
     loadNativeLibrary(directory);
     RocksConfiguration configuration = new RocksConfiguration(memoryBytes, backgroundThreadCount);
     try {
@@ -67,6 +69,15 @@ public final class RocksDocumentStore extends EncodedReader implements DocumentS
     } catch (RocksDBException e) {
       configuration.close();
       throw NativeGuard.translateException(e);
+    }
+  }
+
+  /** Without this file RocksDB would create an empty database, and delete the tables as unused. */
+  private static void requireCurrentFile(Path directory) {
+    Path currentFile = directory.resolve("CURRENT");
+    if (!DISK.exists(currentFile)
+        && DISK.list(directory).stream().anyMatch(path -> path.toString().endsWith(".sst"))) {
+      throw new CorruptDataException("[" + currentFile + "] is missing");
     }
   }
 

@@ -1,5 +1,6 @@
 package io.cedarline.storage.log;
 
+import static io.cedarline.common.codec.MessageDamage.damageMessage;
 import static io.cedarline.storage.log.LogFixture.DIRECTORY;
 import static io.cedarline.storage.log.LogFixture.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,7 +11,6 @@ import io.cedarline.raft.HardState;
 import io.cedarline.raft.LogEntry;
 import io.cedarline.storage.disk.DiskFile;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -36,23 +36,12 @@ final class LogDecoderFuzzTest {
     manifest = directory.getManifestFile().read();
   }
 
-  private byte[] mutate(byte[] original) {
-    int length = random.nextInt(4) == 0 ? random.nextInt(1, original.length) : original.length;
-    byte[] bytes = Arrays.copyOf(original, length);
-    for (int count = random.nextInt(1, 4); count > 0; count--) {
-      int start = random.nextInt(length);
-      int end = Math.min(length, start + (random.nextInt(4) == 0 ? random.nextInt(1, 11) : 1));
-      Arrays.fill(bytes, start, end, (byte) random.nextInt(256));
-    }
-    return bytes;
-  }
-
   private void fuzz(byte[] original, Consumer<byte[]> decoder) {
     decoder.accept(original);
     int rejectedCount = 0;
     for (int trial = 0; trial < TRIAL_COUNT; trial++) {
       try {
-        decoder.accept(mutate(original));
+        decoder.accept(damageMessage(original, random));
       } catch (CorruptDataException _) {
         rejectedCount++;
       }

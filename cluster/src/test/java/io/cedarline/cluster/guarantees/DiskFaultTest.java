@@ -1,0 +1,159 @@
+package io.cedarline.cluster.guarantees;
+
+import static io.cedarline.cluster.guarantees.GuaranteeFixture.INDEX;
+import static io.cedarline.cluster.guarantees.GuaranteeFixture.SETTLE_DURATION;
+import static io.cedarline.cluster.simulation.SimulatedCluster.TIMEOUT;
+import static io.cedarline.cluster.simulation.TestDocuments.getStatus;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cedarline.cluster.document.WriteResult;
+import io.cedarline.cluster.health.HealthStatus;
+import io.cedarline.cluster.simulation.EditWorkload;
+import io.cedarline.cluster.simulation.SimulatedCluster;
+import io.cedarline.cluster.simulation.SimulatedNode;
+import io.cedarline.common.id.ShardId;
+import io.cedarline.common.runtime.WorkerPool;
+import io.cedarline.feed.simulation.SimulatedSink.Topic;
+import io.cedarline.shard.ShardOptions;
+import io.cedarline.shard.event.Origin;
+import io.cedarline.shard.mutation.WriteOutcome;
+import io.cedarline.storage.disk.SimulatedDisk;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Full, failing, slow and damaged disks under whole nodes. */
+class DiskFaultTest {
+  private static final long MIN_USABLE_BYTES = 256 << 10;
+  private static final String SOURCE = "{" + " ".repeat(1000) + "}";
+
+  private final SimulatedCluster cluster = startCluster();
+  private final GuaranteeFixture fixture = new GuaranteeFixture(cluster, "{}");
+  private final ShardId shard = fixture.getShards().getFirst();
+
+  private static SimulatedCluster startCluster() {
+    SimulatedCluster.Options defaults = SimulatedCluster.Options.createDefault(3);
+    ShardOptions shards = defaults.shards();
+    return SimulatedCluster.start(
+        1,
+        3,
+        new SimulatedCluster.Options(
+            defaults.seedCount(),
+            defaults.replication(),
+            new ShardOptions(shards.checkpointInterval(), shards.sweepInterval(), MIN_USABLE_BYTES),
+            defaults.deadNodeTimeout(),
+            defaults.maxInFlightWriteBytes()));
+  }
+
+  private SimulatedNode selectNode(boolean isLeader) {
+    SimulatedNode leader = cluster.awaitLeader(shard);
+    return cluster.getNodes().reversed().stream()
+        .filter(node -> node.equals(leader) == isLeader)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+  void fullDiskRefusesWritesUntilTheConsumerCatchesUpOrIsDeleted(
+      boolean isLeader, boolean deletesConsumer) {
+    Topic audit = fixture.createConsumer("audit", Origin.CLIENT);
+    audit.setReachable(false);
+    SimulatedNode node = selectNode(isLeader);
+    node.getDisk().setCapacity(node.getDisk().getUsedBytes() + 4 * MIN_USABLE_BYTES);
+    List<String> savedKeys = new ArrayList<>();
+    WriteResult result = fixture.write("hot", "k0", SOURCE);
+    while (getStatus(result) == 200 && savedKeys.size() < 2000) {
+      savedKeys.add("k" + savedKeys.size());
+      cluster.runFor(Duration.ofMillis(50));
+      result = fixture.write("hot", "k" + savedKeys.size(), SOURCE);
+    }
+    assertRefusalNamesTheConsumer(result);
+
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.awaitStatus(HealthStatus.GREEN);
+    cluster.runFor(SETTLE_DURATION);
+    assertRefusalNamesTheConsumer(fixture.write("hot", "refused", SOURCE));
+    if (deletesConsumer) {
+      cluster.await(fixture.getProcess().getFeed().deleteConsumer("audit", TIMEOUT));
+    } else {
+      audit.setReachable(true);
+    }
+    cluster.runFor(Duration.ofSeconds(40));
+
+    assertThat(fixture.readField(audit, "idempotency_key"))
+        .isEqualTo(deletesConsumer ? List.of() : savedKeys);
+    assertThat(getStatus(fixture.write("hot", "refused", SOURCE))).isEqualTo(200);
+  }
+
+  private static void assertRefusalNamesTheConsumer(WriteResult result) {
+    assertThat(getStatus(result)).isEqualTo(429);
+    assertThat(((WriteOutcome.Refused) result.outcome()).reason()).contains("consumer [audit]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void failedFsyncStopsTheNodeAndLosesNoWrite(boolean isLeader) {
+    EditWorkload workload = EditWorkload.start(cluster, INDEX);
+    workload.awaitMoreEdits(20);
+    SimulatedNode node = selectNode(isLeader);
+    node.getRuntime().setFatalErrorHandler((_, _) -> node.getRuntime().crash());
+
+    node.getDisk().failNextForce();
+    cluster.getScheduler().runUntil(() -> !node.isRunning());
+    node.kill();
+    workload.awaitMoreEdits(20);
+    node.start();
+    cluster.awaitStatus(HealthStatus.GREEN);
+    cluster.getNodes().stream()
+        .filter(other -> !other.equals(node))
+        .findFirst()
+        .orElseThrow()
+        .kill();
+
+    workload.awaitMoreEdits(20);
+    workload.stopAndVerify();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void slowDiskHoldsABoundedBacklogAndDelaysNoWrite(boolean isLeader) {
+    SimulatedNode slow = selectNode(isLeader);
+    slow.getRuntime().setMaxPoolDelay(WorkerPool.LOG, Duration.ofMinutes(5));
+
+    fixture.saveDocuments("d", 500, SOURCE);
+
+    long lastIndex = slow.getLogStore().getGroups().get(shard).getLastIndex();
+    assertThat(lastIndex).as("entries that the slow node holds").isLessThan(100);
+    slow.getRuntime().setMaxPoolDelay(WorkerPool.LOG, Duration.ofMillis(1));
+    cluster.runFor(Duration.ofMinutes(6));
+    assertThat(fixture.describeHistory(slow, shard)).hasSize(500);
+  }
+
+  @Test
+  void followerFindsDamageInOldHistoryBeforeItHoldsTheLastCopy() {
+    Topic audit = fixture.createConsumer("audit", Origin.CLIENT);
+    audit.setReachable(false);
+    fixture.saveDocuments("d", 100, SOURCE);
+    SimulatedNode damaged = selectNode(false);
+    SimulatedDisk disk = damaged.getDisk();
+    cluster.runFor(SETTLE_DURATION);
+    disk.listAllFiles().stream()
+        .filter(
+            path -> path.startsWith(Path.of("/data/log/segments")) && disk.getFileSize(path) > 0)
+        .forEach(path -> disk.flipBit(path, 8 * disk.getFileSize(path) / 2));
+
+    cluster.runFor(Duration.ofMinutes(2));
+
+    assertThat(damaged.getLogStore().getGroups().get(shard).getReplicaId().number()).isPositive();
+    assertThat(fixture.describeHistory(damaged, shard))
+        .filteredOn(event -> event.contains("CLIENT"))
+        .hasSize(100);
+  }
+}

@@ -1,0 +1,142 @@
+package io.cedarline.cluster.guarantees;
+
+import static io.cedarline.cluster.guarantees.GuaranteeFixture.INDEX;
+import static io.cedarline.cluster.simulation.SimulatedCluster.TIMEOUT;
+import static io.cedarline.common.codec.MessageDamage.damageMessage;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cedarline.cluster.feed.ConsumerSpec;
+import io.cedarline.cluster.search.SearchOptions;
+import io.cedarline.cluster.simulation.SimulatedCluster;
+import io.cedarline.cluster.simulation.TestDocuments;
+import io.cedarline.cluster.state.IndexNames;
+import io.cedarline.common.codec.Codec;
+import io.cedarline.common.codec.CorruptDataException;
+import io.cedarline.common.simulation.SeedRange;
+import io.cedarline.common.transport.Rpc;
+import io.cedarline.feed.pull.PullRequest;
+import io.cedarline.search.request.SearchRequest;
+import io.cedarline.shard.event.Origin;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Records the messages of a busy cluster, and gives damaged ones to the codecs of every registered
+ * RPC. A codec must decode a message or report it as corrupt.
+ */
+class RpcFuzzTest {
+  private static final int MUTATIONS_PER_SEED = 500;
+
+  /** By RPC name and direction, then by length, which keeps a variety of shapes. */
+  private final Map<String, Map<Integer, byte[]>> samples = new TreeMap<>();
+
+  private final LongAdder decodedCount = new LongAdder();
+  private final LongAdder corruptCount = new LongAdder();
+
+  private static String describeCodec(String rpcName, boolean isResponse) {
+    return rpcName + (isResponse ? " response" : " request");
+  }
+
+  private List<Rpc<?, ?>> recordTraffic() {
+    SimulatedCluster cluster = new SimulatedCluster(1, SimulatedCluster.Options.createDefault(3));
+    cluster
+        .getNetwork()
+        .setMessageObserver(
+            (packet, bytes) ->
+                samples
+                    .computeIfAbsent(
+                        describeCodec(packet.rpcName(), packet.isResponse()), _ -> new TreeMap<>())
+                    .put(bytes.length, bytes));
+    for (int i = 0; i < 3; i++) {
+      cluster.addNode(null);
+    }
+    cluster.awaitStartup();
+    cluster.await(cluster.getProcess(0).bootstrap(List.of()));
+    cluster.awaitAllNodes();
+    GuaranteeFixture fixture = new GuaranteeFixture(cluster, "{}");
+    ConsumerSpec consumer =
+        new ConsumerSpec("audit", INDEX, List.of(Origin.values()), false, true, null);
+    cluster.await(fixture.getProcess().getFeed().createConsumer(consumer, TIMEOUT));
+    fixture.saveDocuments("d", 10, "{'title': 'oak'}");
+    fixture.saveDocuments("large", 3, "{" + " ".repeat(20_000) + "}");
+    fixture.runAllTasks(2);
+    fixture.rebuildNode(cluster.getNode(2));
+    sendReads(fixture);
+    return cluster.getNetwork().getRegisteredRpcs();
+  }
+
+  private static void sendReads(GuaranteeFixture fixture) {
+    SimulatedCluster cluster = fixture.cluster;
+    cluster.await(
+        fixture
+            .getProcess()
+            .getDocuments()
+            .refresh(cluster.getState().indices().get(INDEX), TIMEOUT));
+    for (String id : List.of("d0", "large0", "absent")) {
+      cluster.await(TestDocuments.getDocument(fixture.getProcess(), INDEX, id));
+    }
+    SearchRequest search = SearchRequest.parse(SimulatedCluster.parseJson("{\"size\": 13}"), 0);
+    cluster.await(
+        fixture
+            .getProcess()
+            .getSearch()
+            .search(
+                state -> IndexNames.resolveAll(state, INDEX, false),
+                search,
+                SearchOptions.DEFAULT,
+                _ -> {}));
+    PullRequest read = new PullRequest(null, null, 5, Duration.ZERO);
+    String cursor =
+        cluster.await(fixture.getProcess().getFeed().readEvents("audit", read)).cursor();
+    cluster.await(fixture.getProcess().getFeed().commitCursor("audit", cursor, TIMEOUT));
+    cluster.await(fixture.getProcess().getFeed().getStatus("audit"));
+  }
+
+  @Test
+  void everyCodecDecodesADamagedMessageOrReportsCorruption() {
+    List<Rpc<?, ?>> rpcs = recordTraffic();
+    List<byte[]> allSamples = new ArrayList<>();
+    samples.values().forEach(byLength -> allSamples.addAll(byLength.values()));
+
+    SeedRange.fromProperty("1..10")
+        .runAll(
+            seed -> {
+              RandomGenerator random = new SplittableRandom(seed);
+              for (Rpc<?, ?> rpc : rpcs) {
+                fuzzCodec(describeCodec(rpc.name(), false), rpc.requestCodec(), allSamples, random);
+                fuzzCodec(describeCodec(rpc.name(), true), rpc.responseCodec(), allSamples, random);
+              }
+            });
+
+    assertThat(samples).as("codecs with samples of their own").hasSizeGreaterThan(rpcs.size());
+    assertThat(decodedCount.sum()).isGreaterThan(corruptCount.sum() / 20);
+    assertThat(corruptCount.sum()).isGreaterThan(decodedCount.sum() / 20);
+  }
+
+  /** A codec that the traffic did not use starts from the messages of the others. */
+  private void fuzzCodec(
+      String name, Codec<?> codec, List<byte[]> allSamples, RandomGenerator random) {
+    List<byte[]> originals =
+        samples.containsKey(name) ? List.copyOf(samples.get(name).values()) : allSamples;
+    for (int i = 0; i < MUTATIONS_PER_SEED; i++) {
+      byte[] damaged = damageMessage(originals.get(random.nextInt(originals.size())), random);
+      try {
+        codec.decode(damaged);
+        decodedCount.increment();
+      } catch (CorruptDataException _) {
+        corruptCount.increment();
+      } catch (RuntimeException e) {
+        String prefix = HexFormat.of().formatHex(damaged, 0, Math.min(damaged.length, 40));
+        throw new AssertionError("the codec of [" + name + "] failed on " + prefix, e);
+      }
+    }
+  }
+}
