@@ -39,3 +39,20 @@ lease and stops serving searches; it does not slow writes.
   would come back, renew its lease and serve the old view for ever.
 - **An idle view pins the node's whole store,** because a RocksDB snapshot is not per shard. An unchanged
   view is replaced every 30 s.
+
+## Tried and dropped: keeping fresh segments in memory
+
+With 64 shards × 3 replicas on one 8-core machine, loading was slow, and the indexing threads spent 24 s in
+the kernel for 43 s of user time. The guess was that each refresh's small files and their memory mappings
+were the cause, so the index directory was wrapped in Lucene's `NRTCachingDirectory`.
+
+`cedarline bench edits --shards 64 --listings 100000 --edit-rate 2000`, three alternating runs on one machine:
+
+| | Busy cores at 2,000 edits/s | µs per edit, single | µs per edit, bulk | Memory, GiB |
+|---|---|---|---|---|
+| Files | 5.43, 5.74, 5.35 | 3,409, 2,838, 2,869 | 672, 755, 531 | 4.5, 3.9, 5.3 |
+| In memory | 6.49, 5.29, 5.99 | 2,987, 2,321, 3,009 | 764, 632, 746 | 8.4, 7.5, 9.0 |
+
+No gain beyond the noise, and nearly twice the memory. The change was three lines, and is not kept. The fixed
+cost of a refresh (about 28 ms of CPU per replica and second here, everything included) lies elsewhere, and has
+not been profiled. It matters with many small shards per node, not with the four of a production node.

@@ -156,7 +156,7 @@ final class ConsumerPublisher {
       List<ShardDelivery> senders, List<BatchResult> results, boolean backlogged) {
     boolean carriedEvents = senders.stream().anyMatch(ShardDelivery::isConfirmed);
     for (int i = 0; i < senders.size(); i++) {
-      senders.get(i).handleResult(results.get(i));
+      senders.get(i).handleResult(results.get(i), loop);
     }
     // A sink that answers queries but refuses events, as on a full disk, has not recovered.
     if (carriedEvents || findCandidates().isEmpty()) {

@@ -23,6 +23,8 @@ import org.slf4j.LoggerFactory;
 final class ShardDelivery {
   private static final Logger logger = LoggerFactory.getLogger(ShardDelivery.class);
 
+  private record Refusal(RangePositions cursor, String problem) {}
+
   private final ShardReplica replica;
   private final UUID consumerUuid;
   private final HashRange range;
@@ -34,7 +36,7 @@ final class ShardDelivery {
   private boolean confirmed;
 
   /** A cursor from which delivery cannot continue. It stays refused even if the log reaches it. */
-  private @Nullable RangePositions refusedCursor;
+  private @Nullable Refusal refusal;
 
   private @Nullable String error;
   private boolean suspendedUntilTick;
@@ -51,7 +53,7 @@ final class ShardDelivery {
   }
 
   DeliveryProgress getProgress() {
-    return new DeliveryProgress(delivered, error, refusedCursor != null);
+    return new DeliveryProgress(delivered, error, refusal != null && refusal.problem.equals(error));
   }
 
   /** Returns whether the next batch should carry events. */
@@ -72,22 +74,30 @@ final class ShardDelivery {
         : Optional.of(new SinkBatch(range, logged.startSequence(), from, from, List.of()));
   }
 
-  void handleResult(BatchResult result) {
+  void handleResult(BatchResult result, Executor loop) {
     RangePositions cursor = result.cursor();
-    String problem = cursor.equals(refusedCursor) ? error : findProblem(cursor);
+    String problem =
+        refusal != null && refusal.cursor.equals(cursor) ? refusal.problem : findProblem(cursor);
     if (problem == null) {
       delivered = cursor;
-      refusedCursor = null;
+      refusal = null;
       confirmed = true;
       error = null;
-    } else if (replica.isLeader()) {
-      refusedCursor = cursor;
-      suspend(problem);
-    } else {
-      // The next leader, or a child of this shard, has moved the sink. That is not a failure.
-      handleUnknownOutcome();
-      suspendedUntilTick = true;
+      return;
     }
+    refusal = new Refusal(cursor, problem);
+    confirmed = false;
+    suspendedUntilTick = true;
+    // If a new leader or a child of this shard has moved the sink, nothing has failed.
+    replica
+        .awaitCommittedState()
+        .thenRunAsync(
+            () -> {
+              if (replica.isLeader() && refusal != null) {
+                suspend(refusal.problem);
+              }
+            },
+            loop);
   }
 
   /**

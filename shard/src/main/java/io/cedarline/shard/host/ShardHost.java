@@ -6,9 +6,11 @@ import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.runtime.EventLoop;
+import io.cedarline.common.runtime.Futures;
 import io.cedarline.common.runtime.NodeRuntime;
 import io.cedarline.common.runtime.WorkerPool;
 import io.cedarline.common.transport.Transport;
+import io.cedarline.replication.NotLeaderException;
 import io.cedarline.replication.ReplicatedGroup;
 import io.cedarline.replication.StateMachine;
 import io.cedarline.replication.StateMachineFactory;
@@ -19,6 +21,7 @@ import io.cedarline.shard.ShardBudget;
 import io.cedarline.shard.ShardListener;
 import io.cedarline.shard.ShardOptions;
 import io.cedarline.shard.ShardReplica;
+import io.cedarline.shard.ShardUnavailableException;
 import io.cedarline.shard.ShardView;
 import io.cedarline.shard.repair.RepairProtocol;
 import io.cedarline.shard.state.StateStore;
@@ -89,10 +92,19 @@ public final class ShardHost implements LocalShards, StateMachineFactory {
       ShardId shardId, Function<LocalReplica, CompletableFuture<T>> call) {
     LocalReplica replica = replicas.get(shardId);
     return replica != null
-        ? call.apply(replica)
+        ? call.apply(replica).exceptionallyCompose(ShardHost::convertFailure)
         : CompletableFuture.failedFuture(
             new CedarlineException(
                 ErrorType.NO_QUORUM, "this node has no open replica of shard [" + shardId + "]"));
+  }
+
+  /** Keeps the transport from logging an election or a split as a defect. */
+  private static <T> CompletableFuture<T> convertFailure(Throwable failure) {
+    Throwable cause = Futures.unwrap(failure);
+    return CompletableFuture.failedFuture(
+        cause instanceof NotLeaderException || cause instanceof ShardUnavailableException
+            ? new CedarlineException(ErrorType.NO_QUORUM, cause.toString(), cause)
+            : cause);
   }
 
   @Override
