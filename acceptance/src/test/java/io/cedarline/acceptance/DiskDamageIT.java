@@ -36,7 +36,8 @@ class DiskDamageIT {
 
   @BeforeAll
   static void createIndex() throws Exception {
-    writes = new RecordedWrites(cluster, "items", 2);
+    cluster.createIndex("items", "{\"settings\":{\"number_of_shards\":2}}");
+    writes = new RecordedWrites(cluster, "items");
     writes.writeDocuments(100);
   }
 
