@@ -17,3 +17,5 @@ otherwise, its test failed before the fix.
 | A `max_staleness` below the 50 ms between confirmations was accepted | Leases lapsed between renewals, so searches failed. | The minimum is 200 ms. | `ViewTest.lowestAcceptedStalenessBound…` |
 | A replica that was deleted while it applied a split leaked its view, snapshot and search index | The split had passed them to the children, and the deletion removed only the parent's entries. | Deletion removes the whole range. | `ViewTest.replicaThatIsDeleted…` |
 | Repair could stop the searches of a large shard | The checksum pass over the whole search index was a step of the indexer, on all replicas at once, so no view was renewed meanwhile. A pass longer than the 30 s request was repeated for ever. | It reads the view on a background thread, once per round. | Found by reading: the simulator's disk takes no time. |
+| 70 documents kept 529 MiB of heap for ever | Jackson caches up to 12,000 names across parsers, and a name could have 50,000 characters. The heap after a full collection went from 7 to 536 MiB, with 80 distinct long names per document. | Names have at most 1,024 characters, like mapped paths. | `JsonTest`, written after the measurement |
+| A crash during the build of a search index could leak its files | Only committed indices are listed, so nothing deleted the directory if the rollover was aborted or the replica removed meanwhile. The in-memory store has no uncommitted files. | A start deletes directories without a commit. | `LuceneSearchIndexStoreTest.startRemoves…` |

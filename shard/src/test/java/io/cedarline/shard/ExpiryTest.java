@@ -8,6 +8,7 @@ import static io.cedarline.shard.ShardCluster.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarline.common.index.IndexDefinition;
+import io.cedarline.common.index.Limits;
 import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.shard.command.ShardCommand;
 import io.cedarline.shard.event.Event;
@@ -95,7 +96,7 @@ class ExpiryTest {
     IndexDefinition definition = cluster.getDefinition(1);
     String mappings = IndexSchema.of(definition).mergeMappings(parseJson("{'dynamic':false}"));
     cluster.execute(ROOT, new ShardCommand.UpdateDefinition(definition.withMappings(mappings)));
-    String field = ",'" + "\u4e00".repeat(20_000) + "':1}";
+    String field = ",'" + "\u4e00".repeat(Limits.MAX_JSON_NAME_LENGTH) + "':1}";
     assertThat(
             describe(
                 cluster.write(index("a", "k", createSource(Duration.ZERO).replace("}", field)))))

@@ -13,5 +13,11 @@ public final class Limits {
   /** Names, values and brackets in a document or a body. A tree takes up to 80 bytes for each. */
   public static final int MAX_JSON_TOKENS = 250_000;
 
+  /** Characters in a JSON name. Parsers cache thousands of names, so this bounds their heap. */
+  public static final int MAX_JSON_NAME_LENGTH = 1024;
+
+  /** The UTF-8 size of the longest name, for parsers of stored documents. */
+  public static final int MAX_JSON_NAME_BYTES = 3 * MAX_JSON_NAME_LENGTH;
+
   private Limits() {}
 }

@@ -34,12 +34,15 @@ public final class Json {
   public static final JsonMapper MAPPER =
       createMapper(
           StreamReadConstraints.builder()
-              .maxNameLength(3 * StreamReadConstraints.DEFAULT_MAX_NAME_LEN)
+              .maxNameLength(Limits.MAX_JSON_NAME_BYTES)
               .maxNumberLength(2 * StreamReadConstraints.DEFAULT_MAX_NUM_LEN));
 
   /** Also limits the number of tokens, because a tree can be 25 times the size of its text. */
   public static final JsonMapper REQUEST_MAPPER =
-      createMapper(StreamReadConstraints.builder().maxTokenCount(Limits.MAX_JSON_TOKENS));
+      createMapper(
+          StreamReadConstraints.builder()
+              .maxNameLength(Limits.MAX_JSON_NAME_LENGTH)
+              .maxTokenCount(Limits.MAX_JSON_TOKENS));
 
   private Json() {}
 

@@ -36,7 +36,7 @@ public final class AppendRequestJson {
               StreamReadConstraints.builder()
                   .maxNestingDepth(Limits.MAX_JSON_DEPTH + ENVELOPE_DEPTH)
                   .maxNumberLength(SinkProtocol.MAX_REQUEST_BYTES)
-                  .maxNameLength(SinkProtocol.MAX_REQUEST_BYTES)
+                  .maxNameLength(Limits.MAX_JSON_NAME_BYTES)
                   .build())
           .build();
 

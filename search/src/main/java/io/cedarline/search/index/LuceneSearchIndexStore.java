@@ -23,7 +23,7 @@ import org.apache.lucene.util.IOUtils;
 /**
  * Keeps each Lucene index in a subdirectory named by its {@link SearchIndexId}. An index is built
  * under {@code ID.staging} and deleted under {@code ID.deleted}, so one rename creates or removes
- * it; a start removes both kinds of leftovers. Thread-safe.
+ * it; a start removes both kinds of leftovers, and any index without a commit. Thread-safe.
  */
 public final class LuceneSearchIndexStore implements SearchIndexStore {
   private static final String STAGING_SUFFIX = ".staging";
@@ -48,7 +48,7 @@ public final class LuceneSearchIndexStore implements SearchIndexStore {
     Files.createDirectories(root);
     IOUtils.fsync(root.resolve(".."), true);
     for (String name : listNames()) {
-      if (isTemporary(name)) {
+      if (!isCommitted(name)) {
         IOUtils.rm(root.resolve(name));
       }
     }
@@ -58,6 +58,11 @@ public final class LuceneSearchIndexStore implements SearchIndexStore {
     try (Stream<Path> paths = Files.list(root)) {
       return paths.map(path -> path.getFileName().toString()).toList();
     }
+  }
+
+  private boolean isCommitted(String name) throws IOException {
+    return !isTemporary(name)
+        && SegmentInfos.getLastCommitGeneration(FSDirectory.listAll(root.resolve(name))) > 0;
   }
 
   private static boolean isTemporary(String name) {
@@ -81,8 +86,7 @@ public final class LuceneSearchIndexStore implements SearchIndexStore {
   private List<SearchIndexId> listCommitted() throws IOException {
     List<SearchIndexId> ids = new ArrayList<>();
     for (String name : listNames()) {
-      if (!isTemporary(name)
-          && SegmentInfos.getLastCommitGeneration(FSDirectory.listAll(root.resolve(name))) > 0) {
+      if (isCommitted(name)) {
         ids.add(SearchIndexId.parse(name));
       }
     }

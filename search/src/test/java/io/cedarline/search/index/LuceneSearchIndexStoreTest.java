@@ -124,6 +124,17 @@ class LuceneSearchIndexStoreTest extends SearchIndexStoreContract {
     openAndVerify();
   }
 
+  @Test
+  void startRemovesTheFilesOfABuildThatNeverCommitted() throws IOException {
+    commitDocuments(10);
+    Path root = directory.resolve("store");
+    Path abandoned = root.resolve(new SearchIndexId(ID.shardId(), ID.generation() + 1).toString());
+    Files.write(Files.createDirectories(abandoned).resolve("_0.cfs"), new byte[100]);
+
+    assertThat(new LuceneSearchIndexStore(root, LuceneOptions.DEFAULT).list()).containsExactly(ID);
+    assertThat(abandoned).doesNotExist();
+  }
+
   private void openAndVerify() {
     try (SearchIndex index = store.open(ID)) {
       SearchReader verified = index.refresh();
