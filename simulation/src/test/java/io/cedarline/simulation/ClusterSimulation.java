@@ -2,8 +2,8 @@ package io.cedarline.simulation;
 
 import static io.cedarline.simulation.workload.Clients.INDEX;
 
+import io.cedarline.cluster.ClusterNode;
 import io.cedarline.cluster.feed.ConsumerStatus;
-import io.cedarline.cluster.state.Task;
 import io.cedarline.common.simulation.InvariantViolation;
 import io.cedarline.common.simulation.SimulatedScheduler;
 import io.cedarline.simulation.cluster.ClusterInspector;
@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -32,11 +33,13 @@ import java.util.random.RandomGenerator;
 final class ClusterSimulation {
   private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+  private static final Duration EARLY_FAULT_PERIOD = Duration.ofSeconds(4);
   private static final Duration OVERRIDE_DELAY = Duration.ofSeconds(10);
 
-  /** Long enough for every delayed request to arrive, and every document to expire. */
+  /** Longer than any periodic job waits before it logs an event. */
   private static final Duration QUIET_PERIOD = Duration.ofSeconds(3);
 
+  private final Set<String> excludedActions;
   private final Environment environment;
   private final SimulatedScheduler scheduler;
   private final RandomGenerator random;
@@ -52,6 +55,7 @@ final class ClusterSimulation {
   /** {@code excludedActions} names faults and operations to leave out, to narrow a failure down. */
   ClusterSimulation(long seed, Set<String> excludedActions) {
 
+    this.excludedActions = excludedActions;
     environment = new Environment(seed);
     scheduler = environment.getScheduler();
     random = environment.getRandom();
@@ -81,20 +85,40 @@ final class ClusterSimulation {
   }
 
   private void formCluster() {
-    Machine first = environment.getMachines().getFirst();
+    ActionSchedule earlyFaults = new ActionSchedule(environment, excludedActions);
+    ProcessFaults processes = new ProcessFaults(environment, faultTimer);
+    earlyFaults.repeatOnMachine("early-power-loss", 10, 1000, processes::losePower);
+    earlyFaults.repeatOnMachine("early-crash", 10, 1000, processes::crashInsideTask);
+    earlyFaults.repeatSometimes(
+        "early-lossy-network",
+        10,
+        500,
+        new NetworkFaults(environment, faultTimer, history)::degradeNetwork);
+    scheduler.schedule(EARLY_FAULT_PERIOD, earlyFaults::stop);
+
+    awaitSuccess("the cluster does not form", node -> node.bootstrap(List.of()));
     await(
-        "the nodes do not start",
-        () -> environment.getReadyMachines().equals(environment.getMachines()));
-    CompletableFuture<Void> created = new CompletableFuture<>();
-    first.getNode().bootstrap(List.of());
-    await(
-        "the cluster does not form",
+        "a node does not join",
         () -> environment.getLatestState().nodes().size() == environment.getMachines().size());
+    CompletableFuture<Void> created = new CompletableFuture<>();
     operator.createIndex(forgetsOutcomes ? "4s" : "24h", () -> created.complete(null));
     await("the index is not created", created::isDone);
     operator.createInitialConsumers();
+    awaitConsumers();
+    earlyFaults.stop();
+    awaitAbsence(inspector::findReplicationProblem);
+  }
+
+  private void awaitConsumers() {
     await(
         "a consumer is not created", () -> history.feeds.stream().allMatch(FeedRecord::isCreated));
+  }
+
+  private <T> void awaitSuccess(
+      String problem, Function<ClusterNode, CompletableFuture<T>> request) {
+    CompletableFuture<T> response = new CompletableFuture<>();
+    environment.callUntilSuccess(request, response::complete);
+    await(problem, response::isDone);
   }
 
   private UUID getIndexUuid() {
@@ -117,6 +141,7 @@ final class ClusterSimulation {
     schedule.repeatSometimes("pause-consumer", 5, 6000, operator::pauseOrResumeConsumer);
     schedule.repeatSometimes("other-index", 6, 6000, operator::createOrDeleteOtherIndex);
     schedule.repeatSometimes("add-machine", 4, 15_000, operator::addMachine);
+    schedule.repeatSometimes("replica-count", 8, 8000, operator::changeReplicaCount);
     schedule.repeatOnMachine("drain", 3, 10_000, operator::drainMachine);
   }
 
@@ -142,6 +167,7 @@ final class ClusterSimulation {
     schedule.repeatSometimes("sink-down", 3, 15_000, network::stopSink);
 
     schedule.repeatOnMachine("failed-fsync", 8, 15_000, diskFaults::failFsync);
+    schedule.repeatOnMachine("store-overload", 8, 6000, diskFaults::overloadStore);
     schedule.repeatOnMachine("full-disk", 8, 15_000, diskFaults::fillDisk);
     schedule.repeatOnMachine("empty-disk", 5, 8000, diskFaults::wipeDisk);
     schedule.repeatOnMachine("old-disk", 4, 4000, diskFaults::backUpOrRollBackDisk);
@@ -170,8 +196,7 @@ final class ClusterSimulation {
     }
     clients.updateAllDocuments();
     await("a write does not finish", () -> !clients.hasOpenWrites());
-    await(
-        "a consumer is not created", () -> history.feeds.stream().allMatch(FeedRecord::isCreated));
+    awaitConsumers();
     awaitRest();
   }
 
@@ -180,16 +205,15 @@ final class ClusterSimulation {
     clients.getDocumentIds().stream()
         .filter(_ -> random.nextInt(3) == 0)
         .forEach(id -> diskFaults.alterDocument(getIndexUuid(), id));
-    CompletableFuture<Task> started = new CompletableFuture<>();
-    environment.callUntilSuccess(
-        node -> node.getTasks().startRepair(INDEX, Environment.REQUEST_TIMEOUT), started::complete);
-    await("the repair does not start", started::isDone);
+    awaitSuccess(
+        "the repair does not start",
+        node -> node.getTasks().startRepair(INDEX, Environment.REQUEST_TIMEOUT));
     awaitRest();
   }
 
   /** Waits until nothing is left to do and no event has been logged for the quiet period. */
   private void awaitRest() {
-    long[] lastSum = {-1};
+
     awaitAbsence(
         () -> {
           operator.drainDestroyedNodes();
@@ -197,9 +221,9 @@ final class ClusterSimulation {
           if (problem.isPresent()) {
             return problem;
           }
-          lastSum[0] = inspector.sumSequenceNumbers();
+          long sequenceSum = inspector.sumSequenceNumbers();
           scheduler.runFor(QUIET_PERIOD);
-          return lastSum[0] == inspector.sumSequenceNumbers()
+          return sequenceSum == inspector.sumSequenceNumbers()
               ? inspector.findUnfinishedWork().or(this::findUnexpiredDocument)
               : Optional.of("events are still being logged");
         });
@@ -228,6 +252,8 @@ final class ClusterSimulation {
     clients.getDocuments(clients.getDocumentIds(), Invariant.P1_SAVED_WRITES_SURVIVE);
     await("the final get fails", () -> history.reads.size() >= expectedReadCount);
     history.checkAll(splitCount);
+    // Balancing may have started another move during the final get.
+    awaitAbsence(inspector::findUnfinishedWork);
     inspector.checkConvergence(INDEX, !forgetsOutcomes);
   }
 

@@ -12,7 +12,7 @@ class ClusterSimulationTest {
 
   @Test
   void invariantsHoldUnderRandomFaults() {
-    SeedRange.fromProperty("1..2000")
+    SeedRange.fromProperty("1..3000")
         .runAll(seed -> new ClusterSimulation(seed, EXCLUDED_ACTIONS).run());
   }
 

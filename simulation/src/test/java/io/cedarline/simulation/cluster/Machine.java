@@ -107,12 +107,17 @@ public final class Machine {
 
   /** A node confines an exception to one replica, which the cluster would rebuild unnoticed. */
   private void checkForFailedReplicas() {
-    for (ReplicaStatus status : getNode().getReplication().getStatuses()) {
-      if (status.state() == ReplicaState.FAILED && !permitsFailedReplicas) {
-        getRuntime()
-            .reportFatalError("a replica failed", new IllegalStateException(status.toString()));
-      }
+    if (hasFailedReplica() && !permitsFailedReplicas) {
+      getRuntime()
+          .reportFatalError(
+              "a replica failed",
+              new IllegalStateException(getNode().getReplication().getStatuses().toString()));
     }
+  }
+
+  public boolean hasFailedReplica() {
+    return getNode().getReplication().getStatuses().stream()
+        .anyMatch(status -> status.state() == ReplicaState.FAILED);
   }
 
   private void handleFatalError(String message, Throwable cause) {

@@ -12,6 +12,7 @@ import io.cedarline.simulation.cluster.ClusterInspector;
 import io.cedarline.simulation.cluster.Environment;
 import io.cedarline.simulation.cluster.Machine;
 import io.cedarline.storage.disk.SimulatedDisk;
+import io.cedarline.storage.document.InMemoryDocumentStore;
 import io.cedarline.storage.document.StoreBatch;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -58,8 +59,19 @@ public final class DiskFaults {
     timer.undoLater(
         () -> {
           machine.cancelDiskFaults();
+          // A failed write to the document store stops only one replica, until the next restart.
+          if (machine.hasFailedReplica()) {
+            machine.kill();
+          }
           machine.start();
         });
+  }
+
+  /** Makes the document store report a write stall, which stops its replicas from applying. */
+  public void overloadStore(Machine machine) {
+    InMemoryDocumentStore store = machine.getSimulatedNode().getDocumentStore();
+    store.setOverloaded(true);
+    timer.undoLater(() -> store.setOverloaded(false));
   }
 
   public void fillDisk(Machine machine) {

@@ -142,13 +142,16 @@ public final class Operator {
     }
   }
 
+  private long countRemainingMachines() {
+    return environment.getMachines().stream().filter(machine -> !machine.isRetired()).count();
+  }
+
   /** Drains one node per run, if enough others remain. */
   public void drainMachine(Machine machine) {
-    long remainingCount =
-        environment.getMachines().stream().filter(each -> !each.isRetired()).count();
+
     if (drainedNode == null
         && environment.getLatestState().nodes().containsKey(machine.getId())
-        && remainingCount > COPY_COUNT) {
+        && countRemainingMachines() > COPY_COUNT) {
       drainedNode = machine.getId();
       request(node -> node.getPlacement().setDraining(drainedNode, true, REQUEST_TIMEOUT));
     }
@@ -163,6 +166,17 @@ public final class Operator {
       if (machine.isRetired() && metadata != null && !metadata.draining()) {
         request(node -> node.getPlacement().setDraining(machine.getId(), true, REQUEST_TIMEOUT));
       }
+    }
+  }
+
+  /** Switches between three and four copies, if five machines leave room for a drain. */
+  public void changeReplicaCount() {
+    if (countRemainingMachines() > COPY_COUNT + 1) {
+      ObjectNode settings =
+          Json.MAPPER
+              .createObjectNode()
+              .put("number_of_replicas", environment.pick(COPY_COUNT - 1, COPY_COUNT));
+      request(node -> node.getIndices().updateSettings(INDEX, settings, REQUEST_TIMEOUT));
     }
   }
 
