@@ -9,9 +9,8 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.automaton.ByteRunAutomaton;
+import org.apache.lucene.util.automaton.Automaton;
 import org.apache.lucene.util.automaton.Operations;
-import org.apache.lucene.util.automaton.RegExp;
 import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
 import org.jspecify.annotations.Nullable;
 
@@ -34,11 +33,7 @@ sealed interface TermFilter {
           key, "a list of values, or a pattern of at most " + MAX_PATTERN_LENGTH + " characters");
     }
     try {
-      return new RegularExpression(
-          new ByteRunAutomaton(
-              Operations.determinize(
-                  new RegExp(value.asText()).toAutomaton(),
-                  Operations.DEFAULT_DETERMINIZE_WORK_LIMIT)));
+      return new RegularExpression(TermPatterns.compile(value.asText()));
     } catch (IllegalArgumentException | TooComplexToDeterminizeException e) {
       throw options.createError("[" + key + "] is an invalid pattern: " + e.getMessage());
     }
@@ -51,7 +46,7 @@ sealed interface TermFilter {
     }
   }
 
-  record RegularExpression(ByteRunAutomaton automaton) implements TermFilter {
+  record RegularExpression(Automaton automaton) implements TermFilter {
     @Override
     public Predicate<BucketKey> createPredicate(ValueFormat format) {
       if (format.getKind() != ValueKind.KEYWORD) {
@@ -59,8 +54,7 @@ sealed interface TermFilter {
             ErrorType.ILLEGAL_ARGUMENT, "an [include] or [exclude] pattern needs a keyword field");
       }
       return key ->
-          key instanceof TermKey(BytesRef term)
-              && automaton.run(term.bytes, term.offset, term.length);
+          key instanceof TermKey(BytesRef term) && Operations.run(automaton, term.utf8ToString());
     }
   }
 }

@@ -28,7 +28,21 @@ record TermsAggregation(
     AggregationGroup children)
     implements Aggregation {
 
+  private enum ExecutionHint {
+    MAP,
+    GLOBAL_ORDINALS
+  }
+
+  private enum CollectMode {
+    DEPTH_FIRST,
+    BREADTH_FIRST
+  }
+
   static TermsAggregation parse(JsonOptions options, AggregationGroup children) {
+    // These choose among algorithms with equal results.
+    options.findEnum("execution_hint", ExecutionHint.class);
+    options.findEnum("collect_mode", CollectMode.class);
+    options.getInt("shard_min_doc_count", 0, 0, 0);
     int size = options.getInt("size", 10, 1);
     int defaultNodeSize = (int) Math.min(size * 1.5 + 10, Integer.MAX_VALUE);
     return new TermsAggregation(

@@ -15,8 +15,10 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.LowerCaseFilter;
 import org.apache.lucene.analysis.Tokenizer;
 import org.apache.lucene.analysis.core.KeywordTokenizer;
+import org.apache.lucene.analysis.core.LetterTokenizer;
 import org.apache.lucene.analysis.core.WhitespaceAnalyzer;
 
 /**
@@ -29,6 +31,9 @@ final class ComponentResolver {
   private interface Factory<T> {
     T create(String type, JsonOptions parameters) throws IOException;
   }
+
+  /** A tokenizer, and the filters that are part of its definition. */
+  private record Tokenization(Supplier<Tokenizer> tokenizer, List<Filter> filters) {}
 
   private final IndexSettings settings;
   private final JsonNode analysis;
@@ -73,12 +78,13 @@ final class ComponentResolver {
           if (!type.equals("custom")) {
             throw parameters.createValueError("type", "[custom]");
           }
-          return createChain(parameters, KeywordTokenizer::new, true);
+          return createChain(parameters, new Tokenization(KeywordTokenizer::new, List.of()), true);
         });
   }
 
   private Analyzer createChain(
-      JsonOptions parameters, Supplier<Tokenizer> tokenizer, boolean isNormalizer) {
+      JsonOptions parameters, Tokenization tokenization, boolean isNormalizer) {
+    Supplier<Tokenizer> tokenizer = tokenization.tokenizer();
     List<JsonNode> charFilterReferences = parameters.getList("char_filter");
     List<JsonNode> filterReferences = parameters.getList("filter");
     if (charFilterReferences.size() + filterReferences.size() > MAX_FILTER_COUNT) {
@@ -86,7 +92,7 @@ final class ComponentResolver {
     }
     List<UnaryOperator<Reader>> charFilters =
         charFilterReferences.stream().map(this::createCharFilter).toList();
-    List<Filter> filters = new ArrayList<>();
+    List<Filter> filters = new ArrayList<>(tokenization.filters());
     for (JsonNode reference : filterReferences) {
       List<Filter> ruleFilters =
           filters.stream().filter(filter -> filter.effect() != Effect.EXPANDING).toList();
@@ -104,11 +110,16 @@ final class ComponentResolver {
     return resolve("char_filter", reference, CharFilters::create);
   }
 
-  private Supplier<Tokenizer> createTokenizer(JsonNode reference) {
+  private Tokenization createTokenizer(JsonNode reference) {
     return resolve(
         "tokenizer",
         reference,
-        (type, parameters) -> Tokenizers.create(type, parameters, settings));
+        (type, parameters) ->
+            type.equals("lowercase")
+                ? new Tokenization(
+                    LetterTokenizer::new,
+                    List.of(new Filter(Effect.NORMALIZING, LowerCaseFilter::new)))
+                : new Tokenization(Tokenizers.create(type, parameters, settings), List.of()));
   }
 
   private Filter createFilter(JsonNode reference, Analyzer ruleAnalyzer) {

@@ -187,6 +187,9 @@ final class TokenFilters {
   }
 
   private static Filter createEdgeNgram(JsonOptions parameters) {
+    if (!parameters.getString("side", "front").equals("front")) {
+      throw parameters.createValueError("side", "[front]");
+    }
     GramSizes sizes = GramSizes.read(parameters, GramSizes.MAX_SIZE);
     boolean keepsOriginal = parameters.getBoolean("preserve_original", false);
     return new Filter(

@@ -9,6 +9,7 @@ import io.cedarline.search.query.QueryLimits;
 public final class CompileBudget {
   private long characterCount;
   private int fuzzyTermCount;
+  private long automatonByteCount;
 
   /** Counts {@code text}, which is about to be analysed or made an automaton, once per field. */
   void addText(String text, int fieldCount) {
@@ -22,5 +23,16 @@ public final class CompileBudget {
   void addFuzzyTerm() {
     QueryLimits.checkLimit(
         "the number of fuzzy terms", ++fuzzyTermCount, QueryLimits.MAX_CLAUSE_COUNT);
+  }
+
+  /**
+   * A short pattern can have a large automaton: that of {@code *a???} doubles with each {@code ?}.
+   */
+  void addAutomaton(long byteCount) {
+    automatonByteCount += byteCount;
+    QueryLimits.checkLimit(
+        "the size in bytes of all compiled patterns",
+        automatonByteCount,
+        QueryLimits.MAX_AUTOMATON_BYTES);
   }
 }

@@ -12,6 +12,7 @@ import io.cedarline.search.query.ScoreFunction;
 import java.util.List;
 import java.util.function.Function;
 import org.apache.lucene.queries.function.FunctionScoreQuery;
+import org.apache.lucene.search.AutomatonQuery;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.BoostQuery;
@@ -134,7 +135,11 @@ public final class QueryCompiler {
 
   private Query compilePattern(String name, String pattern, Function<FieldType, Query> compiler) {
     context.budget().addText(pattern, 1);
-    return compileOnField(name, compiler);
+    Query query = compileOnField(name, compiler);
+    if (query instanceof AutomatonQuery automaton) {
+      context.budget().addAutomaton(automaton.ramBytesUsed());
+    }
+    return query;
   }
 
   private Query compileOnGeoField(

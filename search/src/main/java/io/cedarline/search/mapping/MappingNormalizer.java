@@ -34,6 +34,7 @@ final class MappingNormalizer {
           "coerce",
           "ignore_malformed",
           "copy_to",
+          "eager_global_ordinals",
           "meta");
 
   private static final Map<String, String> DEFAULTS =

@@ -23,6 +23,8 @@ public abstract sealed class StringFieldType extends FieldType
 
   StringFieldType(String name, JsonOptions parameters, boolean supportsDocValues) {
     super(name, parameters, supportsDocValues);
+    // Aggregations need no global ordinals, so there is nothing to load in advance.
+    parameters.getBoolean("eager_global_ordinals", false);
   }
 
   static IndexableFieldType createLuceneType(

@@ -12,6 +12,12 @@ public final class GeoQueryParser {
     ARC
   }
 
+  /** Chooses among algorithms with equal results. */
+  private enum BoxExecution {
+    MEMORY,
+    INDEXED
+  }
+
   private enum ValidationMethod {
     STRICT
   }
@@ -42,6 +48,7 @@ public final class GeoQueryParser {
   }
 
   static QueryNode parseBoundingBox(JsonOptions options) {
+    options.findEnum("type", BoxExecution.class);
     options.findEnum("validation_method", ValidationMethod.class);
     boolean ignoreUnmapped = options.getBoolean("ignore_unmapped", false);
     Map.Entry<String, JsonNode> field = options.requireFieldEntry();

@@ -17,6 +17,9 @@ public final class QueryLimits {
   /** Characters in all match texts and patterns of a request, counted once per field. */
   public static final int MAX_TOTAL_TEXT_LENGTH = 65_536;
 
+  /** The memory of all compiled prefixes and wildcard patterns of a request. */
+  public static final int MAX_AUTOMATON_BYTES = 16 << 20;
+
   public static final ErrorType TOO_MANY_CLAUSES = new ErrorType(400, "too_many_clauses");
 
   private QueryLimits() {}

@@ -15,6 +15,12 @@ import org.jspecify.annotations.Nullable;
 final class TermLevelParser {
   private TermLevelParser() {}
 
+  private enum Relation {
+    INTERSECTS,
+    CONTAINS,
+    WITHIN
+  }
+
   private record Bound(@Nullable JsonNode value, boolean inclusive) {}
 
   static QueryNode parseTerm(String field, JsonOptions options) {
@@ -55,6 +61,8 @@ final class TermLevelParser {
   }
 
   static QueryNode parseRange(String field, JsonOptions options) {
+    // The relation applies only to fields that hold ranges, and no supported type does.
+    options.findEnum("relation", Relation.class);
     Bound lower = parseBound(options, "gt", "from", "include_lower");
     Bound upper = parseBound(options, "lt", "to", "include_upper");
     return new QueryNode.Range(

@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AggregationExamplesTest {
   private static final String MAPPINGS =
@@ -221,5 +222,33 @@ class AggregationExamplesTest {
         .hasMessageContaining(expectedText)
         .isInstanceOfSatisfying(
             CedarlineException.class, error -> assertThat(error.getType().status()).isEqualTo(400));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "a{1000000000}",
+        "a{1000000000,}",
+        "(){2000000000}",
+        "((a{99}){99}){99}",
+        "(.*a.{40})&(.*b.{40})",
+        ".*a.{12}"
+      })
+  void refusesPatternWithLargeAutomaton(String pattern) {
+    assertThatThrownBy(
+            () -> aggregate(NODES, "'terms': {'field': 'tag', 'include': '" + pattern + "'}"))
+        .hasMessageContaining("[include] is an invalid pattern");
+  }
+
+  @Test
+  void executionHintsDoNotChangeTerms() {
+    String terms = "'terms': {'field': 'tag', 'include': '[a-b]{1,3}.*'%s}";
+    String hints =
+        ", 'execution_hint': 'map', 'collect_mode': 'breadth_first', 'shard_min_doc_count': 0";
+
+    JsonNode result = aggregate(NODES, terms.formatted(hints));
+
+    assertThat(result).isEqualTo(aggregate(NODES, terms.formatted("")));
+    assertThat(result.findValuesAsText("key")).containsExactly("a", "b");
   }
 }

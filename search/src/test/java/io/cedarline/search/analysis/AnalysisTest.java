@@ -37,6 +37,8 @@ class AnalysisTest {
           """
           'analyzer': 'standard'   | The Wi-Fi 5G         | the,wi,fi,5g
           'analyzer': 'simple'     | The Wi-Fi 5G         | the,wi,fi,g
+          'tokenizer': 'lowercase' | The Wi-Fi 5G         | the,wi,fi,g
+          'filter': [{'type': 'edge_ngram', 'side': 'front'}] | abc | a,ab
           'analyzer': 'stop'       | The red car          | red,car
           'analyzer': 'english'    | The running shoes    | run,shoe
           'analyzer': 'german'     | die Häuser           | haus

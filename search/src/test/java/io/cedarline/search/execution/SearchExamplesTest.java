@@ -69,6 +69,8 @@ class SearchExamplesTest {
           {'range':{'created':{'gte':'now/d'}}}                                           | a
           {'range':{'created':{'gt':'now-1M','lte':'now-1d/d'}}}                          | b
           {'range':{'created':{'lt':'now/d','time_zone':'-02:00'}}}                       | abc
+          {'range':{'prices':{'gte':20,'relation':'WITHIN'}}}                             | b
+          {'geo_bounding_box':{'type':'MEMORY','location':{'top_left':'1,-1','bottom_right':'-1,0.5'}}} | a
           {'geo_distance':{'distance':'112km','location':[0,0]}}                          | ab
           {'geo_distance':{'distance':'69mi','location':[0,0]}}                           | a
           {'geo_bounding_box':{'location':{'top_left':'9,179','bottom_right':'-1,0.5'}}}  | ac
@@ -223,5 +225,15 @@ class SearchExamplesTest {
         .hasMessageContaining("fuzzy terms");
     assertThatThrownBy(() -> shards.search("{'query':" + manyWords + "}"))
         .hasMessageContaining("1024 clauses");
+  }
+
+  @Test
+  void boundsTheMemoryOfShortPatternsWithLargeAutomata() {
+    String wildcard = "{'wildcard':{'tags':'*a??????????'}}";
+    String manyWildcards = "{'bool':{'should':[" + (wildcard + ",").repeat(999) + wildcard + "]}}";
+
+    assertThat(shards.search("{'query':" + wildcard + "}").hits()).isEmpty();
+    assertThatThrownBy(() -> shards.search("{'query':" + manyWildcards + "}"))
+        .hasMessageContaining("compiled patterns");
   }
 }
