@@ -23,7 +23,7 @@ public record SinkConfig(String url, String topic) {
     try {
       uri = new URI(url);
     } catch (URISyntaxException e) {
-      throw createUrlError(e.getReason());
+      throw createUrlError("expected http://host:port: " + e.getReason());
     }
     if (!"http".equals(uri.getScheme()) && !"https".equals(uri.getScheme())) {
       throw createUrlError("the scheme must be http or https");

@@ -178,7 +178,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         // The client may or may not send the body now, so the next request cannot be located.
         HttpUtil.setKeepAlive(request, false);
       }
-      sendResponse(request, format.apply(ErrorResponses.createResponse(e)));
+      sendResponse(request, format.apply(format.createErrorResponse(e)));
       return;
     }
     if (expectsContinue) {
@@ -202,7 +202,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       dropUpload();
       discarding = !isLast;
       sendResponse(
-          current.head().message(), current.format().apply(ErrorResponses.createResponse(e)));
+          current.head().message(),
+          current.format().apply(current.format().createErrorResponse(e)));
       return;
     }
     if (isLast) {
@@ -240,7 +241,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       result = CompletableFuture.failedFuture(e);
     }
     result
-        .exceptionally(ErrorResponses::createResponse)
+        .exceptionally(request.format()::createErrorResponse)
         .thenCompose(response -> formatResponse(response, request.format()))
         .exceptionally(ErrorResponses::createResponse)
         .thenAcceptAsync(

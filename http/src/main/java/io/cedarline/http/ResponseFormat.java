@@ -8,20 +8,25 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.common.error.CedarlineException;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.zip.GZIPOutputStream;
 
 /** How the client wants the response body: filtered, indented or compressed. */
-record ResponseFormat(boolean pretty, List<String> filterPath, boolean acceptsGzip) {
-  static final List<String> PARAMETERS = List.of("pretty", "filter_path");
-  static final ResponseFormat PLAIN = new ResponseFormat(false, List.of(), false);
+record ResponseFormat(
+    boolean pretty, List<String> filterPath, boolean acceptsGzip, boolean errorTrace) {
+  static final List<String> PARAMETERS = List.of("pretty", "filter_path", "error_trace", "human");
+  static final ResponseFormat PLAIN = new ResponseFormat(false, List.of(), false, false);
 
   private static final int MIN_GZIP_BYTES = 1024;
   private static final Pattern GZIP_CODING =
@@ -38,11 +43,26 @@ record ResponseFormat(boolean pretty, List<String> filterPath, boolean acceptsGz
       MAPPER.writer(new DefaultPrettyPrinter().withArrayIndenter(new DefaultIndenter()));
 
   static ResponseFormat parse(QueryParameters parameters, HttpHeaders headers) {
+    // No value has a second, human-readable form.
+    parameters.getBoolean("human", false);
     String codings = headers.get(HttpHeaderNames.ACCEPT_ENCODING);
     return new ResponseFormat(
         parameters.getBoolean("pretty", false),
         parameters.getList("filter_path"),
-        codings != null && GZIP_CODING.matcher(codings).find());
+        codings != null && GZIP_CODING.matcher(codings).find(),
+        parameters.getBoolean("error_trace", false));
+  }
+
+  /** Only an unexpected failure has stack frames; others list their chain of causes. */
+  RestResponse createErrorResponse(Throwable failure) {
+    CedarlineException error = ErrorResponses.toClientError(failure);
+    ObjectNode body = ErrorResponses.renderBody(error);
+    if (errorTrace) {
+      StringWriter trace = new StringWriter();
+      error.printStackTrace(new PrintWriter(trace));
+      body.withObjectProperty("error").put("stack_trace", trace.toString());
+    }
+    return RestResponse.ofJson(error.getType().status(), body);
   }
 
   RestResponse apply(RestResponse response) {

@@ -34,6 +34,13 @@ import java.util.concurrent.CompletableFuture;
 final class WriteCoordinator {
   private static final int MAX_CACHED_SETTINGS_COUNT = 1024;
 
+  /** What the items that share one resolution of their index have in common. */
+  private record TargetName(String name, boolean requiresAlias) {
+    static TargetName of(WriteItem item) {
+      return new TargetName(item.index(), item.requiresAlias());
+    }
+  }
+
   private final MetadataClient metadata;
   private final IndexAdministration indices;
   private final LeaderDirectory directory;
@@ -61,18 +68,18 @@ final class WriteCoordinator {
   CompletableFuture<List<WriteResult>> write(
       List<WriteItem> items, MutationFactory factory, RefreshPolicy refresh, Deadline deadline) {
     List<PendingWrite> writes = items.stream().map(PendingWrite::new).toList();
-    Map<String, Boolean> createsIndexByName = new LinkedHashMap<>();
+    Map<TargetName, Boolean> createsIndexByName = new LinkedHashMap<>();
     for (PendingWrite write : writes) {
       WriteItem item = write.getItem();
       try {
         factory.validate(item);
         boolean createsIndex = !(item.operation() instanceof Operation.Delete);
-        createsIndexByName.merge(item.index(), createsIndex, Boolean::logicalOr);
+        createsIndexByName.merge(TargetName.of(item), createsIndex, Boolean::logicalOr);
       } catch (CedarlineException e) {
         write.fail(e, false);
       }
     }
-    Map<String, CompletableFuture<Target>> targets = new LinkedHashMap<>();
+    Map<TargetName, CompletableFuture<Target>> targets = new LinkedHashMap<>();
     createsIndexByName.forEach(
         (name, creates) ->
             targets.put(name, resolveIndex(name, creates, deadline).thenApply(this::createTarget)));
@@ -83,7 +90,11 @@ final class WriteCoordinator {
   }
 
   private CompletableFuture<IndexMetadata> resolveIndex(
-      String name, boolean creates, Deadline deadline) {
+      TargetName target, boolean creates, Deadline deadline) {
+    String name = target.name();
+    if (target.requiresAlias()) {
+      return metadata.resolve(state -> IndexNames.resolveAliasForWrite(state, name));
+    }
     return metadata
         .resolve(
             state ->
@@ -106,7 +117,7 @@ final class WriteCoordinator {
 
   private static List<PendingWrite> prepareWrites(
       List<PendingWrite> writes,
-      Map<String, CompletableFuture<Target>> targets,
+      Map<TargetName, CompletableFuture<Target>> targets,
       MutationFactory factory) {
     List<PendingWrite> prepared = new ArrayList<>(writes.size());
     for (PendingWrite write : writes) {
@@ -114,7 +125,7 @@ final class WriteCoordinator {
         continue;
       }
       CompletableFuture<Target> target =
-          Objects.requireNonNull(targets.get(write.getItem().index()));
+          Objects.requireNonNull(targets.get(TargetName.of(write.getItem())));
       if (target.isCompletedExceptionally()) {
         write.fail(Failures.toCedarlineException(target.exceptionNow()), false);
         continue;

@@ -11,10 +11,21 @@ import org.jspecify.annotations.Nullable;
  * @param documentId null if the coordinator is to derive it
  * @param idempotencyKey the header of a single write, or the {@code idempotency_key} of a bulk
  *     action
+ * @param requiresAlias whether {@code index} must be an alias, so that no index is created
  */
 public record WriteItem(
     String index,
     @Nullable String documentId,
     Operation operation,
     @Nullable Precondition precondition,
-    @Nullable String idempotencyKey) {}
+    @Nullable String idempotencyKey,
+    boolean requiresAlias) {
+  public WriteItem(
+      String index,
+      @Nullable String documentId,
+      Operation operation,
+      @Nullable Precondition precondition,
+      @Nullable String idempotencyKey) {
+    this(index, documentId, operation, precondition, idempotencyKey, false);
+  }
+}

@@ -96,6 +96,15 @@ public final class IndexNames {
     return getIndex(state, writeIndexNames.getFirst());
   }
 
+  /** As {@link #resolveForWrite}, but the name of an index raises a 404 too. */
+  public static IndexMetadata resolveAliasForWrite(ClusterState state, String name) {
+    if (!state.aliases().containsKey(name)) {
+      throw new CedarlineException(
+          ErrorType.INDEX_NOT_FOUND, "[require_alias] is set, but [" + name + "] is not an alias");
+    }
+    return resolveForWrite(state, name);
+  }
+
   /**
    * Resolves a comma-separated list of index names, aliases, {@code *} patterns, {@code _all} and
    * {@code -} exclusions, to distinct indices in name order. A pattern may match nothing.

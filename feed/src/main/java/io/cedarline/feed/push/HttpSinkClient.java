@@ -11,6 +11,7 @@ import io.cedarline.common.sink.BatchResult;
 import io.cedarline.feed.SinkClient;
 import io.cedarline.feed.SinkConfig;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -67,13 +68,16 @@ public final class HttpSinkClient implements SinkClient, AutoCloseable {
                 return parseResponse(sink, request, response);
               }
               exchange.cancel(true);
-              Throwable cause = Futures.unwrap(failure);
-              throw createError(
-                  sink,
-                  cause instanceof TimeoutException
-                      ? "no response within " + timeout.toMillis() + " ms"
-                      : cause.toString());
+              throw createError(sink, describeFailure(Futures.unwrap(failure)));
             });
+  }
+
+  private String describeFailure(Throwable cause) {
+    return switch (cause) {
+      case TimeoutException _ -> "no response within " + timeout.toMillis() + " ms";
+      case ConnectException _ -> "cannot connect; the sink is down, or its host or port is wrong";
+      default -> cause.toString();
+    };
   }
 
   private static List<BatchResult> parseResponse(

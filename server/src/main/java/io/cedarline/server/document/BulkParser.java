@@ -38,13 +38,19 @@ final class BulkParser {
   private final byte[] body;
   private final @Nullable String defaultIndex;
   private final SourceFilter defaultFilter;
+  private final boolean defaultRequiresAlias;
   private int offset;
   private int lineNumber;
 
-  BulkParser(byte[] body, @Nullable String defaultIndex, SourceFilter defaultFilter) {
+  BulkParser(
+      byte[] body,
+      @Nullable String defaultIndex,
+      SourceFilter defaultFilter,
+      boolean defaultRequiresAlias) {
     this.body = body;
     this.defaultIndex = defaultIndex;
     this.defaultFilter = defaultFilter;
+    this.defaultRequiresAlias = defaultRequiresAlias;
   }
 
   /**
@@ -147,6 +153,9 @@ final class BulkParser {
             ItemFields.findName(options, "_id"),
             ItemFields.readPrecondition(options),
             ItemFields.findName(options, "idempotency_key"),
+            // A delete creates no index, so the default of the request does not cover it.
+            options.getBoolean(
+                "require_alias", defaultRequiresAlias && type != WriteAction.Type.DELETE),
             filter);
     options.rejectUnreadKeys();
     return action;

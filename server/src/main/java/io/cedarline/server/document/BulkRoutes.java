@@ -46,7 +46,11 @@ public final class BulkRoutes {
     SourceFilter filter =
         DocumentParameters.parseSourceFilter(request.getParameters(), SourceFilter.NONE);
     List<BulkParser.Item> items =
-        new BulkParser(request.requireBody(), request.findPathParameter("index"), filter)
+        new BulkParser(
+                request.requireBody(),
+                request.findPathParameter("index"),
+                filter,
+                request.getParameters().getBoolean("require_alias", false))
             .parseItems(request::reserveForBody);
     List<WriteItem> writes = new ArrayList<>(items.size());
     for (BulkParser.Item item : items) {

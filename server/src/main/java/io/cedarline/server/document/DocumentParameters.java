@@ -11,7 +11,8 @@ import java.util.Objects;
 /** The query parameters that several document endpoints share. */
 final class DocumentParameters {
   static final String IDEMPOTENCY_KEY_HEADER = "Idempotency-Key";
-  static final List<String> WRITE = List.of("refresh", "timeout", "wait_for_active_shards");
+  static final List<String> WRITE =
+      List.of("refresh", "timeout", "wait_for_active_shards", "require_alias");
   static final List<String> SOURCE = List.of("_source", "_source_includes", "_source_excludes");
 
   private DocumentParameters() {}

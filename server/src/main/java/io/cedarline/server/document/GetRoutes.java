@@ -136,7 +136,7 @@ public final class GetRoutes {
   private static List<FilteredItem> parseItems(RestRequest request) {
     String index = request.findPathParameter("index");
     SourceFilter filter = parseFilter(request);
-    JsonOptions body = new JsonOptions("[mget]", request.parseJsonBody());
+    JsonOptions body = new JsonOptions("mget", request.parseJsonBody());
     List<FilteredItem> items =
         new ArrayList<>(body.getList("docs", item -> parseItem(item, index, filter)));
     items.addAll(

@@ -51,7 +51,7 @@ record UpdateBody(
           INVALID, "failed to parse the body of an update: " + Json.describeFailure(e), e);
     }
 
-    JsonOptions options = new JsonOptions("[UpdateRequest]", otherFields, INVALID);
+    JsonOptions options = new JsonOptions("UpdateRequest", otherFields, INVALID);
     boolean documentAsUpsert = options.getBoolean("doc_as_upsert", false);
     boolean detectsNoop = options.getBoolean("detect_noop", false);
     SourceFilter filter =

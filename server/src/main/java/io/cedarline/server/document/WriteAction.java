@@ -20,6 +20,7 @@ record WriteAction(
     @Nullable String documentId,
     @Nullable Precondition precondition,
     @Nullable String idempotencyKey,
+    boolean requiresAlias,
     SourceFilter sourceFilter) {
   /** The value of {@code if_seq_no} or {@code if_primary_term} when it is absent. */
   static final long UNSET = -1;
@@ -71,13 +72,20 @@ record WriteAction(
   private Parsed parseUpdate(byte[] body) {
     UpdateBody update = UpdateBody.parse(checkEncoding(body), sourceFilter, precondition);
     return new Parsed(
-        new WriteItem(index, documentId, update.operation(), update.precondition(), idempotencyKey),
+        new WriteItem(
+            index,
+            documentId,
+            update.operation(),
+            update.precondition(),
+            idempotencyKey,
+            requiresAlias),
         update.sourceFilter());
   }
 
   private Parsed complete(Operation operation, SourceFilter filter) {
     return new Parsed(
-        new WriteItem(index, documentId, operation, precondition, idempotencyKey), filter);
+        new WriteItem(index, documentId, operation, precondition, idempotencyKey, requiresAlias),
+        filter);
   }
 
   /**

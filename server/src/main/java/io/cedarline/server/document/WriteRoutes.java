@@ -9,7 +9,6 @@ import io.cedarline.cluster.document.DocumentCoordinator;
 import io.cedarline.cluster.document.RefreshPolicy;
 import io.cedarline.cluster.document.WriteResult;
 import io.cedarline.common.error.CedarlineException;
-import io.cedarline.http.ErrorResponses;
 import io.cedarline.http.Method;
 import io.cedarline.http.QueryParameters;
 import io.cedarline.http.RestRequest;
@@ -45,8 +44,9 @@ public final class WriteRoutes {
     router.add(
         startRoute(PUT, POST)
             .at("/{index}/_create/{id}")
+            .withParameters("op_type")
             .withBody()
-            .handledBy(request -> writeDocument(request, WriteAction.Type.CREATE)));
+            .handledBy(this::createDocument));
     router.add(
         startRoute(POST)
             .at("/{index}/_update/{id}")
@@ -72,6 +72,11 @@ public final class WriteRoutes {
         request, operationType.equals("create") ? WriteAction.Type.CREATE : WriteAction.Type.INDEX);
   }
 
+  private CompletableFuture<RestResponse> createDocument(RestRequest request) {
+    request.getParameters().getChoice("op_type", "create");
+    return writeDocument(request, WriteAction.Type.CREATE);
+  }
+
   private CompletableFuture<RestResponse> updateDocument(RestRequest request) {
     // Updates are serialised and never conflict, so any number of retries is honoured.
     request.getParameters().getInt("retry_on_conflict", 0, 0, Integer.MAX_VALUE);
@@ -91,6 +96,7 @@ public final class WriteRoutes {
                 parameters.getLong("if_seq_no", WriteAction.UNSET, 0, Long.MAX_VALUE),
                 parameters.getLong("if_primary_term", WriteAction.UNSET, 0, Long.MAX_VALUE)),
             request.findHeader(DocumentParameters.IDEMPOTENCY_KEY_HEADER),
+            parameters.getBoolean("require_alias", false),
             DocumentParameters.parseSourceFilter(parameters, SourceFilter.NONE));
     WriteAction.Parsed write =
         action.parse(type == WriteAction.Type.DELETE ? request.getBody() : request.requireBody());
@@ -105,7 +111,7 @@ public final class WriteRoutes {
       WriteResult result, RefreshPolicy refresh, SourceFilter filter) {
     CedarlineException failure = DocumentJson.findFailure(result.outcome());
     if (failure != null) {
-      return ErrorResponses.createResponse(failure);
+      throw failure;
     }
     RestResponse response =
         RestResponse.generateJson(

@@ -39,7 +39,7 @@ public final class IndexChangeRoutes {
     router.add(
         startRoute(DELETE)
             .at("/{index}")
-            .withParameters("ignore_unavailable")
+            .withParameters(IndexSelection.PARAMETERS)
             .handledBy(this::deleteIndices));
     router.add(
         startRoute(PUT, POST).at("/{index}/_mapping").withBody().handledBy(this::putMappings));
@@ -81,6 +81,7 @@ public final class IndexChangeRoutes {
 
   private CompletableFuture<RestResponse> deleteIndices(RestRequest request) {
     IndexSelection selection = IndexSelection.parse(request);
+    request.getParameters().getChoice("allow_no_indices", "true", "");
     return indices
         .deleteIndices(selection.expression(), selection.ignoreUnavailable(), parseTimeout(request))
         .thenApply(_ -> RestResponse.ofAcknowledged());

@@ -35,18 +35,18 @@ public final class IndexInfoRoutes {
     router.add(
         Route.of(HEAD)
             .at("/{index}")
-            .withParameters(IndexSelection.PARAMETERS)
+            .withParameters(IndexSelection.METADATA_READ_PARAMETERS)
             .handledBy(this::checkExistence));
     router.add(
         Route.of(GET)
             .at("/{index}")
-            .withParameters(IndexSelection.PARAMETERS)
+            .withParameters(IndexSelection.METADATA_READ_PARAMETERS)
             .withParameters("flat_settings")
             .handledBy(this::getIndices));
     router.add(
         Route.of(GET)
             .at("/_mapping", "/{index}/_mapping")
-            .withParameters(IndexSelection.PARAMETERS)
+            .withParameters(IndexSelection.METADATA_READ_PARAMETERS)
             .handledBy(request -> describeEach(request, (_, index) -> renderMappings(index))));
     router.add(
         Route.of(GET)
@@ -55,14 +55,14 @@ public final class IndexInfoRoutes {
                 "/_settings/{name}",
                 "/{index}/_settings",
                 "/{index}/_settings/{name}")
-            .withParameters(IndexSelection.PARAMETERS)
+            .withParameters(IndexSelection.METADATA_READ_PARAMETERS)
             .withParameters("flat_settings")
             .handledBy(this::getSettings));
   }
 
   private CompletableFuture<RestResponse> checkExistence(RestRequest request) {
     return metadata
-        .resolve(IndexSelection.parse(request)::resolve)
+        .resolve(IndexSelection.parseMetadataRead(request)::resolve)
         .thenApply(_ -> RestResponse.ofJson(200, Map.of()));
   }
 
@@ -85,7 +85,7 @@ public final class IndexInfoRoutes {
 
   private CompletableFuture<RestResponse> describeEach(
       RestRequest request, BiFunction<ClusterState, IndexMetadata, JsonNode> renderer) {
-    IndexSelection selection = IndexSelection.parse(request);
+    IndexSelection selection = IndexSelection.parseMetadataRead(request);
     return metadata.resolve(
         state -> {
           ObjectNode body = Json.MAPPER.createObjectNode();

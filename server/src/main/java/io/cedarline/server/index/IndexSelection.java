@@ -3,24 +3,54 @@ package io.cedarline.server.index;
 import io.cedarline.cluster.state.ClusterState;
 import io.cedarline.cluster.state.IndexMetadata;
 import io.cedarline.cluster.state.IndexNames;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
 import io.cedarline.http.RestRequest;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** The indices that a request names in its path; all of them if it names none. */
 public record IndexSelection(String expression, boolean ignoreUnavailable, boolean allowNoIndices) {
   public static final List<String> PARAMETERS =
-      List.of("ignore_unavailable", "allow_no_indices", "expand_wildcards");
+      List.of("ignore_unavailable", "allow_no_indices", "expand_wildcards", "ignore_throttled");
+
+  /** For reads of metadata. Every node answers them from its own state, without waiting. */
+  public static final List<String> METADATA_READ_PARAMETERS =
+      Stream.concat(
+              PARAMETERS.stream(), Stream.of("local", "cluster_manager_timeout", "master_timeout"))
+          .toList();
+
+  private static final Pattern EXPANSION_STATES =
+      Pattern.compile("((closed|hidden),){0,2}(open|all)(,(closed|hidden)){0,2}");
 
   public static IndexSelection parse(RestRequest request) {
-    // No index is closed or hidden, so these values all select the same ones.
-    request
-        .getParameters()
-        .getChoice("expand_wildcards", "open", "all", "open,closed", "open,hidden");
+    checkExpansion(request.getParameters().getString("expand_wildcards", "open"));
+    // No index is throttled.
+    request.getParameters().getBoolean("ignore_throttled", true);
     return new IndexSelection(
         Objects.requireNonNullElse(request.findPathParameter("index"), "_all"),
         request.getParameters().getBoolean("ignore_unavailable", false),
         request.getParameters().getBoolean("allow_no_indices", true));
+  }
+
+  /** As {@link #parse}, for a route with the {@link #METADATA_READ_PARAMETERS}. */
+  public static IndexSelection parseMetadataRead(RestRequest request) {
+    request.getParameters().getBoolean("local", false);
+    IndexChangeRoutes.parseTimeout(request);
+    return parse(request);
+  }
+
+  /** No index is closed or hidden, so all values that include open indices select the same ones. */
+  public static void checkExpansion(String states) {
+    if (!EXPANSION_STATES.matcher(states).matches()) {
+      throw new CedarlineException(
+          ErrorType.ILLEGAL_ARGUMENT,
+          "[expand_wildcards] is ["
+              + states
+              + "], expected [open] or [all], optionally with [closed] and [hidden]");
+    }
   }
 
   public List<IndexMetadata> resolve(ClusterState state) {

@@ -18,7 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** The {@code _refresh} endpoint. */
+/** The {@code _refresh} and {@code _flush} endpoints. */
 public final class RefreshRoutes {
   private final MetadataClient metadata;
   private final DocumentCoordinator documents;
@@ -35,6 +35,22 @@ public final class RefreshRoutes {
             .withParameters(IndexSelection.PARAMETERS)
             .withParameters("timeout")
             .handledBy(this::refreshIndices));
+    router.add(
+        Route.of(POST, GET)
+            .at("/_flush", "/{index}/_flush")
+            .withParameters(IndexSelection.PARAMETERS)
+            .withParameters("timeout", "force", "wait_if_ongoing")
+            .handledBy(this::flushIndices));
+  }
+
+  /**
+   * An acknowledged write is already durable on a majority. A replica confirms a refresh only after
+   * it has synced and indexed that write too, which is what a flush adds.
+   */
+  private CompletableFuture<RestResponse> flushIndices(RestRequest request) {
+    request.getParameters().getBoolean("force", false);
+    request.getParameters().getBoolean("wait_if_ongoing", true);
+    return refreshIndices(request);
   }
 
   private CompletableFuture<RestResponse> refreshIndices(RestRequest request) {

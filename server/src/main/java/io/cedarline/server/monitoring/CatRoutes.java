@@ -8,13 +8,15 @@ import io.cedarline.cluster.health.ShardHealth;
 import io.cedarline.cluster.state.IndexMetadata;
 import io.cedarline.cluster.state.NodeMetadata;
 import io.cedarline.cluster.transport.HostAndPort;
+import io.cedarline.http.QueryParameters;
+import io.cedarline.http.RestHandler;
 import io.cedarline.http.Route;
 import io.cedarline.http.Router;
 import io.cedarline.server.index.IndexSelection;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The {@code _cat} tables of shards, indices, nodes and health. */
@@ -44,31 +46,38 @@ public final class CatRoutes {
 
   public void register(Router router) {
     router.add(
-        createRoute(
-            createShardTable(), CatRoutes::listCopies, "/_cat/shards", "/_cat/shards/{index}"));
+        startRoute("/_cat/shards", "/_cat/shards/{index}")
+            .handledBy(createHandler(createShardTable(), (health, _) -> listCopies(health))));
     router.add(
-        createRoute(
-            createIndexTable(), CatRoutes::listIndices, "/_cat/indices", "/_cat/indices/{index}"));
-    router.add(createRoute(createNodeTable(), CatRoutes::listNodes, "/_cat/nodes"));
+        startRoute("/_cat/indices", "/_cat/indices/{index}")
+            .withParameters("health", "expand_wildcards")
+            .handledBy(createHandler(createIndexTable(), CatRoutes::listIndices)));
     router.add(
-        createRoute(
-            createHealthTable(),
-            health -> List.of(new HealthRow(health, ShardCounts.of(health.shards()))),
-            "/_cat/health"));
+        startRoute("/_cat/nodes")
+            .handledBy(createHandler(createNodeTable(), (health, _) -> listNodes(health))));
+    router.add(
+        startRoute("/_cat/health")
+            .handledBy(
+                createHandler(
+                    createHealthTable(),
+                    (health, _) ->
+                        List.of(new HealthRow(health, ShardCounts.of(health.shards()))))));
   }
 
-  private <R> Route createRoute(
-      CatTable<R> table, Function<ClusterHealth, List<R>> rowSource, String... paths) {
-    return Route.of(GET)
-        .at(paths)
-        .withParameters(CatTable.PARAMETERS)
-        .handledBy(
-            request ->
-                healthService
-                    .getHealth(IndexSelection.parse(request).expression())
-                    .thenApplyAsync(
-                        health -> table.render(rowSource.apply(health), request.getParameters()),
-                        request.getExecutor()));
+  private static Route.Builder startRoute(String... paths) {
+    return Route.of(GET).at(paths).withParameters(CatTable.PARAMETERS);
+  }
+
+  private <R> RestHandler createHandler(
+      CatTable<R> table, BiFunction<ClusterHealth, QueryParameters, List<R>> rowSource) {
+    return request -> {
+      QueryParameters parameters = request.getParameters();
+      return healthService
+          .getHealth(IndexSelection.parse(request).expression())
+          .thenApplyAsync(
+              health -> table.render(rowSource.apply(health, parameters), parameters),
+              request.getExecutor());
+    };
   }
 
   private static List<CopyRow> listCopies(ClusterHealth health) {
@@ -84,34 +93,41 @@ public final class CatRoutes {
 
   private static CatTable<CopyRow> createShardTable() {
     return new CatTable<CopyRow>()
-        .addColumn("index", row -> row.shard.indexName())
-        .addColumn("shard", row -> row.shard.ordinal())
-        .addColumn("prirep", row -> row.copy.leader() ? "p" : "r")
-        .addColumn("state", row -> row.copy.state())
+        .addColumn("index", row -> row.shard.indexName(), "i", "idx")
+        .addColumn("shard", row -> row.shard.ordinal(), "s", "sh")
+        .addColumn("prirep", row -> row.copy.leader() ? "p" : "r", "p", "pr")
+        .addColumn("state", row -> row.copy.state(), "st")
         .addColumn(
             "docs",
-            row -> row.copy.state() == ShardHealth.State.STARTED ? row.copy.documentCount() : null)
+            row -> row.copy.state() == ShardHealth.State.STARTED ? row.copy.documentCount() : null,
+            "d",
+            "dc")
         .addColumn("ip", row -> row.node == null ? null : getHost(row.node))
-        .addColumn("node", row -> row.copy.node())
+        .addColumn("node", row -> row.copy.node(), "n")
         .addColumn("range", row -> row.shard.shardId().range());
   }
 
-  private static List<IndexRow> listIndices(ClusterHealth health) {
+  private static List<IndexRow> listIndices(ClusterHealth health, QueryParameters parameters) {
+    List<String> statuses =
+        parameters.contains("health")
+            ? List.of(parameters.getChoice("health", "green", "yellow", "red"))
+            : List.of("green", "yellow", "red");
     return health.state().indices().values().stream()
         .map(index -> new IndexRow(index, health.getShards(index.name())))
         .filter(row -> !row.shards.isEmpty())
+        .filter(row -> statuses.contains(ClusterHealth.getWorstStatus(row.shards).getApiName()))
         .toList();
   }
 
   private static CatTable<IndexRow> createIndexTable() {
     return new CatTable<IndexRow>()
-        .addColumn("health", row -> ClusterHealth.getWorstStatus(row.shards).getApiName())
-        .addColumn("status", _ -> "open")
-        .addColumn("index", row -> row.index.name())
-        .addColumn("uuid", row -> row.index.uuid())
-        .addColumn("pri", row -> row.shards.size())
-        .addColumn("rep", row -> row.index.parseSettings().getReplicaCount())
-        .addColumn("docs.count", row -> countDocuments(row.shards));
+        .addColumn("health", row -> ClusterHealth.getWorstStatus(row.shards).getApiName(), "h")
+        .addColumn("status", _ -> "open", "s")
+        .addColumn("index", row -> row.index.name(), "i", "idx")
+        .addColumn("uuid", row -> row.index.uuid(), "id")
+        .addColumn("pri", row -> row.shards.size(), "p")
+        .addColumn("rep", row -> row.index.parseSettings().getReplicaCount(), "r")
+        .addColumn("docs.count", row -> countDocuments(row.shards), "dc");
   }
 
   /** Returns null if a shard has no leader, because the sum would then be too low. */
@@ -128,12 +144,15 @@ public final class CatRoutes {
 
   private static CatTable<NodeRow> createNodeTable() {
     return new CatTable<NodeRow>()
-        .addColumn("name", row -> row.node.id())
+        .addColumn("name", row -> row.node.id(), "n")
         .addColumn("ip", row -> getHost(row.node))
-        .addColumn("http_address", row -> row.node.info().httpAddress())
+        .addColumn("http_address", row -> row.node.info().httpAddress(), "http")
         .addColumn("state", CatRoutes::getNodeState)
         .addColumn(
-            "cluster_manager", row -> row.node.id().equals(row.health.metadataLeader()) ? "*" : "-")
+            "cluster_manager",
+            row -> row.node.id().equals(row.health.metadataLeader()) ? "*" : "-",
+            "m",
+            "master")
         .addColumn("row", row -> row.node.row())
         .addColumn("shards", row -> row.getCopies().size())
         .addColumn(
@@ -151,7 +170,7 @@ public final class CatRoutes {
     return new CatTable<HealthRow>()
         .addColumn("epoch", _ -> Instant.now().getEpochSecond())
         .addColumn("cluster", _ -> clusterName)
-        .addColumn("status", row -> row.health.getStatus().getApiName())
+        .addColumn("status", row -> row.health.getStatus().getApiName(), "st")
         .addColumn("node.total", row -> row.health.reachableNodes().size())
         .addColumn("shards", row -> row.counts.active())
         .addColumn("pri", row -> row.counts.leaders())

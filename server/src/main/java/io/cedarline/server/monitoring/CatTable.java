@@ -10,6 +10,7 @@ import io.cedarline.http.QueryParameters;
 import io.cedarline.http.RestResponse;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,8 +23,12 @@ final class CatTable<R> {
   static final List<String> PARAMETERS = List.of("format", "v", "h", "s");
 
   private final Map<String, Function<R, @Nullable Object>> columns = new LinkedHashMap<>();
+  private final Map<String, String> namesByShortName = new HashMap<>();
 
-  CatTable<R> addColumn(String name, Function<R, @Nullable Object> getter) {
+  CatTable<R> addColumn(String name, Function<R, @Nullable Object> getter, String... shortNames) {
+    for (String shortName : shortNames) {
+      namesByShortName.put(shortName, name);
+    }
     columns.put(name, getter);
     return this;
   }
@@ -55,7 +60,7 @@ final class CatTable<R> {
   }
 
   private Function<R, @Nullable Object> getColumn(String name) {
-    Function<R, @Nullable Object> getter = columns.get(name);
+    Function<R, @Nullable Object> getter = columns.get(namesByShortName.getOrDefault(name, name));
     if (getter == null) {
       throw new CedarlineException(
           ErrorType.ILLEGAL_ARGUMENT,

@@ -35,14 +35,18 @@ public final class HealthRoutes {
             .at("/_cluster/health", "/_cluster/health/{index}")
             .withParameters(HealthCondition.PARAMETERS)
             .withParameters(IndexChangeRoutes.TIMEOUT_PARAMETERS)
-            .withParameters("level")
+            .withParameters("level", "local", "expand_wildcards", "wait_for_events")
             .handledBy(this::getHealth));
   }
 
   private CompletableFuture<RestResponse> getHealth(RestRequest request) {
     String level = request.getParameters().getChoice("level", "cluster", "indices", "shards");
     Predicate<ClusterHealth> condition = HealthCondition.parse(request.getParameters());
-    String expression = IndexSelection.parse(request).expression();
+    // Metadata changes are applied before they are acknowledged, so no event is ever queued.
+    request
+        .getParameters()
+        .getChoice("wait_for_events", "languid", "low", "normal", "high", "urgent", "immediate");
+    String expression = IndexSelection.parseMetadataRead(request).expression();
     CompletableFuture<ClusterHealth> result =
         HealthCondition.PARAMETERS.stream().anyMatch(request.getParameters()::contains)
             ? healthService.awaitHealth(

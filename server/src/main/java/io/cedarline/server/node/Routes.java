@@ -11,6 +11,7 @@ import io.cedarline.server.index.AnalyzeRoutes;
 import io.cedarline.server.index.IndexChangeRoutes;
 import io.cedarline.server.index.IndexInfoRoutes;
 import io.cedarline.server.index.RefreshRoutes;
+import io.cedarline.server.monitoring.CatAliasRoutes;
 import io.cedarline.server.monitoring.CatRoutes;
 import io.cedarline.server.monitoring.HealthRoutes;
 import io.cedarline.server.monitoring.NodeInfoRoutes;
@@ -36,6 +37,7 @@ final class Routes {
     new NodeInfoRoutes(config.clusterName(), config.name(), node.getMetadata()).register(router);
     new HealthRoutes(config.clusterName(), node.getHealth()).register(router);
     new CatRoutes(config.clusterName(), node.getHealth()).register(router);
+    new CatAliasRoutes(node.getMetadata()).register(router);
     new SearchRoutes(node.getSearch(), clock).register(router);
     new FeedRoutes(node.getFeed()).register(router);
     new AliasRoutes(node.getIndices(), node.getMetadata()).register(router);

@@ -62,7 +62,7 @@ public record AliasRoutes(IndexAdministration indices, MetadataClient metadata) 
                 "/_alias/{name}",
                 "/{index}/_alias",
                 "/{index}/_alias/{name}")
-            .withParameters(IndexSelection.PARAMETERS)
+            .withParameters(IndexSelection.METADATA_READ_PARAMETERS)
             .handledBy(this::getAliases));
   }
 
@@ -96,7 +96,7 @@ public record AliasRoutes(IndexAdministration indices, MetadataClient metadata) 
   }
 
   private CompletableFuture<RestResponse> getAliases(RestRequest request) {
-    IndexSelection selection = IndexSelection.parse(request);
+    IndexSelection selection = IndexSelection.parseMetadataRead(request);
     String names = request.findPathParameter("name");
     List<String> patterns = names == null ? List.of() : splitNames(names);
     return metadata

@@ -39,7 +39,7 @@ public record TaskRoutes(TaskService tasks) {
             .handledBy(this::getTask));
   }
 
-  private static void addStartRoute(
+  private void addStartRoute(
       Router router,
       String path,
       BiFunction<String, RestRequest, CompletableFuture<Task>> starter) {
@@ -47,15 +47,23 @@ public record TaskRoutes(TaskService tasks) {
         Route.of(POST)
             .at(path)
             .withParameters(TIMEOUT_PARAMETERS)
+            .withParameters("wait_for_completion")
             .withBody()
-            .handledBy(
-                request ->
-                    starter
-                        .apply(request.getPathParameter("index"), request)
-                        .thenApply(
-                            task ->
-                                RestResponse.ofJson(
-                                    200, Json.MAPPER.createObjectNode().put("task", task.id())))));
+            .handledBy(request -> startTask(request, starter)));
+  }
+
+  private CompletableFuture<RestResponse> startTask(
+      RestRequest request, BiFunction<String, RestRequest, CompletableFuture<Task>> starter) {
+    boolean waits = request.getParameters().getBoolean("wait_for_completion", false);
+    return starter
+        .apply(request.getPathParameter("index"), request)
+        .thenCompose(
+            task ->
+                waits
+                    ? awaitTask(task.id(), parseTimeout(request))
+                    : RestResponse.ofJson(
+                            200, Json.MAPPER.createObjectNode().put("task", task.id()))
+                        .toFuture());
   }
 
   private CompletableFuture<Task> startReshard(String index, RestRequest request) {
@@ -85,8 +93,12 @@ public record TaskRoutes(TaskService tasks) {
   private CompletableFuture<RestResponse> getTask(RestRequest request) {
     Duration timeout = parseTimeout(request);
     boolean waits = request.getParameters().getBoolean("wait_for_completion", false);
+    return awaitTask(request.getPathParameter("task"), waits ? timeout : Duration.ZERO);
+  }
+
+  private CompletableFuture<RestResponse> awaitTask(String taskId, Duration timeout) {
     return tasks
-        .awaitTask(request.getPathParameter("task"), waits ? timeout : Duration.ZERO)
+        .awaitTask(taskId, timeout)
         .thenApply(task -> RestResponse.ofJson(200, renderTask(task)));
   }
 

@@ -24,7 +24,12 @@ final class MultiSearchParser {
 
   /** The keys of a header that override the URL parameters of the same name. */
   private static final List<String> HEADER_PARAMETERS =
-      List.of("preference", "allow_partial_search_results", "search_type", "request_cache");
+      List.of(
+          "preference",
+          "allow_partial_search_results",
+          "search_type",
+          "request_cache",
+          "ccs_minimize_roundtrips");
 
   private MultiSearchParser() {}
 
@@ -73,6 +78,10 @@ final class MultiSearchParser {
       RestRequest request, JsonOptions header, SearchRequest search) {
     IndexSelection defaults = IndexSelection.parse(request);
     List<String> names = header.getList("index", JsonNode::asText);
+    List<String> expansion = header.getStrings("expand_wildcards");
+    if (!expansion.isEmpty()) {
+      IndexSelection.checkExpansion(String.join(",", expansion));
+    }
     IndexSelection indices =
         new IndexSelection(
             names.isEmpty() ? defaults.expression() : String.join(",", names),

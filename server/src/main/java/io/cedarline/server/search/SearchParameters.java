@@ -26,7 +26,15 @@ final class SearchParameters {
           .flatMap(List::stream)
           .toList();
 
-  static final List<String> EXECUTION = List.of("search_type", "request_cache");
+  /** These tune requests to single shards, but a search sends one request to each node. */
+  private static final List<String> FAN_OUT_HINTS =
+      List.of("batched_reduce_size", "max_concurrent_shard_requests", "pre_filter_shard_size");
+
+  static final List<String> EXECUTION =
+      Stream.concat(
+              Stream.of("search_type", "request_cache", "ccs_minimize_roundtrips"),
+              FAN_OUT_HINTS.stream())
+          .toList();
 
   private SearchParameters() {}
 
@@ -34,6 +42,9 @@ final class SearchParameters {
     parameters.getChoice("search_type", "query_then_fetch");
     // Results are never cached, which both values allow.
     parameters.getBoolean("request_cache", false);
+    // There are no remote clusters.
+    parameters.getBoolean("ccs_minimize_roundtrips", true);
+    FAN_OUT_HINTS.forEach(name -> parameters.getInt(name, 1, 1, Integer.MAX_VALUE));
     return new SearchOptions(
         parameters.findString("preference"),
         parameters.getBoolean("allow_partial_search_results", false));

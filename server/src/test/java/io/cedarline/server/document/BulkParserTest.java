@@ -29,7 +29,7 @@ class BulkParserTest {
       """;
 
   private static List<BulkParser.Item> parseItems(byte[] body) {
-    return new BulkParser(body, "items", SourceFilter.NONE).parseItems(_ -> {});
+    return new BulkParser(body, "items", SourceFilter.NONE, false).parseItems(_ -> {});
   }
 
   @Test
