@@ -1,0 +1,60 @@
+# Black-box verification
+
+## Problem
+
+The other tests were written with the server's code in view, so they can share its misunderstandings.
+`cedarline verify` was written from the promises and the docs, without reading the server or the
+benchmark's checker. It has to judge tens of millions of writes, on documents that a dozen clients edit at
+once, with thousands of outcomes that stay unknown.
+
+## Options
+
+Only the last was built; the others were rejected on paper, so they have no numbers.
+
+| Option | Why not |
+|---|---|
+| Search for a linearization of each document's history | Exponential in the concurrent and ambiguous writes, and a hot document collects hundreds of ambiguous ones. |
+| Write everything to disk, then sort and join | Tens of gigabytes, and a violation shows only at the end. |
+| Rounds of fresh documents, each checked and dropped | An ambiguous write can commit after its round has closed. No document lives through several splits and rollovers. |
+| **One feed claims the order, and a model checks the claim** | Linear and online. A wrong claim cannot pass, because it must explain every response and agree with real time. |
+
+Three details made it work in bounded memory:
+
+- An operation can be judged once the feed delivers a write that started after it ended. Nothing waits for
+  a quiet moment, which a hot document never has.
+- A read that several versions explain, such as a 404, takes the earliest that real time permits. That
+  constrains later reads least, so a valid history is never rejected.
+- A consumer that is stopped for minutes costs one digest per document, not its backlog.
+
+## Can it fail?
+
+The unit tests hold 51 histories and responses, most with one planted violation. It was also run with
+`--url` against three real nodes that were made to break a promise (1,000 documents, 1,000 writes a second):
+
+| Damage | Result |
+|---|---|
+| None | Passed, with 10,413 writes. |
+| `max_staleness` raised to 60 s and `refresh_interval` to 25 s during the run, and one node paused for 9 s | 62 violations, all `SEARCH_FRESH`. |
+| All three disks rolled back to a copy taken 20 s earlier | 33,404 violations, among them 10,322 `DURABLE`, 4,661 `LINEARIZABLE`, 1,011 `FEEDS_AGREE` and 7 `SAME_ANSWER`. |
+| A write from outside the run (`VerifyExistingClusterIT`) | `EXACTLY_ONCE`. |
+
+No bug was planted in the server's code, since that would have meant reading it.
+
+## What went wrong in the verifier
+
+- The first version ran reshard, rollover and repair in turn. In the run with seed 2, the first reshard met
+  a lost majority and was skipped, and then one repair took 263 s under load and faults. The run passed
+  without a single split. Repairs now have their own thread, and a task that does not start is tried again.
+- Confining the runs to 12 cores that other work also used cut the rate from about 24,000 to 5,000 writes a
+  second, although the machine's load rose at the same time. Later runs were not confined.
+
+## Campaign
+
+| Commit | Seed | Nodes | Duration | Acknowledged writes | Faults | Reshards, rollovers, repairs | Result |
+|---|---|---|---|---|---|---|---|
+| 798dc03 | 1 | 3 | 60s | 242,860 | 3 | 1, 1, 1 | passed |
+| 116f414 | 2 | 3 | 300s | 7,358,235 | 13 | 0, 1, 1 | passed |
+| b2b53f7 | 3 | 5 | 600s | 1,095,785 | 31 | 2, 8, 6 | passed |
+| b2b53f7 | 11 | 3 | 270s | 1,338,678 | 7 | 1, 1, 1 | passed |
+| b2b53f7 | 12 | 3 | 270s | 3,482,240 | 9 | 1, 3, 3 | passed |
+| Total | | | | 13,517,798 | 63 | 5, 14, 12 | |
