@@ -130,6 +130,7 @@ final class ClusterSimulation {
   }
 
   private void startLoad() {
+    clients.updateAllDocuments(/* upserts= */ true);
     schedule.repeat(environment.pick(100, 300), clients::sendRandomWrites);
     schedule.repeat(500, clients::repeatOldWrite);
     schedule.repeat(200, clients::getRandomDocuments);
@@ -194,7 +195,7 @@ final class ClusterSimulation {
     if (!poll(() -> inspector.findReplicationProblem().isEmpty(), OVERRIDE_DELAY)) {
       diskFaults.trustIntactDisks();
     }
-    clients.updateAllDocuments();
+    clients.updateAllDocuments(/* upserts= */ false);
     await("a write does not finish", () -> !clients.hasOpenWrites());
     awaitConsumers();
     awaitRest();

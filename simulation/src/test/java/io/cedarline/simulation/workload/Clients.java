@@ -31,6 +31,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -40,6 +41,11 @@ public final class Clients {
   public static final Duration MAX_STALENESS = Duration.ofSeconds(3);
 
   private static final int MAX_ATTEMPTS = 4;
+
+  /** Enough that copy jobs, index builds and validation need several steps. */
+  private static final int MULTI_PAGE_DOCUMENT_COUNT = 700;
+
+  private static final int BULK_ITEM_COUNT = 20;
   private static final int MAX_LIFETIME_MILLIS = 4000;
   private static final int DYNAMIC_FIELD_COUNT = 6;
 
@@ -57,7 +63,9 @@ public final class Clients {
     this.history = history;
     this.usesDatedKeys = usesDatedKeys;
     random = environment.getRandom();
-    documentIds = IntStream.range(0, environment.pick(4, 16, 48)).mapToObj(i -> "L" + i).toList();
+    int documentCount =
+        random.nextInt(20) == 0 ? MULTI_PAGE_DOCUMENT_COUNT : environment.pick(4, 16, 48);
+    documentIds = IntStream.range(0, documentCount).mapToObj(i -> "L" + i).toList();
   }
 
   public List<String> getDocumentIds() {
@@ -97,16 +105,18 @@ public final class Clients {
   }
 
   /** Updates every document once, and retries until each update has an outcome. */
-  public void updateAllDocuments() {
-    for (String id : documentIds) {
-      ObjectNode body = Json.MAPPER.createObjectNode();
-      WriteRecord write =
-          history.addWrite(
-              body,
-              getNanoTime(),
-              () -> new WriteItem(INDEX, id, createUpdate(body, false), null, createKey()));
-      sendWrites(List.of(write), Integer.MAX_VALUE);
-    }
+  public void updateAllDocuments(boolean upserts) {
+    documentIds.stream()
+        .map(
+            id -> {
+              ObjectNode body = Json.MAPPER.createObjectNode();
+              return history.addWrite(
+                  body,
+                  getNanoTime(),
+                  () -> new WriteItem(INDEX, id, createUpdate(body, upserts), null, createKey()));
+            })
+        .gather(Gatherers.windowFixed(BULK_ITEM_COUNT))
+        .forEach(writes -> sendWrites(writes, Integer.MAX_VALUE));
   }
 
   private String createKey() {
