@@ -32,6 +32,13 @@
     </dependency>
     <dependency>
       <groupId>io.cedarline</groupId>
+      <artifactId>cedarline-replication</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.cedarline</groupId>
       <artifactId>cedarline-search</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>

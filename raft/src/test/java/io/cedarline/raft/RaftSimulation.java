@@ -12,7 +12,6 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -272,34 +271,54 @@ final class RaftSimulation {
       if (!replica.isRunning() && !destroyed.contains(replica.id)) {
         replica.start(false);
       }
-      // Suspects would wait for the destroyed voter forever, and none of their disks is old.
-      if (hasDestroyedMember()) {
-        replica.run(RaftNode::trustDisk);
-      }
       replica.requestRead();
     }
     long oldCommitIndex = group.invariants.getCommitIndex();
-    awaitProgress(
-        () ->
-            group.invariants.getCommittedMembership().getMembers().stream()
-                .filter(member -> !destroyed.contains(member))
-                .map(group.replicas::get)
-                .allMatch(
-                    replica ->
-                        replica != null
-                            && replica.node.getApplicableIndex() > oldCommitIndex
-                            && !replica.node.isSuspect()
-                            && !replica.hasPendingReads()));
+    boolean hasRecovered = runUntilRecovered(oldCommitIndex);
+    if (!hasRecovered && isStalledOnDestroyedVoter()) {
+      // No remaining disk is old, because only one replica at a time loses data.
+      group.replicas.values().forEach(replica -> replica.run(RaftNode::trustDisk));
+      hasRecovered = runUntilRecovered(oldCommitIndex);
+    }
+    InvariantViolation.check(
+        hasRecovered, Invariant.PROGRESS_AFTER_HEALING, "{}", group.replicas.values());
   }
 
-  private void awaitProgress(BooleanSupplier condition) {
+  /** With at most four voters, a suspect needs all its peers, so it waits for a destroyed one. */
+  private boolean isStalledOnDestroyedVoter() {
+    List<TestReplica> running =
+        group.replicas.values().stream().filter(TestReplica::isRunning).toList();
+    return hasDestroyedMember()
+        && running.stream()
+            .map(replica -> replica.log.getMembership())
+            .filter(membership -> membership.voters().size() <= 4)
+            .filter(membership -> destroyed.stream().anyMatch(membership::isVoter))
+            .anyMatch(
+                membership ->
+                    running.stream()
+                        .anyMatch(
+                            replica -> replica.node.isSuspect() && membership.isVoter(replica.id)));
+  }
+
+  private boolean runUntilRecovered(long oldCommitIndex) {
     Duration step = Duration.ofMillis(250);
-    for (long i = 0; i < HEALING_TIMEOUT.dividedBy(step) && !condition.getAsBoolean(); i++) {
+    for (long i = 0; i < HEALING_TIMEOUT.dividedBy(step) && !hasRecovered(oldCommitIndex); i++) {
       propose();
       copyToLaggingMembers();
       group.scheduler.runFor(step);
     }
-    InvariantViolation.check(
-        condition.getAsBoolean(), Invariant.PROGRESS_AFTER_HEALING, "{}", group.replicas.values());
+    return hasRecovered(oldCommitIndex);
+  }
+
+  private boolean hasRecovered(long oldCommitIndex) {
+    return group.invariants.getCommittedMembership().getMembers().stream()
+        .filter(member -> !destroyed.contains(member))
+        .map(group.replicas::get)
+        .allMatch(
+            replica ->
+                replica != null
+                    && replica.node.getApplicableIndex() > oldCommitIndex
+                    && !replica.node.isSuspect()
+                    && !replica.hasPendingReads());
   }
 }

@@ -1,5 +1,6 @@
 package io.cedarline.replication;
 
+import io.cedarline.replication.testing.LatestMembership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarline.common.id.HashRange;
@@ -18,7 +19,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * Runs writes, reads, trims, splits and replica moves under random faults. Only one node ever gets
@@ -63,8 +65,7 @@ final class FaultSimulation {
     }
     healAll();
     cluster.runFor(Duration.ofSeconds(10));
-    overrideStallsOnLostVoters();
-    HASHES.forEach(this::checkConvergence);
+    checkProgress();
     assertThat(history.getViolations()).isEmpty();
     return cluster.getScheduler().getTraceHash();
   }
@@ -207,37 +208,58 @@ final class FaultSimulation {
   }
 
   /**
-   * A backup that predates a replica loses it altogether. A suspect peer then waits for it forever,
-   * by design, so the operator vouches for that peer's disk, which was never rolled back.
+   * Every group must converge by itself, unless a suspect voter waits for a lost one. That stall is
+   * permanent by design, so the operator trusts the suspect's disk, which was never rolled back.
+   * The override covers a whole node, so it follows the checks of all other groups.
    */
-  private void overrideStallsOnLostVoters() {
-    for (TestNode<ListStore> node : cluster.getNodes()) {
-      boolean isStalled =
-          node.getHost().getStatuses().stream()
-              .anyMatch(status -> status.suspect() && hasLostVoter(status.shardId()));
-      if (isStalled && !node.getId().equals(RESTORED_NODE)) {
-        node.getHost().trustDisk();
+  private void checkProgress() {
+    List<Long> stalledHashes = new ArrayList<>();
+    Set<NodeId> nodesToTrust = new TreeSet<>();
+    for (long hash : HASHES) {
+      if (tryWrite(hash)) {
+        checkConvergence(hash);
+      } else {
+        List<NodeId> suspects = findSuspectsWithLostPeer(hash);
+        assertThat(suspects).as(this::describeCluster).isNotEmpty().doesNotContain(RESTORED_NODE);
+        stalledHashes.add(hash);
+        nodesToTrust.addAll(suspects);
       }
+    }
+    nodesToTrust.forEach(node -> cluster.getNode(node).getHost().trustDisk());
+    for (long hash : stalledHashes) {
+      assertThat(tryWrite(hash)).as(this::describeCluster).isTrue();
+      checkConvergence(hash);
     }
   }
 
-  /** The suspect replica's own log may predate the lost voter, so every log counts. */
-  private boolean hasLostVoter(ShardId shardId) {
-    return cluster.getNodes().stream()
-        .flatMap(node -> Stream.ofNullable(node.getLogStore().getGroups().get(shardId)))
-        .flatMap(log -> log.getMemberships().lastEntry().getValue().voters().stream())
-        .anyMatch(
-            voter -> voter.node().equals(RESTORED_NODE) && !exists(voter, shardId.range().start()));
+  private List<NodeId> findSuspectsWithLostPeer(long hash) {
+    List<ReplicaId> voters =
+        LatestMembership.findVoters(
+            cluster.getNodes().stream().map(TestNode::getLogStore),
+            new ShardId(ROOT.indexUuid(), HashRange.ALL.divide(4).get(HASHES.indexOf(hash))));
+    if (voters.stream().noneMatch(voter -> isLost(voter, hash))) {
+      return List.of();
+    }
+    return voters.stream()
+        .filter(voter -> findStatus(voter, hash).filter(ReplicaStatus::suspect).isPresent())
+        .map(ReplicaId::node)
+        .toList();
   }
 
-  private boolean exists(ReplicaId member, long hash) {
+  /** A backup that predates a replica removes it. No other fault does. */
+  private boolean isLost(ReplicaId member, long hash) {
+    return member.node().equals(RESTORED_NODE) && findStatus(member, hash).isEmpty();
+  }
+
+  private Optional<ReplicaStatus> findStatus(ReplicaId member, long hash) {
     return cluster.getNode(member.node()).getHost().getStatuses().stream()
-        .anyMatch(
-            status -> status.replicaId().equals(member) && status.shardId().range().contains(hash));
+        .filter(
+            status -> status.replicaId().equals(member) && status.shardId().range().contains(hash))
+        .findFirst();
   }
 
-  /** The group must accept a write, and every member that still exists must apply everything. */
-  private void checkConvergence(long hash) {
+  /** Returns whether the group acknowledges a write within 120 attempts, one per second. */
+  private boolean tryWrite(long hash) {
     ListCommand.Append last = null;
     for (int attempt = 0; attempt < 120 && !acknowledged.contains(last); attempt++) {
       ListCommand.Append append = new ListCommand.Append(hash, ++lastValue);
@@ -246,7 +268,11 @@ final class FaultSimulation {
       cluster.runFor(Duration.ofSeconds(1));
       last = append;
     }
-    assertThat(acknowledged.contains(last)).as(this::describeCluster).isTrue();
+    return acknowledged.contains(last);
+  }
+
+  /** Every voter that is not lost must apply everything. */
+  private void checkConvergence(long hash) {
     assertThat(
             cluster
                 .getScheduler()
@@ -276,7 +302,7 @@ final class FaultSimulation {
 
   private boolean hasConverged(ReplicaId member, long hash) {
     TestNode<ListStore> node = cluster.getNode(member.node());
-    return !exists(member, hash)
+    return isLost(member, hash)
         || node.getFactory()
             .findMachine(hash)
             .filter(machine -> machine.getValues(hash).equals(history.getValues(hash)))

@@ -1,5 +1,9 @@
 package io.cedarline.simulation.fault;
 
+import io.cedarline.common.id.ReplicaId;
+import io.cedarline.replication.ReplicaStatus;
+import io.cedarline.replication.ReplicaState;
+import io.cedarline.replication.testing.LatestMembership;
 import io.cedarline.cluster.simulation.SimulatedNode;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.id.RoutingHash;
@@ -206,17 +210,41 @@ public final class DiskFaults {
   }
 
   /**
-   * The operator's override, for suspects that wait for a replica that no longer exists. It is
-   * applied only after a disk has lost data, and only to the other disks.
+   * The operator's override. It is applied only to an intact disk with a suspect voter whose group
+   * has lost a voter on the damaged disk, because only that stall is permanent by design.
    */
   public void trustIntactDisks() {
-    if (damagedMachine != null) {
-      for (Machine machine : environment.getReadyMachines()) {
-        if (!machine.equals(damagedMachine)) {
-          environment.trace("trusting the disk of {}", machine);
-          machine.getNode().getReplication().trustDisk();
-        }
+    for (Machine machine : environment.getReadyMachines()) {
+      if (!machine.equals(damagedMachine)
+          && machine.getNode().getReplication().getStatuses().stream()
+              .anyMatch(this::isSuspectWithLostPeer)) {
+        environment.trace("trusting the disk of {}", machine);
+        machine.getNode().getReplication().trustDisk();
       }
     }
+  }
+
+  private boolean isSuspectWithLostPeer(ReplicaStatus status) {
+    if (!status.suspect() || damagedMachine == null) {
+      return false;
+    }
+    List<ReplicaId> voters =
+        LatestMembership.findVoters(
+            environment.getReadyMachines().stream()
+                .map(machine -> machine.getSimulatedNode().getLogStore()),
+            status.shardId());
+    return voters.contains(status.replicaId())
+        && voters.stream().anyMatch(voter -> isLost(voter, status.shardId()));
+  }
+
+  private boolean isLost(ReplicaId voter, ShardId shardId) {
+    return voter.node().equals(damagedMachine.getId())
+        && (damagedMachine.isRetired()
+            || damagedMachine.getNode().getReplication().getStatuses().stream()
+                .noneMatch(
+                    status ->
+                        status.replicaId().equals(voter)
+                            && status.state() != ReplicaState.FAILED
+                            && LatestMembership.coversFirstHash(status.shardId(), shardId)));
   }
 }
