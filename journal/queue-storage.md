@@ -46,7 +46,7 @@ scripted cases. Each planted bug failed it:
 
 ## Measurements
 
-One run each, on a shared 32-core virtual machine at a load average of 13 to 19. docs/sink-protocol.md
+One run each, on a shared 32-core virtual machine at a load average of 13 to 19. docs/performance.md
 has the commands.
 
 | Load | Result |
