@@ -125,12 +125,12 @@ class SearchIT {
   @Test
   void searchesWhileNodeIsPausedOrKilled() throws Exception {
     ApiClient client = cluster.getNode(0).getClient();
-    ManagedProcess victim = cluster.getNode(1);
-    victim.pause();
+    ManagedProcess failedNode = cluster.getNode(1);
+    failedNode.pause();
     searchEveryRow(client);
-    victim.resume();
+    failedNode.resume();
     searchEveryRow(client);
-    victim.kill();
+    failedNode.kill();
     searchEveryRow(client);
 
     assertError(client.get("/boats/_count?timeout=1s"), 503, "no_shard_available_action_exception");
@@ -141,7 +141,7 @@ class SearchIT {
         .hasSize(partial.at("/_shards/failed").asInt())
         .isNotEmpty();
 
-    cluster.restart(List.of(victim));
+    cluster.restart(List.of(failedNode));
     cluster.awaitGreen();
   }
 

@@ -12,7 +12,7 @@ import java.util.Objects;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
-/** A complete, routed request. Immutable, provided that nobody modifies the body. */
+/** A complete, routed request. Immutable, provided that the body is not modified. */
 public final class RestRequest {
   private final RequestHead head;
   private final byte[] body;

@@ -94,9 +94,6 @@ public interface ReplicatedGroup {
    */
   void trimPrefix(long index);
 
-  /** Any thread. Signals that {@link StateMachine#canApply} may have become true. */
-  void resumeApply();
-
   /**
    * Splits the group. Call it from {@link StateMachine#apply}, at the split entry, and apply
    * nothing more. The host then closes this state machine, forks the log and opens both children. A

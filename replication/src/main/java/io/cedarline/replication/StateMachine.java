@@ -14,10 +14,7 @@ public interface StateMachine {
   /** Called once, after opening. Replay starts after this index; 0 means an empty state. */
   long getAppliedIndex();
 
-  /**
-   * Returns false to delay {@link #apply} until {@link ReplicatedGroup#resumeApply} or the next
-   * tick.
-   */
+  /** Returns false to delay {@link #apply}, which is tried again by the next tick. */
   boolean canApply();
 
   /** Applies consecutive entries of every kind. They are committed and locally durable. */

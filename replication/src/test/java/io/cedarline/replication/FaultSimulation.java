@@ -1,6 +1,5 @@
 package io.cedarline.replication;
 
-import io.cedarline.replication.testing.LatestMembership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarline.common.id.HashRange;
@@ -10,6 +9,7 @@ import io.cedarline.common.id.ShardId;
 import io.cedarline.common.runtime.WorkerPool;
 import io.cedarline.common.simulation.NetworkConditions;
 import io.cedarline.raft.Membership;
+import io.cedarline.replication.testing.LatestMembership;
 import io.cedarline.replication.testing.TestCluster;
 import io.cedarline.replication.testing.TestNode;
 import io.cedarline.storage.disk.SimulatedDisk;
@@ -17,10 +17,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.UUID;
-import java.util.random.RandomGenerator;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.UUID;
+import java.util.random.RandomGenerator;
 
 /**
  * Runs writes, reads, trims, splits and replica moves under random faults. Only one node ever gets

@@ -2,18 +2,16 @@ package io.cedarline.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cedarline.common.simulation.SeedRange;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/**
- * The properties {@code simulation.firstSeed} and {@code simulation.seedCount} select the seeds.
- */
+/** The property {@code seeds} selects the seeds. */
 class FaultSimulationTest {
   static LongStream listSeeds() {
-    long firstSeed = Long.getLong("simulation.firstSeed", 0);
-    return LongStream.range(firstSeed, firstSeed + Long.getLong("simulation.seedCount", 100));
+    return SeedRange.fromProperty("0..99").stream();
   }
 
   @ParameterizedTest(name = "seed {0}")

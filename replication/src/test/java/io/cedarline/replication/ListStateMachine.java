@@ -87,7 +87,6 @@ final class ListStateMachine implements StateMachine {
 
   void setApplyEnabled(boolean enabled) {
     applyEnabled = enabled;
-    group.resumeApply();
   }
 
   @Override

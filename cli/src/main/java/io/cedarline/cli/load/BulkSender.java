@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.cli.input.Row;
 import io.cedarline.cli.support.ApiClient;
 import io.cedarline.cli.support.ApiResponse;
+import io.cedarline.common.runtime.Backoff;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,8 +19,8 @@ import java.util.Map;
  * whole bulk, so that the items of one id stay in order; the keys make that harmless. Thread-safe.
  */
 final class BulkSender {
-  private static final long FIRST_BACKOFF_MILLIS = 50;
-  private static final long MAX_BACKOFF_MILLIS = 2000;
+  private static final Duration FIRST_BACKOFF = Duration.ofMillis(50);
+  private static final Duration MAX_BACKOFF = Duration.ofSeconds(2);
 
   /** The answers to the items of a bulk. */
   record Result(
@@ -39,9 +40,8 @@ final class BulkSender {
     byte[] body =
         items.stream().map(item -> item.formatLines(batch)).collect(joining()).getBytes(UTF_8);
     long startNanos = System.nanoTime();
-    for (long backoffMillis = FIRST_BACKOFF_MILLIS;
-        ;
-        backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS)) {
+    Backoff backoff = new Backoff(FIRST_BACKOFF, MAX_BACKOFF);
+    while (true) {
       try {
         return summarizeAnswers(items, sendOnce(body));
       } catch (RetryableException e) {
@@ -52,7 +52,7 @@ final class BulkSender {
               e);
         }
       }
-      Thread.sleep(backoffMillis);
+      Thread.sleep(backoff.takeDelay());
     }
   }
 

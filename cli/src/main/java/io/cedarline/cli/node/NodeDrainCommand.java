@@ -17,7 +17,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "drain",
     description = {
-      "Moves every replica of a node to other nodes, so that it can be stopped for good.",
+      "Moves every replica of a node to other nodes, so that it can be stopped permanently.",
       "The drain continues if this command stops; the same command resumes following it."
     })
 final class NodeDrainCommand implements Callable<Integer> {

@@ -7,7 +7,9 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
-/** Counts the values of one field, and checks a terms aggregation. Its owner synchronizes it. */
+/**
+ * Counts the values of one field, and checks a terms aggregation. The caller synchronizes access.
+ */
 final class FacetCheck {
   private static final int BUCKET_COUNT = 10;
 

@@ -2,6 +2,7 @@ package io.cedarline.cli.traffic;
 
 import io.cedarline.cli.reconciliation.Outcome;
 import io.cedarline.cli.support.ApiResponse;
+import io.cedarline.common.runtime.Backoff;
 import io.cedarline.common.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,7 +29,7 @@ final class WriteSender {
   private final Measurements measurements;
   private final BiConsumer<Write, WriteAnswer> listener;
   private final long deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();
-  private Duration backoff = FIRST_BACKOFF;
+  private final Backoff backoff = new Backoff(FIRST_BACKOFF, MAX_BACKOFF);
 
   /** {@code listener} gets the definite answers. Any other write is recorded as a failure. */
   WriteSender(
@@ -60,9 +61,7 @@ final class WriteSender {
       return CompletableFuture.completedFuture(null);
     }
     measurements.recordRetry();
-    CompletableFuture<Void> timer = client.createTimer(backoff);
-    backoff = Collections.min(List.of(backoff.multipliedBy(2), MAX_BACKOFF));
-    return timer.thenCompose(_ -> sendWrites(writes));
+    return client.createTimer(backoff.takeDelay()).thenCompose(_ -> sendWrites(writes));
   }
 
   /** Returns the writes to retry. */

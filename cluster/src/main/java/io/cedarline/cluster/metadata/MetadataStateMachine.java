@@ -19,7 +19,7 @@ final class MetadataStateMachine implements StateMachine {
 
   private static final Logger LOG = LoggerFactory.getLogger(MetadataStateMachine.class);
 
-  private final MetadataGroup owner;
+  private final MetadataGroup metadataGroup;
   private final ReplicatedGroup group;
   private final Executor diskExecutor;
   private final MetadataImage image;
@@ -31,11 +31,11 @@ final class MetadataStateMachine implements StateMachine {
   private boolean closed;
 
   MetadataStateMachine(
-      MetadataGroup owner,
+      MetadataGroup metadataGroup,
       ReplicatedGroup group,
       Executor diskExecutor,
       @Nullable Snapshot snapshot) {
-    this.owner = owner;
+    this.metadataGroup = metadataGroup;
     this.group = group;
     this.diskExecutor = diskExecutor;
     image = snapshot == null ? new MetadataImage() : MetadataImage.restore(snapshot);
@@ -74,7 +74,7 @@ final class MetadataStateMachine implements StateMachine {
     Snapshot snapshot = image.createSnapshot(appliedIndex);
     snapshotIndex = appliedIndex;
     snapshotWrite =
-        CompletableFuture.runAsync(() -> owner.writeSnapshot(snapshot), diskExecutor)
+        CompletableFuture.runAsync(() -> metadataGroup.writeSnapshot(snapshot), diskExecutor)
             .handleAsync(
                 (_, failure) -> {
                   if (failure != null) {
@@ -89,13 +89,13 @@ final class MetadataStateMachine implements StateMachine {
 
   @Override
   public void onLeaderStart(long term) {
-    leader = owner.startLeader(group, image);
+    leader = metadataGroup.startLeader(group, image);
   }
 
   @Override
   public void onLeaderStop() {
     if (leader != null) {
-      owner.stopLeader(leader);
+      metadataGroup.stopLeader(leader);
       leader = null;
     }
   }
@@ -105,7 +105,7 @@ final class MetadataStateMachine implements StateMachine {
     Snapshot snapshot = image.createSnapshot(appliedIndex);
     return CompletableFuture.supplyAsync(
         () -> {
-          owner.getSnapshotFile(directory).write(snapshot);
+          metadataGroup.getSnapshotFile(directory).write(snapshot);
           return snapshot.appliedIndex();
         },
         diskExecutor);

@@ -28,7 +28,10 @@ final class NodeMonitor {
   private final Clock clock;
   private final NavigableMap<NodeId, Received> heartbeats = new TreeMap<>();
 
-  /** The time that this leader has run. It excludes its own pauses, in which it hears nobody. */
+  /**
+   * The time that this leader has run. It excludes its own pauses, in which it receives no
+   * heartbeat.
+   */
   private long activeNanos;
 
   private long lastTickNanoTime;

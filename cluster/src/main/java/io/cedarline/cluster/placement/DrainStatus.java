@@ -16,7 +16,7 @@ public record DrainStatus(NodeId node, boolean draining, int replicaCount) {
         NodeCommands.countReplicas(state, node));
   }
 
-  /** Returns whether the node can be stopped for good. */
+  /** Returns whether the node can be stopped permanently. */
   public boolean isCompleted() {
     return draining && replicaCount == 0;
   }

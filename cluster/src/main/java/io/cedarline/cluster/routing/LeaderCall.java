@@ -4,6 +4,7 @@ import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.id.ShardId;
+import io.cedarline.common.runtime.Backoff;
 import io.cedarline.common.runtime.EventLoop;
 import io.cedarline.common.runtime.Futures;
 import io.cedarline.common.runtime.SerialExecutor;
@@ -45,7 +46,7 @@ final class LeaderCall<Q, R> {
   private boolean waitsForTracker;
   private EventLoop.@Nullable Timer timer;
   private Duration attemptTimeout = FIRST_ATTEMPT_TIMEOUT;
-  private Duration backoff = FIRST_BACKOFF;
+  private final Backoff backoff = new Backoff(FIRST_BACKOFF, MAX_BACKOFF);
   private int redirectCount;
   private String lastProblem = "no leader is known";
 
@@ -169,10 +170,7 @@ final class LeaderCall<Q, R> {
 
   private void retryLater(String reason) {
     lastProblem = reason;
-    advanceAfter(backoff);
-    if (backoff.compareTo(MAX_BACKOFF) < 0) {
-      backoff = backoff.multipliedBy(2);
-    }
+    advanceAfter(backoff.takeDelay());
   }
 
   private void advanceAfter(Duration delay) {

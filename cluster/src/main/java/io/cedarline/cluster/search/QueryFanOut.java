@@ -70,7 +70,7 @@ final class QueryFanOut {
       return attempts.stream().noneMatch(attempt -> attempt.node.equals(node));
     }
 
-    /** Returns whether an ancestor has its result, so that nobody waits for these ranges. */
+    /** Returns whether an ancestor has its result, so that no caller waits for these ranges. */
     boolean isAbandoned() {
       return attempts.stream().anyMatch(attempt -> attempt.result.isDone());
     }

@@ -8,7 +8,7 @@ import io.cedarline.common.id.NodeId;
  * @param row nodes of one row together hold one replica of every shard
  * @param live whether the metadata leader receives the node's heartbeats; only a hint, which does
  *     not change while the metadata group has no leader
- * @param draining whether the node takes no new replicas and gives up those that it has
+ * @param draining whether the node takes no new replicas and its replicas move to other nodes
  */
 public record NodeMetadata(NodeInfo info, int row, boolean live, boolean draining) {
   public NodeId id() {

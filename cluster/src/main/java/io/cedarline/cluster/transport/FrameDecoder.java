@@ -6,7 +6,10 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import org.jspecify.annotations.Nullable;
 
-/** Turns a byte stream into {@link Frame}s. Any error must close the connection. */
+/**
+ * Turns a byte stream into {@link Frame}s. Any error must close the connection. The channel's event
+ * loop owns it.
+ */
 final class FrameDecoder extends LengthFieldBasedFrameDecoder {
   private boolean failed;
 

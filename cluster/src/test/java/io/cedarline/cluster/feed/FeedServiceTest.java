@@ -107,14 +107,14 @@ class FeedServiceTest {
   @Test
   void creationIsNotConfirmedWhileAShardIsDown() {
     startCluster(3, "\"number_of_shards\":3,\"number_of_replicas\":0");
-    SimulatedNode victim = cluster.awaitLeader(getRoutes().getFirst().shardId());
-    victim.kill();
+    SimulatedNode failedNode = cluster.awaitLeader(getRoutes().getFirst().shardId());
+    failedNode.kill();
     ConsumerSpec spec = createPushSpec("pricing", Origin.CLIENT);
     assertThatThrownBy(() -> cluster.await(getFeed().createConsumer(spec, SETTLE_DURATION)))
         .hasMessageContaining("not yet logged by every shard");
     assertThat(cluster.await(getFeed().getStatus("pricing")).lag()).isNull();
 
-    victim.start();
+    failedNode.start();
     cluster.awaitStartup();
     createPushConsumer("pricing", Origin.CLIENT);
     writeDocuments(20);

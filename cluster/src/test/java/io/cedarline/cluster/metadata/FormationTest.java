@@ -146,20 +146,20 @@ class FormationTest {
   void nodeOfAnotherClusterDoesNotJoin() {
     SimulatedCluster other = SimulatedCluster.start(2, 4);
     SimulatedCluster cluster = SimulatedCluster.start(1, 3);
-    SimulatedNode stranger = cluster.addNode(null);
-    stranger.kill();
-    stranger.restoreBackup(other.getNode(3).createBackup());
+    SimulatedNode foreignNode = cluster.addNode(null);
+    foreignNode.kill();
+    foreignNode.restoreBackup(other.getNode(3).createBackup());
 
-    stranger.start();
+    foreignNode.start();
     cluster.runFor(Duration.ofSeconds(20));
 
-    assertThat(cluster.getState().nodes()).doesNotContainKey(stranger.getId());
-    assertThat(stranger.getProcess().getMetadata().getState().clusterUuid())
+    assertThat(cluster.getState().nodes()).doesNotContainKey(foreignNode.getId());
+    assertThat(foreignNode.getProcess().getMetadata().getState().clusterUuid())
         .isEqualTo(other.getState().clusterUuid());
     assertThatThrownBy(
             () ->
                 cluster.await(
-                    stranger
+                    foreignNode
                         .getProcess()
                         .getIndices()
                         .createIndex("items", parseJson("{}"), TIMEOUT)))

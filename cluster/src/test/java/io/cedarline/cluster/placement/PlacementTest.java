@@ -10,6 +10,7 @@ import io.cedarline.cluster.simulation.SimulatedNode;
 import io.cedarline.cluster.state.ShardRoute;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.id.ShardId;
+import io.cedarline.common.simulation.SeedRange;
 import io.cedarline.feed.simulation.SimulatedSink;
 import io.cedarline.shard.event.Origin;
 import java.nio.file.Path;
@@ -238,7 +239,7 @@ class PlacementTest {
   }
 
   static LongStream listSeeds() {
-    return LongStream.range(0, Long.getLong("simulation.seedCount", 8));
+    return SeedRange.fromProperty("0..7").stream();
   }
 
   /** Half of the crashes hit the node that runs the controller. */
@@ -255,17 +256,17 @@ class PlacementTest {
         cluster.await(fixture.getProcess().getTasks().startReshard(INDEX, 8, TIMEOUT));
       }
       cluster.runFor(Duration.ofMillis(random.nextInt(6000)));
-      SimulatedNode victim =
+      SimulatedNode failedNode =
           random.nextBoolean()
               ? cluster.awaitLeader(ShardId.METADATA)
               : cluster.getNode(random.nextInt(5));
       if (random.nextBoolean()) {
-        victim.kill();
+        failedNode.kill();
       } else {
-        victim.losePower();
+        failedNode.losePower();
       }
       cluster.runFor(Duration.ofMillis(random.nextInt(2000)));
-      victim.start();
+      failedNode.start();
       fixture.writeDocuments(3);
     }
     fixture.writeUntil(

@@ -304,17 +304,17 @@ class SearchServiceTest {
     Random random = new Random(seed);
     List<CompletableFuture<SearchResponse>> searches = new ArrayList<>();
     for (int round = 0; round < 60; round++) {
-      SearchNode victim = cluster.nodes.get(random.nextInt(cluster.nodes.size()));
+      SearchNode failedNode = cluster.nodes.get(random.nextInt(cluster.nodes.size()));
       for (int step = 0; step < 20; step++) {
         SearchNode node = cluster.nodes.get(random.nextInt(cluster.nodes.size()));
         switch (random.nextInt(12)) {
-          case 0 -> victim.runtime.pause();
-          case 1 -> cluster.network.isolate(victim.id);
-          case 2 -> victim.snapshots.removeIf(_ -> random.nextBoolean());
+          case 0 -> failedNode.runtime.pause();
+          case 1 -> cluster.network.isolate(failedNode.id);
+          case 2 -> failedNode.snapshots.removeIf(_ -> random.nextBoolean());
           case 3 -> cluster.publishState(1, random.nextBoolean());
           case 4, 5 -> cluster.installViews(node, 1, random.nextInt(2), random.nextBoolean());
           default -> {
-            if (!node.equals(victim)) {
+            if (!node.equals(failedNode)) {
               searches.add(cluster.startSearch(node, PAGE, SearchOptions.DEFAULT));
             }
           }
@@ -323,9 +323,9 @@ class SearchServiceTest {
       }
       searches.forEach(search -> checkPage(cluster.scheduler.awaitResult(search)));
       searches.clear();
-      victim.runtime.resume();
+      failedNode.runtime.resume();
       cluster.network.heal();
-      cluster.installViews(victim, 1, 0, false);
+      cluster.installViews(failedNode, 1, 0, false);
       cluster.scheduler.runFor(Duration.ofMillis(random.nextInt(1000)));
     }
   }

@@ -140,12 +140,12 @@ class NettyTransportTest {
   void refusesAConnectionMeantForAnotherNodeOrCluster() {
     NodeId otherNode = new NodeId("other");
     client.setAddress(otherNode, serverAddress);
-    NettyTransport stranger = createTransport("other", CLIENT, LONG);
-    stranger.setAddress(SERVER, serverAddress);
+    NettyTransport foreignTransport = createTransport("other", CLIENT, LONG);
+    foreignTransport.setAddress(SERVER, serverAddress);
     for (CompletableFuture<String> request :
         List.of(
             client.request(otherNode, WRITE, "", LONG),
-            stranger.request(SERVER, WRITE, "", LONG))) {
+            foreignTransport.request(SERVER, WRITE, "", LONG))) {
       TransportException failure = awaitFailure(request, TransportException.class);
       assertThat(failure).hasMessageContaining("belongs to node [server] of cluster [test]");
       assertThat(failure.isPossiblyDelivered()).isFalse();

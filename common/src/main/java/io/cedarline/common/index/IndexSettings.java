@@ -180,11 +180,6 @@ public final class IndexSettings {
     return flatSettings.toString();
   }
 
-  /** Returns the explicit settings as {@code {"index": {...}}}, the form that the API returns. */
-  public ObjectNode toNestedJson() {
-    return nestedSettings.deepCopy();
-  }
-
   // The constructor stores under each key the result of that key's Setting<T>.
   @SuppressWarnings("unchecked")
   private <T> T get(Setting<T> setting) {

@@ -28,7 +28,7 @@ class IndexSettingsTest {
 
     assertThat(nested.toJson()).isEqualTo(expected);
     assertThat(IndexSettings.fromJson(expected).getExpiryAfter()).isEqualTo(Duration.ofHours(1));
-    assertThat(nested.toNestedJson().at("/index/number_of_replicas").asText()).isEqualTo("2");
+    assertThat(parseJson(nested.toJson()).get("index.number_of_replicas").asText()).isEqualTo("2");
   }
 
   @Test

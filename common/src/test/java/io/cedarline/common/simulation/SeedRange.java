@@ -28,6 +28,10 @@ public record SeedRange(long first, long last) {
     return last - first + 1;
   }
 
+  public LongStream stream() {
+    return LongStream.rangeClosed(first, last);
+  }
+
   /** Runs the seeds on all processors, and fails with the lowest seeds that throw. */
   public void runAll(LongConsumer simulation) {
     ConcurrentNavigableMap<Long, Throwable> failures = new ConcurrentSkipListMap<>();

@@ -1,6 +1,7 @@
 package io.cedarline.feed.push;
 
 import io.cedarline.common.id.ShardId;
+import io.cedarline.common.runtime.Backoff;
 import io.cedarline.common.runtime.EventLoop;
 import io.cedarline.common.runtime.NodeRuntime;
 import io.cedarline.common.runtime.WorkerPool;
@@ -50,7 +51,7 @@ final class ConsumerPublisher {
   private boolean busy;
 
   private long requestStartNanos;
-  private Duration backoff = MIN_BACKOFF;
+  private final Backoff backoff = new Backoff(MIN_BACKOFF, MAX_BACKOFF);
   private @Nullable String sinkError;
 
   /** The next request starts after this shard, so that a backlog starves no shard. */
@@ -80,7 +81,7 @@ final class ConsumerPublisher {
     }
   }
 
-  /** Stops for good. A request in flight ends without effect on this node. */
+  /** Stops permanently. A request in flight ends without effect on this node. */
   void close() {
     deliveries.clear();
     consumer = consumer.withPaused(true);
@@ -164,7 +165,7 @@ final class ConsumerPublisher {
         logger.info("the sink of consumer [{}] has recovered", consumer.name());
       }
       sinkError = null;
-      backoff = MIN_BACKOFF;
+      backoff.reset();
     }
     long elapsedNanos = runtime.getClock().getNanoTime() - requestStartNanos;
     resumeAfter(backlogged ? Duration.ZERO : MIN_REQUEST_INTERVAL.minusNanos(elapsedNanos));
@@ -177,8 +178,7 @@ final class ConsumerPublisher {
       logger.warn("the sink of consumer [{}] failed: {}", consumer.name(), description);
     }
     sinkError = description;
-    resumeAfter(backoff);
-    backoff = Collections.min(List.of(backoff.multipliedBy(2), MAX_BACKOFF));
+    resumeAfter(backoff.takeDelay());
   }
 
   private void resumeAfter(Duration delay) {

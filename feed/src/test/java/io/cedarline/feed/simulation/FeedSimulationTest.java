@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.ShardId;
+import io.cedarline.common.simulation.SeedRange;
 import io.cedarline.common.simulation.SimulatedRuntime;
 import io.cedarline.feed.ConsumerConfig;
 import io.cedarline.feed.pull.PullResult;
@@ -18,10 +19,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Push and pull consumers under random faults. {@code -Dfeed.seeds=N} runs more seeds. */
+/** Push and pull consumers under random faults. The property {@code seeds} selects the seeds. */
 class FeedSimulationTest {
   static LongStream listSeeds() {
-    return LongStream.range(0, Long.getLong("feed.seeds", 150));
+    return SeedRange.fromProperty("0..149").stream();
   }
 
   @ParameterizedTest

@@ -15,7 +15,7 @@ final class EntryLoader {
   /** Enough for every follower of a large group and the apply position. */
   private static final int MAX_LOAD_COUNT = 8;
 
-  /** A batch that nobody collects within this many ticks is dropped. */
+  /** A batch that is not read within this many ticks is dropped. */
   private static final int MAX_IDLE_TICKS = 20;
 
   private static final class Load {

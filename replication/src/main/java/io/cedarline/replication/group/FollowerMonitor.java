@@ -34,7 +34,7 @@ final class FollowerMonitor {
     }
     lowestUsableDiskBytes = Long.MAX_VALUE;
     for (var follower : raft.getFollowerStatuses()) {
-      if (follower.active() && replica.getMembership().isVoter(follower.replica())) {
+      if (follower.active() && replica.getGroup().getMembership().isVoter(follower.replica())) {
         long usableBytes = listener.getUsableDiskBytes(follower.replica().node());
         lowestUsableDiskBytes = Math.min(lowestUsableDiskBytes, usableBytes);
       }
@@ -72,7 +72,9 @@ final class FollowerMonitor {
 
   Optional<ReplicaId> findSuccessor() {
     return getStatuses().stream()
-        .filter(status -> status.current() && replica.getMembership().isVoter(status.replicaId()))
+        .filter(
+            status ->
+                status.current() && replica.getGroup().getMembership().isVoter(status.replicaId()))
         .max(Comparator.comparingLong(FollowerStatus::matchIndex))
         .map(FollowerStatus::replicaId);
   }

@@ -41,7 +41,7 @@ final class MembershipChanger {
     require(
         current.getMembers().stream().noneMatch(member -> member.node().equals(node)),
         "node [" + node + "] is already a member");
-    require(replica.getLowestUsableDiskBytes() > 0, "the disk of a voter is full");
+    require(replica.getGroup().getLowestUsableDiskBytes() > 0, "the disk of a voter is full");
     ReplicaId learner = new ReplicaId(node, log.getLastIndex() + 1);
     return proposeChange(current.withLearner(learner)).thenApply(_ -> learner);
   }
@@ -61,7 +61,7 @@ final class MembershipChanger {
   }
 
   private CompletableFuture<Void> proposeChange(Membership updated) {
-    require(replica.canPropose(), "this replica is not its leader");
+    require(replica.getGroup().canPropose(), "this replica is not its leader");
     require(!blocked, "a split is pending");
     require(pendingChange == null && raft.canChangeMembership(), "another change is pending");
     PendingChange change =

@@ -10,13 +10,10 @@ import io.cedarline.common.runtime.EventLoop;
 import io.cedarline.common.runtime.Futures;
 import io.cedarline.common.runtime.WorkerPool;
 import io.cedarline.raft.HardState;
-import io.cedarline.raft.LogEntry;
 import io.cedarline.raft.LogPosition;
-import io.cedarline.raft.Membership;
 import io.cedarline.raft.RaftMessage;
 import io.cedarline.raft.RaftNode;
 import io.cedarline.raft.RoleType;
-import io.cedarline.replication.LogUnavailableException;
 import io.cedarline.replication.NotLeaderException;
 import io.cedarline.replication.ReplicaState;
 import io.cedarline.replication.ReplicaStatus;
@@ -25,7 +22,6 @@ import io.cedarline.replication.StateMachine;
 import io.cedarline.replication.StateMachineFactory;
 import io.cedarline.storage.disk.DiskFullException;
 import io.cedarline.storage.log.GroupLog;
-import io.cedarline.storage.log.LogTrimmedException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -37,7 +33,7 @@ import org.slf4j.LoggerFactory;
  * One running replica. It takes part in Raft from {@link #start} on, even while its state machine
  * opens. Its loop owns all state, except the published status.
  */
-public final class Replica implements ReplicatedGroup {
+public final class Replica {
   private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
 
   private final NodeContext context;
@@ -55,6 +51,7 @@ public final class Replica implements ReplicatedGroup {
   private final MembershipChanger membershipChanger;
   private final ReplicaHandle handle;
   private final StatusPublisher status;
+  private final ReplicatedGroup group;
 
   /** Completes, with null after a failure, when the attempt to open the state machine ends. */
   private final CompletableFuture<@Nullable StateMachine> opened = new CompletableFuture<>();
@@ -101,6 +98,9 @@ public final class Replica implements ReplicatedGroup {
             readHistory,
             new ReplicaExporter(this, raft, groupLog, retention));
     status = new StatusPublisher(groupLog, raft, log, followers, listener);
+    group =
+        new LocalGroup(
+            this, raft, log, reads, retention, followers, membershipChanger, context.logStore());
   }
 
   /**
@@ -111,7 +111,7 @@ public final class Replica implements ReplicatedGroup {
       StateMachineFactory factory, CompletableFuture<Void> precondition) {
     executeIfRunning(() -> loop.addReplica(this));
     return precondition
-        .thenComposeAsync(_ -> factory.open(this), getLoop())
+        .thenComposeAsync(_ -> factory.open(group), getLoop())
         .handleAsync(
             (stateMachine, failure) -> {
               opened.complete(stateMachine);
@@ -225,6 +225,11 @@ public final class Replica implements ReplicatedGroup {
   }
 
   /** Any thread. */
+  public ReplicatedGroup getGroup() {
+    return group;
+  }
+
+  /** Any thread. */
   public ReplicaHandle getHandle() {
     return handle;
   }
@@ -318,144 +323,48 @@ public final class Replica implements ReplicatedGroup {
     }
   }
 
-  private long getAppliedIndex() {
+  boolean isStopped() {
+    return stopped;
+  }
+
+  long getAppliedIndex() {
     return runner == null ? 0 : runner.getAppliedIndex();
   }
 
   NotLeaderException createNotLeaderException() {
-    return new NotLeaderException(getShardId(), getLeaderHint());
+    return new NotLeaderException(getShardId(), group.getLeaderHint());
   }
 
-  @Override
   public ShardId getShardId() {
     return groupLog.getShardId();
   }
 
-  @Override
   public ReplicaId getReplicaId() {
     return groupLog.getReplicaId();
   }
 
-  @Override
   public EventLoop getLoop() {
     return loop.getEventLoop();
   }
 
-  @Override
   public ReplicaStatus getStatus() {
     return status.getStatus();
   }
 
-  @Override
   public boolean isLeader() {
     return !stopped && runner != null && runner.isLeading();
   }
 
-  @Override
-  public boolean canPropose() {
-    return isLeader() && raft.canPropose();
-  }
-
-  @Override
-  public boolean isLogOverloaded() {
+  boolean isLogOverloaded() {
     return context.logStore().isOverloaded();
   }
 
-  @Override
-  public long getTerm() {
-    return raft.getTerm();
-  }
-
-  @Override
-  public @Nullable NodeId getLeaderHint() {
-    ReplicaId leader = getStatus().leader();
-    return leader == null ? null : leader.node();
-  }
-
-  @Override
-  public long propose(byte[] command) {
-    if (!canPropose()) {
-      throw createNotLeaderException();
-    }
-    requestFlush();
-    return raft.propose(command);
-  }
-
-  @Override
-  public CompletableFuture<Long> readIndex() {
-    if (stopped) {
-      return CompletableFuture.failedFuture(createNotLeaderException());
-    }
-    requestFlush();
-    return reads.addRead();
-  }
-
-  @Override
-  public Membership getMembership() {
-    return log.getMembership();
-  }
-
-  @Override
-  public boolean isMembershipChangePending() {
-    return log.getMembershipIndex() > getAppliedIndex();
-  }
-
-  @Override
-  public void blockMembershipChanges() {
-    membershipChanger.blockChanges();
-  }
-
-  @Override
-  public void transferLeadership() {
-    followers.findSuccessor().ifPresent(handle::transferLeadership);
-  }
-
-  @Override
-  public long getLowestUsableDiskBytes() {
-    return Math.min(context.logStore().getUsableBytes(), followers.getLowestUsableDiskBytes());
-  }
-
-  @Override
-  public long getFirstIndex() {
-    return groupLog.getFirstIndex();
-  }
-
-  @Override
-  public List<LogEntry> readCommittedEntries(long fromIndex, long toIndex, int maxBytes) {
-    try {
-      return groupLog.readEntries(fromIndex, toIndex, maxBytes);
-    } catch (RuntimeException e) {
-      if (!(e instanceof LogTrimmedException)) {
-        reportCorruption(e);
-      }
-      throw new LogUnavailableException(
-          "cannot read index " + fromIndex + " of [" + getShardId() + "]", e);
-    }
-  }
-
-  @Override
-  public long getRetainedByteCount(long fromIndex) {
-    return groupLog.getByteCount(fromIndex);
-  }
-
-  @Override
-  public void trimPrefix(long index) {
-    retention.allowTrim(index);
-  }
-
-  @Override
-  public void resumeApply() {
-    getLoop().execute(this::requestFlush);
-  }
-
-  @Override
-  public void fork(long splitIndex) {
+  void fork(long splitIndex) {
     HardState childHardState = new HardState(log.getTerm(splitIndex), null, log.isSuspectOnDisk());
     stopNow();
     listener.onSplit(this, splitIndex, childHardState, raft.getRole() == RoleType.LEADER);
   }
 
-  @Override
   public void reportCorruption(Throwable cause) {
     getLoop().execute(() -> fail(cause));
   }

@@ -116,7 +116,9 @@ final class LateSplitter {
           long previousIndex = Math.max(requestedIndex, log.getFirstIndex() - 1);
           List<LogEntry> entries =
               previousIndex == requestedIndex && previousIndex < splitIndex
-                  ? replica.readCommittedEntries(previousIndex + 1, splitIndex, MAX_FETCH_BYTES)
+                  ? replica
+                      .getGroup()
+                      .readCommittedEntries(previousIndex + 1, splitIndex, MAX_FETCH_BYTES)
                   : List.of();
           return new PrefixResponse(
               splitIndex, new LogPosition(log.getTerm(previousIndex), previousIndex), entries);

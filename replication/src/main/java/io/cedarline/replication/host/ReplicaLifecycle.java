@@ -309,7 +309,8 @@ final class ReplicaLifecycle implements ReplicaListener {
 
   @Override
   public void offerCopy(Replica leader, ReplicaId follower) {
-    CopyOffer offer = new CopyOffer(leader.getShardId(), follower, leader.getFirstIndex() - 1);
+    CopyOffer offer =
+        new CopyOffer(leader.getShardId(), follower, leader.getGroup().getFirstIndex() - 1);
     context.transport().send(follower.node(), HostProtocol.OFFER_COPY, offer);
   }
 

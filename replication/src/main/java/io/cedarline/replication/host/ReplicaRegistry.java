@@ -72,7 +72,7 @@ final class ReplicaRegistry {
     deletedInitialMembers.addAll(content.deletedInitialMembers());
     for (Vacancy vacancy : content.vacancies()) {
       if (context.logStore().getGroups().keySet().stream().noneMatch(vacancy.shardId()::overlaps)) {
-        // The restart marker vouches for the log only, and not for this file.
+        // The restart marker covers the log only, and not for this file.
         vacancies.add(vacancy.withSuspect(true));
       }
     }

@@ -33,7 +33,6 @@ public final class TestNode<F extends StateMachineFactory> {
   private final SimulatedNetwork network;
   private final Function<NodeContext, F> factoryProvider;
   private ReplicationSettings settings = ReplicationSettings.createDefault(4);
-  private LogStoreOptions logOptions = LogStoreOptions.createMinimal();
   private SimulatedDisk disk;
   private SimulatedDisk markerDisk;
   private SimulatedRuntime runtime;
@@ -63,7 +62,11 @@ public final class TestNode<F extends StateMachineFactory> {
     Transport transport = network.createTransport(id, runtime);
     LogStore logStore =
         DurableLogStore.open(
-            runtime, disk, LOG_DIRECTORY, new RestartMarker(markerDisk, MARKER_FILE), logOptions);
+            runtime,
+            disk,
+            LOG_DIRECTORY,
+            new RestartMarker(markerDisk, MARKER_FILE),
+            LogStoreOptions.createMinimal());
     context = new NodeContext(runtime, transport, disk, logStore, settings);
     factory = factoryProvider.apply(context);
     host =
@@ -113,11 +116,6 @@ public final class TestNode<F extends StateMachineFactory> {
   /** Takes effect at the next start. */
   public void setSettings(ReplicationSettings newSettings) {
     settings = newSettings;
-  }
-
-  /** Takes effect at the next start. The default suits entries of at most a few kilobytes. */
-  public void setLogOptions(LogStoreOptions newOptions) {
-    logOptions = newOptions;
   }
 
   public boolean isRunning() {

@@ -27,11 +27,6 @@ import org.apache.lucene.util.Bits;
 /** A {@link SearchReader} that counts its references in the Lucene reader. */
 record LuceneSearchReader(SearchIndexId id, IndexReader reader) implements SearchReader {
   @Override
-  public boolean tryRetain() {
-    return reader.tryIncRef();
-  }
-
-  @Override
   public void release() {
     LuceneCalls.run(id, reader::decRef);
   }
@@ -44,11 +39,6 @@ record LuceneSearchReader(SearchIndexId id, IndexReader reader) implements Searc
   @Override
   public int getDocumentCount() {
     return reader.numDocs();
-  }
-
-  @Override
-  public int getDeletedDocumentCount() {
-    return reader.numDeletedDocs();
   }
 
   @Override

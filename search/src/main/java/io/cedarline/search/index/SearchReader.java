@@ -10,18 +10,13 @@ import org.apache.lucene.index.IndexReader;
  * index is closed, forked or deleted.
  */
 public interface SearchReader {
-  /** Adds a reference, unless the last one has been released. */
-  boolean tryRetain();
-
+  /** Releases the reference that {@link SearchIndex#refresh} returned. */
   void release();
 
   /** Returns the Lucene reader, valid while the caller holds a reference. */
   IndexReader getLuceneReader();
 
   int getDocumentCount();
-
-  /** Returns the number of deleted documents that still take space. */
-  int getDeletedDocumentCount();
 
   /** Returns whether a document outside {@code range}, deleted or not, still takes space. */
   boolean holdsDocumentsOutside(HashRange range);

@@ -29,8 +29,8 @@ final class InMemorySearchReader implements SearchReader {
     this.entries = entries;
   }
 
-  @Override
-  public boolean tryRetain() {
+  /** Adds a reference, unless the last one has been released. */
+  boolean tryRetain() {
     return referenceCount > 0 && ++referenceCount > 0;
   }
 
@@ -65,11 +65,6 @@ final class InMemorySearchReader implements SearchReader {
   @Override
   public int getDocumentCount() {
     return entries.size();
-  }
-
-  @Override
-  public int getDeletedDocumentCount() {
-    return 0;
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.cedarline.search.index;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.RoutingHash;
@@ -157,6 +158,6 @@ abstract class SearchIndexStoreContract {
     assertThat(reader.findIdsAtOrBefore("end", 100_003, 2)).hasSize(2);
     assertThat(reader.findIdsAtOrBefore("unmapped", Long.MAX_VALUE, 10)).isEmpty();
     reader.release();
-    assertThat(reader.tryRetain()).isFalse();
+    assertThatThrownBy(reader::release).isInstanceOf(RuntimeException.class);
   }
 }

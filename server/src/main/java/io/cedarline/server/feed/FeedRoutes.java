@@ -66,7 +66,7 @@ public final class FeedRoutes {
   /** A read can be repeated, so its page is dropped if unsent responses have filled the memory. */
   private static RestResponse renderPage(RestRequest request, PullResult result) {
     int byteCount = RawJsonWriter.measureArray(result.events());
-    // A page never gets a 413, which would block its consumer for ever.
+    // A page never gets a 413, which would block its consumer indefinitely.
     request.openReadReservation().reserve(Math.min(byteCount, Limits.MAX_DOCUMENT_BYTES));
     return RestResponse.ofJsonBytes(200, FeedResponses.renderPage(result));
   }

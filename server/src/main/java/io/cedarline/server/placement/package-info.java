@@ -1,2 +1,2 @@
-/** The endpoints that drain, remove and vouch for nodes. */
+/** The endpoints that drain and remove nodes, and trust their disks. */
 package io.cedarline.server.placement;

@@ -1,13 +1,13 @@
 package io.cedarline.simulation.fault;
 
-import io.cedarline.common.id.ReplicaId;
-import io.cedarline.replication.ReplicaStatus;
-import io.cedarline.replication.ReplicaState;
-import io.cedarline.replication.testing.LatestMembership;
 import io.cedarline.cluster.simulation.SimulatedNode;
 import io.cedarline.common.id.NodeId;
+import io.cedarline.common.id.ReplicaId;
 import io.cedarline.common.id.RoutingHash;
 import io.cedarline.common.id.ShardId;
+import io.cedarline.replication.ReplicaState;
+import io.cedarline.replication.ReplicaStatus;
+import io.cedarline.replication.testing.LatestMembership;
 import io.cedarline.shard.Document;
 import io.cedarline.shard.store.StoreChange;
 import io.cedarline.shard.store.StoredValue;
@@ -106,7 +106,7 @@ public final class DiskFaults {
     }
   }
 
-  /** Ends one machine per run for good, so that seeds remain, and adds another. */
+  /** Ends one machine per run permanently, so that seeds remain, and adds another. */
   public void destroyMachine(Machine machine) {
     if (environment.canAddMachine()
         && environment.getMachines().stream().noneMatch(Machine::isRetired)

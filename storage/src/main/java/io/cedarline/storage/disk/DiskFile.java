@@ -20,7 +20,9 @@ public interface DiskFile extends AutoCloseable {
   /** Shortens the file to {@code size}, if it is longer. */
   void truncate(long size);
 
-  /** Makes the content and size durable. After a failure, unsynced writes may be lost for good. */
+  /**
+   * Makes the content and size durable. After a failure, unsynced writes may be lost permanently.
+   */
   void force();
 
   @Override

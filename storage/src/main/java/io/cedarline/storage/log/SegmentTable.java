@@ -6,7 +6,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 
-/** Counts the references to each segment. Guarded by the owner of its {@link GroupRegistry}. */
+/**
+ * Counts the references to each segment. The thread that owns its {@link GroupRegistry} owns it.
+ */
 final class SegmentTable {
   private final LogDirectory directory;
   private final Map<Long, Segment> segments = new TreeMap<>();
