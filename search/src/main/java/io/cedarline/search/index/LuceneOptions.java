@@ -4,7 +4,7 @@ package io.cedarline.search.index;
  * The resources of a node's Lucene indices.
  *
  * @param ramBufferMegabytes how much each index buffers before it writes a segment
- * @param mergeThreadCount how many merges each index runs at once
+ * @param mergeThreadCount how many large merges, and how many small ones, all indices run at once
  * @param mergeMegabytesPerSecond the write rate that the large merges of all indices share
  */
 public record LuceneOptions(

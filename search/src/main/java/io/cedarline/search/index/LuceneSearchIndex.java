@@ -4,7 +4,6 @@ import io.cedarline.search.mapping.IndexSchema;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.locks.Lock;
-import org.apache.lucene.index.ConcurrentMergeScheduler;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
@@ -13,14 +12,10 @@ import org.apache.lucene.index.SegmentInfos;
 import org.apache.lucene.index.TieredMergePolicy;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.FSDirectory;
-import org.apache.lucene.store.RateLimiter;
 import org.apache.lucene.util.IOUtils;
 
 /** A {@link SearchIndex} on disk. The calling thread owns it; merges run on Lucene's threads. */
 final class LuceneSearchIndex implements SearchIndex {
-  /** Merges that may wait for a thread before Lucene blocks the indexing thread. */
-  private static final int MAX_WAITING_MERGES = 8;
-
   private final SearchIndexId id;
   private final Path path;
   private final Lock commitLock;
@@ -41,16 +36,20 @@ final class LuceneSearchIndex implements SearchIndex {
 
   /** {@code commitLock} is held while a commit deletes the files of the one before. */
   static LuceneSearchIndex open(
-      SearchIndexId id, Path path, LuceneOptions options, RateLimiter mergeLimiter, Lock commitLock)
+      SearchIndexId id,
+      Path path,
+      LuceneOptions options,
+      MergeLimiter mergeLimiter,
+      Lock commitLock)
       throws IOException {
-    Directory directory = new MergeThrottlingDirectory(FSDirectory.open(path), mergeLimiter);
+    Directory directory = mergeLimiter.throttle(FSDirectory.open(path));
     IndexWriter writer = null;
     try {
       CommitData lastCommit =
           DirectoryReader.indexExists(directory)
               ? CommitData.parse(SegmentInfos.readLatestCommit(directory).getUserData())
               : CommitData.NONE;
-      writer = new IndexWriter(directory, createConfig(options));
+      writer = new IndexWriter(directory, createConfig(options, mergeLimiter));
       return new LuceneSearchIndex(id, path, commitLock, writer, lastCommit);
     } catch (IOException | RuntimeException e) {
       IOUtils.closeWhileHandlingException(writer, directory);
@@ -58,13 +57,10 @@ final class LuceneSearchIndex implements SearchIndex {
     }
   }
 
-  private static IndexWriterConfig createConfig(LuceneOptions options) {
-    ConcurrentMergeScheduler scheduler = new ConcurrentMergeScheduler();
-    scheduler.setMaxMergesAndThreads(
-        options.mergeThreadCount() + MAX_WAITING_MERGES, options.mergeThreadCount());
+  private static IndexWriterConfig createConfig(LuceneOptions options, MergeLimiter mergeLimiter) {
     IndexWriterConfig config = new IndexWriterConfig();
     config.setRAMBufferSizeMB(options.ramBufferMegabytes());
-    config.setMergeScheduler(scheduler);
+    config.setMergeScheduler(mergeLimiter.createScheduler());
     config.setMergePolicy(new TieredMergePolicy().setForceMergeDeletesPctAllowed(0));
     // A refresh runs on a shared pool, so it must not wait for merges.
     config.setMaxFullFlushMergeWaitMillis(0);

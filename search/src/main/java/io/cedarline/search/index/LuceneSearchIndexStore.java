@@ -17,7 +17,6 @@ import org.apache.lucene.index.NoMergePolicy;
 import org.apache.lucene.index.SegmentInfos;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.FSDirectory;
-import org.apache.lucene.store.RateLimiter;
 import org.apache.lucene.util.IOUtils;
 
 /**
@@ -31,7 +30,7 @@ public final class LuceneSearchIndexStore implements SearchIndexStore {
 
   private final Path root;
   private final LuceneOptions options;
-  private final RateLimiter mergeLimiter;
+  private final MergeLimiter mergeLimiter;
 
   /** Shared by whatever removes a commit's files; exclusive while another thread reads them. */
   private final ReadWriteLock commitFilesLock = new ReentrantReadWriteLock();
@@ -40,7 +39,7 @@ public final class LuceneSearchIndexStore implements SearchIndexStore {
   public LuceneSearchIndexStore(Path root, LuceneOptions options) {
     this.root = root.toAbsolutePath();
     this.options = options;
-    mergeLimiter = new RateLimiter.SimpleRateLimiter(options.mergeMegabytesPerSecond());
+    mergeLimiter = new MergeLimiter(options);
     LuceneCalls.run(root, this::prepareRoot);
   }
 

@@ -131,7 +131,7 @@ public final class Node implements AutoCloseable {
     LuceneOptions luceneOptions =
         new LuceneOptions(
             Math.clamp((double) (getHeapBytes() >> 20) / 128, 2, 64),
-            LuceneOptions.DEFAULT.mergeThreadCount(),
+            Math.ceilDiv(runtime.getProcessorCount(), 4),
             LuceneOptions.DEFAULT.mergeMegabytesPerSecond());
     return new NodePorts(
         runtime,

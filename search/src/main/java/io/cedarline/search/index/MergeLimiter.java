@@ -1,0 +1,94 @@
+package io.cedarline.search.index;
+
+import java.io.IOException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.apache.lucene.index.ConcurrentMergeScheduler;
+import org.apache.lucene.index.MergePolicy;
+import org.apache.lucene.index.MergeScheduler;
+import org.apache.lucene.store.Directory;
+import org.apache.lucene.store.FilterDirectory;
+import org.apache.lucene.store.IOContext;
+import org.apache.lucene.store.IndexOutput;
+import org.apache.lucene.store.MergeInfo;
+import org.apache.lucene.store.RateLimitedIndexOutput;
+import org.apache.lucene.store.RateLimiter;
+import org.apache.lucene.util.ThreadInterruptedException;
+
+/**
+ * Limits the processors and the disk bandwidth that the merges of all indices of a node take.
+ * Lucene's own limits are per index, and after a reshard every index merges at once. Thread-safe.
+ */
+final class MergeLimiter {
+  /** Smaller merges keep the segment count low, and must not wait behind large ones. */
+  private static final long MIN_LARGE_MERGE_BYTES = 32 << 20;
+
+  /** Merges of one index that may run or wait before Lucene blocks its indexing thread. */
+  private static final int MAX_MERGES_PER_INDEX = 16;
+
+  private static final long ABORT_CHECK_MILLIS = 50;
+
+  private final Semaphore smallMergePermits;
+  private final Semaphore largeMergePermits;
+  private final RateLimiter largeMergeRate;
+
+  MergeLimiter(LuceneOptions options) {
+    smallMergePermits = new Semaphore(options.mergeThreadCount());
+    largeMergePermits = new Semaphore(options.mergeThreadCount());
+    largeMergeRate = new RateLimiter.SimpleRateLimiter(options.mergeMegabytesPerSecond());
+  }
+
+  /** Returns a scheduler for one index. */
+  MergeScheduler createScheduler() {
+    ConcurrentMergeScheduler scheduler =
+        new ConcurrentMergeScheduler() {
+          @Override
+          protected void doMerge(MergeSource source, MergePolicy.OneMerge merge)
+              throws IOException {
+            Semaphore permits =
+                merge.totalBytesSize() >= MIN_LARGE_MERGE_BYTES
+                    ? largeMergePermits
+                    : smallMergePermits;
+            boolean acquired = acquireUnlessAborted(permits, merge);
+            try {
+              // Lucene must also see an aborted merge, to release its segments.
+              super.doMerge(source, merge);
+            } finally {
+              if (acquired) {
+                permits.release();
+              }
+            }
+          }
+        };
+    // With fewer threads than merges, Lucene could pause the holder of a permit for one that waits.
+    scheduler.setMaxMergesAndThreads(MAX_MERGES_PER_INDEX, MAX_MERGES_PER_INDEX);
+    return scheduler;
+  }
+
+  private static boolean acquireUnlessAborted(Semaphore permits, MergePolicy.OneMerge merge) {
+    try {
+      while (!merge.isAborted()) {
+        if (permits.tryAcquire(ABORT_CHECK_MILLIS, TimeUnit.MILLISECONDS)) {
+          return true;
+        }
+      }
+      return false;
+    } catch (InterruptedException e) {
+      throw new ThreadInterruptedException(e);
+    }
+  }
+
+  /** Returns {@code directory} with the output of large merges throttled. */
+  Directory throttle(Directory directory) {
+    return new FilterDirectory(directory) {
+      @Override
+      public IndexOutput createOutput(String name, IOContext context) throws IOException {
+        IndexOutput output = in.createOutput(name, context);
+        MergeInfo merge = context.mergeInfo();
+        return merge != null && merge.estimatedMergeBytes() >= MIN_LARGE_MERGE_BYTES
+            ? new RateLimitedIndexOutput(largeMergeRate, output)
+            : output;
+      }
+    };
+  }
+}
