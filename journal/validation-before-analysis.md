@@ -20,7 +20,7 @@ documents. An analyzer can also throw: a pattern such as `(a|b)+` overflows the 
 `IndexableTokenStream` concatenates all values of a field, carries no offsets, skips immense terms, stops
 before positions overflow, and ends a value whose analyzer throws. The price is that those cases lose
 tokens instead of getting a 400. Keywords are not analysed, so an immense one is still refused. A
-keyword's normalizer is the one piece of analysis that runs in validation.
+keyword's normalizer at first ran in validation; [overload](overload.md) says why it no longer does.
 
 ## Numbers
 

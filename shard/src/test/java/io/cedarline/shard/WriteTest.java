@@ -132,6 +132,21 @@ class WriteTest {
   }
 
   @Test
+  void itemsThatChangeNothingCountTowardsTheWorkLimitOfOneDocument() {
+    cluster.write(index("a", "load", "{" + " ".repeat(100_000) + "}"));
+    Operation noop = new Operation.Update(Mutations.toBytes("{}"), null, true, false);
+    List<ClientMutation> updates =
+        IntStream.range(0, 1000)
+            .mapToObj(i -> Mutations.createMutation("a", "k" + i, noop, ""))
+            .toList();
+
+    List<WriteOutcome> outcomes = cluster.writeAll(ShardCluster.ROOT, updates);
+
+    assertThat(describe(outcomes.getFirst())).startsWith("NOOP");
+    assertThat(describe(outcomes.getLast())).startsWith("refused 413");
+  }
+
+  @Test
   void followerRedirectsWrites() {
     ShardReplica follower = cluster.getFollowerNode(ROOT).getFactory().getReplicas().getFirst();
     CompletableFuture<?> result = follower.write(List.of(index("a", "1", "{}")));

@@ -40,6 +40,11 @@ final class PendingWrite implements ShardBatches.Part<ClientMutation, WriteOutco
     return mutation != null;
   }
 
+  boolean isOutcomeUnknown() {
+    return outcome instanceof WriteOutcome.Refused refused
+        && refused.type().equals(ErrorType.OUTCOME_UNKNOWN);
+  }
+
   boolean isSaved() {
     return outcome instanceof WriteOutcome.Saved;
   }

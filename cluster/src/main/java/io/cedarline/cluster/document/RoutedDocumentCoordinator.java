@@ -40,7 +40,9 @@ public final class RoutedDocumentCoordinator implements DocumentCoordinator {
     this.random = runtime.createRandom();
     this.refreshes = refreshes;
     ShardBudget budget = new ShardBudget("writes", maxInFlightWriteBytes);
-    writes = new WriteCoordinator(metadata, indices, directory, refreshes, budget);
+    writes =
+        new WriteCoordinator(
+            metadata, indices, directory, refreshes, budget, new WriteThrottle(clock));
     gets = new GetCoordinator(metadata, directory);
     DocumentProtocol.registerHandlers(router);
   }

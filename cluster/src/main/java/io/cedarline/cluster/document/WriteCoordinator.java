@@ -14,6 +14,7 @@ import io.cedarline.cluster.routing.LeaderDirectory;
 import io.cedarline.cluster.state.IndexMetadata;
 import io.cedarline.cluster.state.IndexNames;
 import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.index.IndexSettings;
 import io.cedarline.common.runtime.Futures;
@@ -21,6 +22,7 @@ import io.cedarline.shard.ShardBudget;
 import io.cedarline.shard.mutation.ClientMutation;
 import io.cedarline.shard.mutation.Operation;
 import io.cedarline.shard.mutation.WriteOutcome;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -34,6 +36,9 @@ import java.util.concurrent.CompletableFuture;
 final class WriteCoordinator {
   private static final int MAX_CACHED_SETTINGS_COUNT = 1024;
 
+  /** A shorter timeout says nothing about load, and must not throttle other clients. */
+  private static final Duration MIN_THROTTLING_TIMEOUT = Duration.ofMillis(100);
+
   /** What the items that share one resolution of their index have in common. */
   private record TargetName(String name, boolean requiresAlias) {
     static TargetName of(WriteItem item) {
@@ -46,6 +51,7 @@ final class WriteCoordinator {
   private final LeaderDirectory directory;
   private final RefreshCoordinator refreshes;
   private final ShardBudget budget;
+  private final WriteThrottle throttle;
   private final LoadingCache<String, IndexSettings> settingsByJson =
       Caffeine.newBuilder()
           .maximumSize(MAX_CACHED_SETTINGS_COUNT)
@@ -57,7 +63,9 @@ final class WriteCoordinator {
       IndexAdministration indices,
       LeaderDirectory directory,
       RefreshCoordinator refreshes,
-      ShardBudget budget) {
+      ShardBudget budget,
+      WriteThrottle throttle) {
+    this.throttle = throttle;
     this.metadata = metadata;
     this.indices = indices;
     this.directory = directory;
@@ -155,7 +163,7 @@ final class WriteCoordinator {
       List<Part<ClientMutation, WriteOutcome>> parts) {
     long byteCount = parts.stream().mapToLong(part -> part.getRequest().estimateByteCount()).sum();
     return budget
-        .admit(shard, byteCount, () -> batches.sendBatch(shard, parts, false))
+        .admit(shard, byteCount, () -> sendThrottled(batches, shard, parts))
         .exceptionallyCompose(
             failure -> {
               // A batch that was sent reports its errors through its parts.
@@ -165,6 +173,27 @@ final class WriteCoordinator {
               }
               return CompletableFuture.failedFuture(failure);
             });
+  }
+
+  private CompletableFuture<Void> sendThrottled(
+      ShardBatches<ClientMutation, WriteOutcome> batches,
+      ShardId shard,
+      List<Part<ClientMutation, WriteOutcome>> parts) {
+    if (!throttle.tryAcquire(shard)) {
+      CedarlineException rejection = new CedarlineException(ErrorType.REJECTED, "writes to shard [" + shard.range() + "] are timing out; retry after a delay");
+parts.forEach(part -> part.fail(rejection, false));
+return completedFuture(null);
+    }
+    boolean canThrottle = batches.deadline().getRemaining().compareTo(MIN_THROTTLING_TIMEOUT) >= 0;
+    return batches
+        .sendBatch(shard, parts, false)
+        .whenComplete(
+            (_, _) ->
+                throttle.release(
+                    shard,
+                    canThrottle
+                        && parts.getFirst() instanceof PendingWrite write
+                        && write.isOutcomeUnknown()));
   }
 
   /** A failed refresh does not change an outcome: the write is saved either way. */

@@ -138,6 +138,11 @@ public final class SearchService {
     return queue.submitContinuation(task);
   }
 
+  /** Runs other work of unknown cost, such as {@code _analyze}, as if it were a query. */
+  public <T> CompletableFuture<T> runOnSearchThread(Supplier<T> task) {
+    return queue.submitQuery(task);
+  }
+
   /** Releases the views that are held for fetches. Call it before the shards close. */
   public void close() {
     leases.close();

@@ -16,6 +16,7 @@ import io.cedarline.cluster.simulation.TestDocuments;
 import io.cedarline.cluster.state.IndexMetadata;
 import io.cedarline.common.id.RoutingHash;
 import io.cedarline.common.id.ShardId;
+import io.cedarline.common.runtime.Futures;
 import io.cedarline.shard.mutation.Operation;
 import io.cedarline.shard.mutation.WriteOutcome;
 import java.time.Duration;
@@ -23,6 +24,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -210,6 +212,31 @@ class WriteCoordinatorTest {
     cluster.await(coordinator.getIndices().deleteIndices("items", false, TIMEOUT));
 
     assertThat(getStatus(cluster.await(pending))).isEqualTo(504);
+  }
+
+  @Test
+  void timeoutsThrottleTheRetriesToAShardUntilItAnswersAgain() {
+    ClusterNode coordinator = getFollowers("a").getFirst().getProcess();
+    Supplier<List<Integer>> sendBurst =
+        () ->
+            cluster.await(
+                Futures.collectAll(
+                    IntStream.range(0, 100)
+                        .mapToObj(
+                            i ->
+                                write(coordinator, createIndexItem("items", "a", "{}", "k" + i))
+                                    .thenApply(TestDocuments::getStatus))
+                        .toList()));
+    cluster.getNetwork().setDropFilter(packet -> packet.rpcName().equals("document.write"));
+
+    assertThat(sendBurst.get()).containsOnly(504);
+    assertThat(sendBurst.get())
+        .filteredOn(status -> status != 429)
+        .hasSize(WriteThrottle.MIN_LIMIT);
+    cluster.getNetwork().heal();
+    cluster.runFor(Duration.ofSeconds(6));
+
+    assertThat(sendBurst.get()).containsOnly(200);
   }
 
   @Test

@@ -46,7 +46,7 @@ public final class IndexSettings {
   private static final Setting<Integer> MAX_SHINGLE_DIFF =
       Setting.ofInteger("index.max_shingle_diff", 3, 0, 32, FIXED);
   private static final Setting<Integer> TOTAL_FIELDS_LIMIT =
-      Setting.ofInteger("index.mapping.total_fields.limit", 1000, 1, 100_000, DYNAMIC);
+      Setting.ofInteger("index.mapping.total_fields.limit", 1000, 1, 10_000, DYNAMIC);
   // Each level of a mapping takes two levels of JSON, of which Limits.MAX_JSON_DEPTH are allowed.
   private static final Setting<Integer> DEPTH_LIMIT =
       Setting.ofInteger("index.mapping.depth.limit", 20, 1, 40, DYNAMIC);

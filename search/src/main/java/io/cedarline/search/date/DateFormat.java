@@ -48,6 +48,10 @@ public final class DateFormat {
         ErrorType.ILLEGAL_ARGUMENT, "invalid date format [" + pattern + "]: " + reason);
   }
 
+  public int getAlternativeCount() {
+    return alternatives.size();
+  }
+
   public String getPattern() {
     return pattern;
   }

@@ -9,6 +9,8 @@ import java.util.Objects;
 
 /** An instant, encoded as epoch milliseconds. */
 public final class DateFieldType extends NumericFieldType {
+  private static final int COST_PER_ALTERNATIVE = 12;
+
   private final DateFormat format;
 
   DateFieldType(String name, JsonOptions parameters) {
@@ -31,6 +33,11 @@ public final class DateFieldType extends NumericFieldType {
     return value.isNumber() && value.canConvertToLong()
         ? value.longValue()
         : parseDateMath(value, nowMillis);
+  }
+
+  @Override
+  int estimateCost(JsonNode value) {
+    return COST_PER_ALTERNATIVE * format.getAlternativeCount();
   }
 
   @Override

@@ -96,6 +96,11 @@ public abstract sealed class FieldType
   /** Throws if a document with {@code value}, which is not null, must be refused. */
   abstract void validateValue(JsonNode value);
 
+  /** Returns the work of parsing {@code value}, in multiples of that for a short number. */
+  int estimateCost(JsonNode value) {
+    return 1;
+  }
+
   /** Adds the Lucene fields for {@code value}, or throws before adding any. */
   abstract void indexValue(JsonNode value, DocumentFields fields);
 

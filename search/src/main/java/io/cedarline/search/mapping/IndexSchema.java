@@ -16,6 +16,8 @@ import io.cedarline.search.analysis.IndexAnalyzers;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.index.IndexableField;
@@ -27,9 +29,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The parsed settings, analyzers and mappings of one version of an index. Immutable. */
 public final class IndexSchema {
+  /** Keeps even the largest schema cacheable, because every write looks it up. */
+  private static final int MAX_SCHEMA_WEIGHT = 8 << 20;
+
   /** Memoizes a pure function, so that a node's shards and requests share one schema. */
   private static final Cache<IndexDefinition, IndexSchema> INSTANCES =
-      Caffeine.newBuilder().maximumSize(256).executor(Runnable::run).build();
+      Caffeine.newBuilder()
+          .maximumWeight(Runtime.getRuntime().maxMemory() / 8)
+          .weigher((IndexDefinition definition, IndexSchema _) -> estimateHeapBytes(definition))
+          .executor(Runnable::run)
+          .build();
 
   private final IndexDefinition definition;
   private final IndexSettings settings;
@@ -43,6 +52,12 @@ public final class IndexSchema {
     analyzers = IndexAnalyzers.of(settings);
     parser = new MappingParser(analyzers);
     mappings = ParsedMappings.parse(parseMappingsJson(), parser);
+  }
+
+  private static int estimateHeapBytes(IndexDefinition definition) {
+    long jsonLength =
+        (long) definition.mappingsJson().length() + definition.settingsJson().length();
+    return Math.clamp(8192 + 16 * jsonLength, 0, MAX_SCHEMA_WEIGHT);
   }
 
   /** Returns the schema of a definition whose mappings came from this class. */
@@ -147,9 +162,25 @@ public final class IndexSchema {
    * @throws CedarlineException a 400 that names the field
    */
   public Optional<String> validate(ObjectNode source) {
+    return validate(source, _ -> {});
+  }
+
+  /** Also reports the work, even of a failure, in multiples of that for one short number. */
+  public Optional<String> validate(ObjectNode source, LongConsumer costListener) {
+    Supplier<MappingNormalizer> normalizerFactory =
+        () -> {
+          // New fields make the settings and mappings be parsed several times.
+          costListener.accept(
+              (definition.mappingsJson().length() + definition.settingsJson().length()) / 4);
+          return createNormalizer();
+        };
     SourceValidator validator =
-        new SourceValidator(mappings.dynamicRules(), parser, this::createNormalizer);
-    SourceWalker.walk(mappings.root(), source, validator);
+        new SourceValidator(mappings.dynamicRules(), parser, normalizerFactory);
+    try {
+      SourceWalker.walk(mappings.root(), source, validator);
+    } finally {
+      costListener.accept(validator.getCost());
+    }
     return validator.getExtendedMappings().map(extended -> validateMappings(settings, extended));
   }
 

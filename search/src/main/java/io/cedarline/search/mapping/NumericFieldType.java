@@ -2,7 +2,6 @@ package io.cedarline.search.mapping;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.LongNode;
-import io.cedarline.common.error.CedarlineException;
 import io.cedarline.search.parse.JsonOptions;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -124,13 +123,14 @@ public abstract sealed class NumericFieldType extends FieldType
 
   @Override
   void validateValue(JsonNode value) {
-    try {
+    if (!ignoresMalformed) {
       long _ = encodeValue(value);
-    } catch (CedarlineException e) {
-      if (!ignoresMalformed) {
-        throw e;
-      }
     }
+  }
+
+  @Override
+  int estimateCost(JsonNode value) {
+    return value.isTextual() ? 2 + value.textValue().length() / 8 : 1;
   }
 
   @Override

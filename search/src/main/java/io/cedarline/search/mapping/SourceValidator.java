@@ -17,8 +17,14 @@ final class SourceValidator implements SourceWalker.Visitor {
   private static final ErrorType STRICT_DYNAMIC_MAPPING =
       new ErrorType(400, "strict_dynamic_mapping_exception");
 
-  /** Multi-fields and {@code copy_to} multiply a document's values, so its size is no bound. */
-  private static final int MAX_VALUE_COUNT = 250_000;
+  /**
+   * Validation runs on an event loop. Multi-fields and {@code copy_to} multiply a document's values
+   * and types differ in cost, so its size is no bound.
+   */
+  private static final int MAX_COST = 250_000;
+
+  /** The cost of looking up a new field's type, besides one for each character of its path. */
+  private static final int NEW_FIELD_COST = 16;
 
   private static final int MAX_CHARACTER_COUNT = 32 << 20;
 
@@ -27,7 +33,7 @@ final class SourceValidator implements SourceWalker.Visitor {
   private final Supplier<MappingNormalizer> normalizerFactory;
   private final Map<String, MappingNode> addedFields = new HashMap<>();
   private @Nullable MappingNormalizer extendedMappings;
-  private int valueCount;
+  private long cost;
   private long characterCount;
 
   SourceValidator(
@@ -40,12 +46,7 @@ final class SourceValidator implements SourceWalker.Visitor {
   @Override
   public void visitValue(FieldType type, JsonNode value) {
     characterCount += value.isTextual() ? value.textValue().length() : 0;
-    if (++valueCount > MAX_VALUE_COUNT || characterCount > MAX_CHARACTER_COUNT) {
-      throw new CedarlineException(
-          ErrorType.MAPPER_PARSING,
-          "the document gives its fields, multi-fields and [copy_to] targets more than %d values or %d characters"
-              .formatted(MAX_VALUE_COUNT, MAX_CHARACTER_COUNT));
-    }
+    addCost(type.estimateCost(value));
     try {
       type.validateValue(value);
     } catch (CedarlineException e) {
@@ -54,6 +55,20 @@ final class SourceValidator implements SourceWalker.Visitor {
           "failed to parse field [%s] of type [%s]: %s"
               .formatted(type.getName(), type.getTypeName(), e.getReason()));
     }
+  }
+
+  private void addCost(int addedCost) {
+    cost += addedCost;
+    if (cost > MAX_COST || characterCount > MAX_CHARACTER_COUNT) {
+      throw new CedarlineException(
+          ErrorType.MAPPER_PARSING,
+          "the document gives its fields, multi-fields and [copy_to] targets more than %d values or %d characters; a date or a new field counts as several values"
+              .formatted(MAX_COST, MAX_CHARACTER_COUNT));
+    }
+  }
+
+  long getCost() {
+    return cost;
   }
 
   @Override
@@ -69,6 +84,7 @@ final class SourceValidator implements SourceWalker.Visitor {
     if (added != null || mode == DynamicMode.IGNORE || value.isNull()) {
       return added;
     }
+    addCost(NEW_FIELD_COST + path.length());
     // An invalid name is refused before any template's pattern runs on it.
     ObjectNode definition = rules.createDefinition(path, FieldPaths.split(path).getLast(), value);
     if (definition == null) {

@@ -62,6 +62,17 @@ class IndexSchemaTest {
   }
 
   @Test
+  void refusesADocumentThatWouldTakeLongToValidate() {
+    IndexSchema schema =
+        createSchema("{'properties': {'a': {'type': 'date'}, 'b': {'type': 'long'}}}");
+    String values = "[" + "1,".repeat(20_000) + "1]";
+
+    assertThat(schema.validate(parseJson("{'b': " + values + "}"))).isEmpty();
+    assertThatThrownBy(() -> schema.validate(parseJson("{'a': " + values + "}")))
+        .hasMessageContaining("counts as several values");
+  }
+
+  @Test
   void refusesUnpairedSurrogateInFieldName() {
     ObjectNode source = parseJson("{}").put(String.valueOf(Character.MIN_HIGH_SURROGATE), 1);
 

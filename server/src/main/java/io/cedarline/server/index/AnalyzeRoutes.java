@@ -4,6 +4,7 @@ import static io.cedarline.http.Method.GET;
 import static io.cedarline.http.Method.POST;
 
 import io.cedarline.cluster.metadata.MetadataClient;
+import io.cedarline.cluster.search.SearchService;
 import io.cedarline.cluster.state.IndexMetadata;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
@@ -20,8 +21,10 @@ import org.jspecify.annotations.Nullable;
 /** The {@code _analyze} endpoint. */
 public final class AnalyzeRoutes {
   private final MetadataClient metadata;
+  private final SearchService searches;
 
-  public AnalyzeRoutes(MetadataClient metadata) {
+  public AnalyzeRoutes(MetadataClient metadata, SearchService searches) {
+    this.searches = searches;
     this.metadata = metadata;
   }
 
@@ -35,11 +38,12 @@ public final class AnalyzeRoutes {
 
   private CompletableFuture<RestResponse> handleAnalyze(RestRequest request) {
     if (request.findPathParameter("index") == null) {
-      return CompletableFuture.supplyAsync(() -> analyzeText(request, null), request.getExecutor());
+      return searches.runOnSearchThread(() -> analyzeText(request, null));
     }
     return metadata
         .resolve(IndexSelection.parse(request)::resolve)
-        .thenApplyAsync(indices -> analyzeText(request, getSchema(indices)), request.getExecutor());
+        .thenCompose(
+            indices -> searches.runOnSearchThread(() -> analyzeText(request, getSchema(indices))));
   }
 
   private static IndexSchema getSchema(List<IndexMetadata> indices) {

@@ -32,7 +32,7 @@ final class Routes {
     new GetRoutes(node.getDocuments()).register(router);
     new IndexChangeRoutes(node.getIndices()).register(router);
     new IndexInfoRoutes(node.getMetadata()).register(router);
-    new AnalyzeRoutes(node.getMetadata()).register(router);
+    new AnalyzeRoutes(node.getMetadata(), node.getSearch()).register(router);
     new RefreshRoutes(node.getMetadata(), node.getDocuments()).register(router);
     new NodeInfoRoutes(config.clusterName(), config.name(), node.getMetadata()).register(router);
     new HealthRoutes(config.clusterName(), node.getHealth()).register(router);

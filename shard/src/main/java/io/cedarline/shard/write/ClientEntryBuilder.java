@@ -96,7 +96,7 @@ final class ClientEntryBuilder {
   }
 
   long getByteCount() {
-    return byteCount + validator.getParsedMappingBytes();
+    return byteCount + validator.getWorkBytes();
   }
 
   long getReturnedSourceBytes() {
@@ -116,13 +116,13 @@ final class ClientEntryBuilder {
   List<WriteOutcome> addDocument(TableKey documentKey, List<ClientMutation> mutations) {
     currentValue = log.readValue(documentKey);
     byteCount += getCurrentSourceLength();
-    long byteLimit = byteCount + MAX_BYTES_PER_DOCUMENT;
+    long byteLimit = getByteCount() + MAX_BYTES_PER_DOCUMENT;
     Map<TableKey, Answer> answers = new HashMap<>();
     List<WriteOutcome> outcomes = new ArrayList<>(mutations.size());
     WriteOutcome.Refused refusal = null;
     for (ClientMutation mutation : mutations) {
       if (refusal == null
-          && (byteCount > byteLimit || outcomes.size() >= MAX_MUTATIONS_PER_DOCUMENT)) {
+          && (getByteCount() > byteLimit || outcomes.size() >= MAX_MUTATIONS_PER_DOCUMENT)) {
         refusal = refuseExcessItems(mutation);
       }
       if (refusal == null && returnedSourceBytes > MAX_RETURNED_SOURCE_BYTES) {

@@ -12,9 +12,11 @@ import java.util.Optional;
  * they add. One thread owns an instance.
  */
 public final class DocumentValidator {
+  private static final int BYTES_PER_COST = 8;
+
   private final List<IndexDefinition> definitions;
   private List<IndexSchema> schemas;
-  private long parsedMappingBytes;
+  private long cost;
 
   public DocumentValidator(List<IndexDefinition> definitions) {
     this.definitions = definitions;
@@ -23,7 +25,7 @@ public final class DocumentValidator {
 
   /** Returns whether {@code document} fits every definition without a new field, or throws. */
   boolean fitsWithoutNewFields(ObjectNode document) {
-    return schemas.stream().allMatch(schema -> schema.validate(document).isEmpty());
+    return schemas.stream().allMatch(schema -> schema.validate(document, this::addCost).isEmpty());
   }
 
   /** Adds the new fields of {@code document}. If it does not fit, throws and adds none. */
@@ -31,8 +33,7 @@ public final class DocumentValidator {
     List<IndexSchema> extended = new ArrayList<>(schemas.size());
     for (int i = 0; i < schemas.size(); i++) {
       IndexSchema schema = schemas.get(i);
-      Optional<String> mappings = schema.validate(document);
-      parsedMappingBytes += mappings.map(String::length).orElse(0);
+      Optional<String> mappings = schema.validate(document, this::addCost);
       extended.add(
           mappings.isEmpty()
               ? schema
@@ -41,9 +42,13 @@ public final class DocumentValidator {
     schemas = extended;
   }
 
-  /** Returns how much work new fields have caused: each makes the mappings be parsed again. */
-  long getParsedMappingBytes() {
-    return parsedMappingBytes;
+  private void addCost(long addedCost) {
+    cost += addedCost;
+  }
+
+  /** Returns the work so far, as the bytes of JSON that take as long to parse. */
+  long getWorkBytes() {
+    return BYTES_PER_COST * cost;
   }
 
   /** Returns the next version of a definition that needs new fields, if there is one. */
