@@ -9,6 +9,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.acceptance.fixture.FeedReader;
 import io.cedarline.acceptance.fixture.Polling;
 import io.cedarline.acceptance.fixture.TestCluster;
@@ -253,5 +254,28 @@ class FeedApiIT {
     assertThat(consumed).hasSize(4);
     consumed.addAll(runTail("--exit-at-end"));
     assertThat(consumed).containsExactlyInAnyOrderElementsOf(all);
+  }
+
+  @Test
+  void redirectedConsumerContinuesFromTheCursorOfEachSink() throws Exception {
+    String config = createIndex("moved");
+    FeedReader original = createPushConsumer(cluster, "moved", config);
+    ObjectNode sink = (ObjectNode) getStatus("moved").get("sink");
+    writeDocuments("moved", 0, 10);
+    original.awaitEvents(10);
+
+    String emptySink = sink.deepCopy().put("topic", "moved-2").toString();
+    assertStatus(send("PUT", "/_feed/moved/_sink", emptySink), 200);
+    writeDocuments("moved", 10, 20);
+    assertThat(getIds(FeedReader.ofTopic(cluster, "moved-2").awaitEvents(20)))
+        .containsExactlyInAnyOrderElementsOf(listRange(0, 20));
+
+    assertStatus(send("PUT", "/_feed/moved/_sink", sink.toString()), 200);
+    writeDocuments("moved", 20, 30);
+    assertThat(getIds(original.awaitEvents(30)))
+        .containsExactlyInAnyOrderElementsOf(listRange(0, 30));
+
+    createPullConsumer(cluster, "moved-pull", config);
+    assertStatus(send("PUT", "/_feed/moved-pull/_sink", emptySink), 400);
   }
 }

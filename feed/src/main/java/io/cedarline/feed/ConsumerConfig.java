@@ -8,7 +8,8 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A consumer, as the metadata group stores it. Only {@code paused} ever changes. It maps to JSON.
+ * A consumer, as the metadata group stores it. Only {@code sink} and {@code paused} ever change. It
+ * maps to JSON.
  *
  * @param registration the part that every shard of the index logs
  * @param sink null for a pull consumer
@@ -55,5 +56,10 @@ public record ConsumerConfig(
   public ConsumerConfig withPaused(boolean newPaused) {
     return new ConsumerConfig(
         registration, indexUuid, indexName, includeBefore, sink, newPaused, cursorKey);
+  }
+
+  public ConsumerConfig withSink(SinkConfig newSink) {
+    return new ConsumerConfig(
+        registration, indexUuid, indexName, includeBefore, newSink, paused, cursorKey);
   }
 }

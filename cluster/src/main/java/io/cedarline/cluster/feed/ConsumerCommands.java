@@ -9,6 +9,7 @@ import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.feed.ConsumerConfig;
 import io.cedarline.feed.FeedErrors;
+import io.cedarline.feed.SinkConfig;
 import java.util.UUID;
 
 /** The metadata commands that change consumers. */
@@ -59,10 +60,25 @@ public final class ConsumerCommands {
     }
   }
 
+  /** Redirects a push consumer. It keeps its identity, so the sink's cursor stays valid. */
+  public record SetConsumerSink(String name, SinkConfig sink) implements MetadataCommand {
+    @Override
+    public ClusterState apply(ClusterState state, long epochMillis) {
+      ConsumerConfig consumer = getConsumer(state, name);
+      if (consumer.sink() == null) {
+        throw new CedarlineException(
+            ErrorType.ILLEGAL_ARGUMENT,
+            "consumer [" + name + "] is a pull consumer, and has no [sink] to change");
+      }
+      return state.toBuilder().putConsumer(consumer.withSink(sink)).build();
+    }
+  }
+
   static void registerAll(MetadataClient metadata) {
     metadata.registerCommand(CreateConsumer.class);
     metadata.registerCommand(DeleteConsumer.class);
     metadata.registerCommand(SetConsumerPaused.class);
+    metadata.registerCommand(SetConsumerSink.class);
   }
 
   /** Returns the consumer called {@code name}, or throws a 404. */

@@ -3,6 +3,7 @@ package io.cedarline.cluster.feed;
 import io.cedarline.cluster.feed.ConsumerCommands.CreateConsumer;
 import io.cedarline.cluster.feed.ConsumerCommands.DeleteConsumer;
 import io.cedarline.cluster.feed.ConsumerCommands.SetConsumerPaused;
+import io.cedarline.cluster.feed.ConsumerCommands.SetConsumerSink;
 import io.cedarline.cluster.metadata.MetadataClient;
 import io.cedarline.cluster.routing.ShardRouter;
 import io.cedarline.cluster.state.ClusterState;
@@ -19,6 +20,7 @@ import io.cedarline.common.runtime.WorkerPool;
 import io.cedarline.feed.ConsumerConfig;
 import io.cedarline.feed.FeedErrors;
 import io.cedarline.feed.SinkClient;
+import io.cedarline.feed.SinkConfig;
 import io.cedarline.feed.pull.CommitWaiters;
 import io.cedarline.feed.pull.FeedCursor;
 import io.cedarline.feed.pull.PullCoordinator;
@@ -108,6 +110,10 @@ public final class FeedService {
 
   public CompletableFuture<Void> setPaused(String name, boolean paused, Duration timeout) {
     return metadata.submit(new SetConsumerPaused(name, paused), timeout).thenAccept(_ -> {});
+  }
+
+  public CompletableFuture<Void> setSink(String name, SinkConfig sink, Duration timeout) {
+    return metadata.submit(new SetConsumerSink(name, sink), timeout).thenAccept(_ -> {});
   }
 
   public CompletableFuture<ConsumerStatus> getStatus(String name) {

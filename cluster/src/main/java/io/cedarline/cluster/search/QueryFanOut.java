@@ -75,16 +75,21 @@ final class QueryFanOut {
       return attempts.stream().anyMatch(attempt -> attempt.result.isDone());
     }
 
-    /** Returns a failure that waiting does not cure, such as overload, or else the last one. */
+    /** Returns a failure that waiting does not cure, such as overload, or else all, as one. */
     @Nullable CedarlineException findFailure() {
-      CedarlineException found = null;
+      List<String> reasons = new ArrayList<>();
       for (Attempt attempt : attempts) {
         CedarlineException failure = attempt.failure;
-        if (failure != null && (found == null || isTransient(found))) {
-          found = failure;
+        if (failure != null) {
+          if (!isTransient(failure)) {
+            return failure;
+          }
+          reasons.add(failure.getReason());
         }
       }
-      return found;
+      return reasons.isEmpty()
+          ? null
+          : new CedarlineException(SearchErrors.UNAVAILABLE, String.join("; ", reasons));
     }
   }
 

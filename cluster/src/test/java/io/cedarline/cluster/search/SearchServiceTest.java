@@ -219,6 +219,10 @@ class SearchServiceTest {
         .isEqualTo(SearchErrors.UNAVAILABLE);
     SearchResponse partial = search(PAGE, new SearchOptions(null, true));
     assertThat(partial.failures()).extracting(SearchResponse.Failure::range).containsExactly(lost);
+    assertThat(partial.failures().getFirst().cause().getReason().split("; "))
+        .as("one reason for each replica")
+        .hasSize(3)
+        .doesNotHaveDuplicates();
     assertThat(partial.matchCount())
         .isEqualTo(
             IntStream.range(0, SearchCluster.DOCUMENT_COUNT)

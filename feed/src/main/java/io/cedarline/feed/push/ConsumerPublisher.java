@@ -67,6 +67,10 @@ final class ConsumerPublisher {
     sink = Objects.requireNonNull(consumer.sink());
   }
 
+  SinkConfig getSink() {
+    return sink;
+  }
+
   void setConfig(ConsumerConfig newConfig) {
     consumer = newConfig;
   }

@@ -54,6 +54,11 @@ public final class FeedPublisher implements ShardListener {
         continue;
       }
       ConsumerPublisher publisher = previous.remove(consumer.uuid());
+      if (publisher != null && !publisher.getSink().equals(consumer.sink())) {
+        // Positions that one sink reported say nothing about another.
+        publisher.close();
+        publisher = null;
+      }
       if (publisher == null) {
         publisher = new ConsumerPublisher(consumer, runtime, loop, sinkClient);
         leaders.forEach(publisher::updateRole);

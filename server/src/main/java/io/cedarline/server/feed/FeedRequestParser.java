@@ -65,7 +65,7 @@ final class FeedRequestParser {
     throw options.createInvalidValueError("origins", "among " + names, node);
   }
 
-  private static SinkConfig parseSink(JsonNode node) {
+  static SinkConfig parseSink(JsonNode node) {
     JsonOptions options = new JsonOptions("sink", node);
     if (options.findEnum("type", SinkType.class) == null) {
       throw options.createError("requires [type]");

@@ -9,6 +9,7 @@ import io.cedarline.cluster.feed.ConsumerSpec;
 import io.cedarline.cluster.feed.FeedService;
 import io.cedarline.common.index.Limits;
 import io.cedarline.common.json.RawJsonWriter;
+import io.cedarline.feed.SinkConfig;
 import io.cedarline.feed.pull.PullResult;
 import io.cedarline.http.Method;
 import io.cedarline.http.RestRequest;
@@ -34,6 +35,7 @@ public final class FeedRoutes {
     router.add(Route.of(GET).at(CONSUMER_PATH).handledBy(this::getConsumer));
     router.add(Route.of(POST).at(CONSUMER_PATH + "/_read").withBody().handledBy(this::readEvents));
     router.add(declareUpdate(PUT, "").withBody().handledBy(this::createConsumer));
+    router.add(declareUpdate(PUT, "/_sink").withBody().handledBy(this::setSink));
     router.add(declareUpdate(DELETE, "").handledBy(this::deleteConsumer));
     router.add(declareUpdate(POST, "/_pause").handledBy(request -> setPaused(request, true)));
     router.add(declareUpdate(POST, "/_resume").handledBy(request -> setPaused(request, false)));
@@ -82,6 +84,11 @@ public final class FeedRoutes {
 
   private CompletableFuture<RestResponse> setPaused(RestRequest request, boolean paused) {
     return renderAcknowledgement(feed.setPaused(getName(request), paused, getTimeout(request)));
+  }
+
+  private CompletableFuture<RestResponse> setSink(RestRequest request) {
+    SinkConfig sink = FeedRequestParser.parseSink(request.parseJsonBody());
+    return renderAcknowledgement(feed.setSink(getName(request), sink, getTimeout(request)));
   }
 
   private CompletableFuture<RestResponse> commitCursor(RestRequest request) {
