@@ -17,7 +17,7 @@ import java.util.random.RandomGenerator;
 /**
  * One random run of a group. The seed chooses the group's size, its limits, and which faults occur
  * how often. At most one replica at a time has an old or destroyed disk, and only in groups that
- * keep at least three voters; that is the fault model of the design.
+ * keep at least three voters; the rules for suspects cover no more.
  */
 final class RaftSimulation {
   private static final Duration FAULT_PHASE = Duration.ofSeconds(20);

@@ -180,9 +180,12 @@ final class WriteCoordinator {
       ShardId shard,
       List<Part<ClientMutation, WriteOutcome>> parts) {
     if (!throttle.tryAcquire(shard)) {
-      CedarlineException rejection = new CedarlineException(ErrorType.REJECTED, "writes to shard [" + shard.range() + "] are timing out; retry after a delay");
-parts.forEach(part -> part.fail(rejection, false));
-return completedFuture(null);
+      CedarlineException rejection =
+          new CedarlineException(
+              ErrorType.REJECTED,
+              "writes to shard [" + shard.range() + "] are timing out; retry after a delay");
+      parts.forEach(part -> part.fail(rejection, false));
+      return completedFuture(null);
     }
     boolean canThrottle = batches.deadline().getRemaining().compareTo(MIN_THROTTLING_TIMEOUT) >= 0;
     return batches

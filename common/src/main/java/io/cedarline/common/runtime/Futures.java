@@ -6,7 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 
-/** Helpers for {@link CompletableFuture}. */
+/** Utility methods for {@link CompletableFuture}. */
 public final class Futures {
   private Futures() {}
 

@@ -1,6 +1,6 @@
 package io.cedarline.cli.verify.fault;
 
-/** The faults that a local run injects. A victim is usually a node that leads a shard. */
+/** The faults that a local run injects. The target node usually leads a shard. */
 public enum Fault {
   KILL_NODE,
   PAUSE_NODE,

@@ -102,19 +102,19 @@ public final class FaultInjector {
   }
 
   private void inject(Fault fault) throws IOException, InterruptedException {
-    List<ManagedProcess> nodes = drawVictims();
-    ManagedProcess victim = nodes.getFirst();
+    List<ManagedProcess> nodes = drawTargetNodes();
+    ManagedProcess targetNode = nodes.getFirst();
     List<ManagedProcess> allButOne = nodes.subList(0, nodes.size() - 1);
     switch (fault) {
-      case KILL_NODE -> killTemporarily(List.of(victim));
+      case KILL_NODE -> killTemporarily(List.of(targetNode));
       case KILL_TWO_NODES -> killTemporarily(nodes.subList(0, 2));
       case PAUSE_THEN_KILL -> {
-        pauseTemporarily(victim);
+        pauseTemporarily(targetNode);
         killTemporarily(List.of(nodes.get(1)));
       }
       case KILL_QUEUE -> killTemporarily(List.of(cluster.getQueue()));
       case KILL_ALL -> killTemporarily(cluster.getProcesses());
-      case PAUSE_NODE -> pauseTemporarily(victim);
+      case PAUSE_NODE -> pauseTemporarily(targetNode);
       case PAUSE_QUEUE -> pauseTemporarily(cluster.getQueue());
       case KILL_MAJORITY -> {
         kill(allButOne);
@@ -128,18 +128,18 @@ public final class FaultInjector {
         resume(allButOne);
       }
       case KILL_IN_SUCCESSION -> {
-        killTemporarily(List.of(victim));
+        killTemporarily(List.of(targetNode));
         killTemporarily(List.of(nodes.get(1)));
       }
-      case REBOOT_NODE -> reboot(List.of(victim));
+      case REBOOT_NODE -> reboot(List.of(targetNode));
       case REBOOT_ALL -> reboot(nodes);
       case WIPE_DISK -> {
-        kill(List.of(victim));
-        disks.wipe(victim);
-        log.accept("wiped " + victim.getName());
-        start(List.of(victim));
+        kill(List.of(targetNode));
+        disks.wipe(targetNode);
+        log.accept("wiped " + targetNode.getName());
+        start(List.of(targetNode));
       }
-      case OLD_DISK -> restoreOldDisk(victim);
+      case OLD_DISK -> restoreOldDisk(targetNode);
       case ROLLING_RESTART -> {
         for (ManagedProcess node : nodes) {
           log.accept("SIGTERM " + node.getName());
@@ -153,7 +153,7 @@ public final class FaultInjector {
   }
 
   /** Returns the nodes in random order. Three times in four, the first one leads a shard. */
-  private List<ManagedProcess> drawVictims() throws InterruptedException {
+  private List<ManagedProcess> drawTargetNodes() throws InterruptedException {
     List<ManagedProcess> nodes = new ArrayList<>(cluster.getNodes());
     Collections.shuffle(nodes, random);
     Reply shards = createSession(nodes.getFirst()).send("GET", "/_cat/shards?format=json", "");
@@ -171,38 +171,39 @@ public final class FaultInjector {
     return nodes;
   }
 
-  private void killTemporarily(List<ManagedProcess> victims)
+  private void killTemporarily(List<ManagedProcess> targetNodes)
       throws IOException, InterruptedException {
-    kill(victims);
+    kill(targetNodes);
     Thread.sleep(random.nextLong(2500));
-    start(victims);
+    start(targetNodes);
   }
 
   /** Some pauses exceed the staleness bound of searches, and the timeouts of clients. */
-  private void pauseTemporarily(ManagedProcess victim) throws IOException, InterruptedException {
-    pause(List.of(victim));
+  private void pauseTemporarily(ManagedProcess targetNode)
+      throws IOException, InterruptedException {
+    pause(List.of(targetNode));
     Thread.sleep(random.nextLong(300, 9000));
-    resume(List.of(victim));
+    resume(List.of(targetNode));
   }
 
-  private void reboot(List<ManagedProcess> victims) throws IOException, InterruptedException {
-    kill(victims);
-    startWithoutMarkers(victims);
+  private void reboot(List<ManagedProcess> targetNodes) throws IOException, InterruptedException {
+    kill(targetNodes);
+    startWithoutMarkers(targetNodes);
   }
 
-  private void restoreOldDisk(ManagedProcess victim) throws IOException, InterruptedException {
-    kill(List.of(victim));
-    disks.saveCopy(victim);
-    start(List.of(victim));
+  private void restoreOldDisk(ManagedProcess targetNode) throws IOException, InterruptedException {
+    kill(List.of(targetNode));
+    disks.saveCopy(targetNode);
+    start(List.of(targetNode));
     awaitGreen();
     Thread.sleep(random.nextLong(1000, 5000));
-    kill(List.of(victim));
-    disks.restoreCopy(victim);
-    log.accept("restored the old disk of " + victim.getName());
+    kill(List.of(targetNode));
+    disks.restoreCopy(targetNode);
+    log.accept("restored the old disk of " + targetNode.getName());
     if (random.nextBoolean()) {
-      startWithoutMarkers(List.of(victim));
+      startWithoutMarkers(List.of(targetNode));
     } else {
-      start(List.of(victim));
+      start(List.of(targetNode));
     }
   }
 
@@ -212,26 +213,26 @@ public final class FaultInjector {
     history.endMajorityLoss();
   }
 
-  private void kill(List<ManagedProcess> victims) throws IOException {
-    for (ManagedProcess victim : victims) {
-      victim.checkAlive();
-      log.accept("SIGKILL " + victim.getName());
+  private void kill(List<ManagedProcess> targetNodes) throws IOException {
+    for (ManagedProcess targetNode : targetNodes) {
+      targetNode.checkAlive();
+      log.accept("SIGKILL " + targetNode.getName());
     }
     // In parallel, because each call waits for the exit.
-    victims.parallelStream().forEach(ManagedProcess::kill);
+    targetNodes.parallelStream().forEach(ManagedProcess::kill);
   }
 
-  private void pause(List<ManagedProcess> victims) throws IOException, InterruptedException {
-    for (ManagedProcess victim : victims) {
-      victim.pause();
-      log.accept("SIGSTOP " + victim.getName());
+  private void pause(List<ManagedProcess> targetNodes) throws IOException, InterruptedException {
+    for (ManagedProcess targetNode : targetNodes) {
+      targetNode.pause();
+      log.accept("SIGSTOP " + targetNode.getName());
     }
   }
 
-  private void resume(List<ManagedProcess> victims) throws IOException, InterruptedException {
-    for (ManagedProcess victim : victims) {
-      victim.resume();
-      log.accept("SIGCONT " + victim.getName());
+  private void resume(List<ManagedProcess> targetNodes) throws IOException, InterruptedException {
+    for (ManagedProcess targetNode : targetNodes) {
+      targetNode.resume();
+      log.accept("SIGCONT " + targetNode.getName());
     }
   }
 

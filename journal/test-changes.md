@@ -1,0 +1,46 @@
+# Review of changes to fault tests
+
+A fault test that changes after it has failed must stay as strict. A model that had written none of
+these changes reviewed each against the failure that caused it.
+
+## The `trust-disk` override
+
+A suspect voter needs answers from q other voters, which with three or four voters means all of
+them. If one has lost its replica, the stall is permanent: the others cannot tell whether the lost
+replica held a write that the suspect has forgotten. A backup that predates a replica loses it just
+as an empty disk does. So the stall is required, and a test that expects progress there is wrong.
+
+All three simulators, however, applied the override more widely than that.
+
+| Test | It trusted | It now trusts |
+|---|---|---|
+| `FaultSimulation` | A whole node, before any check of progress, if any log named a lost voter. That included stale logs, groups that could still recover, and the node's other groups. A voter missing from any node was exempt from convergence. | Only the suspect voters of a group that has refused writes for 120 s and has a lost voter in its most up-to-date log. All other groups must converge first. Only the restored node may lack a voter. |
+| `RaftSimulation` | Every replica, at once, if any member was destroyed, even a learner or one voter of five. | Only after 15 s without recovery, and if a suspect is one of at most four voters that include the destroyed one. |
+| `ClusterSimulation` | Every other machine, if any disk had ever lost data and any group was unhealthy after 10 s. | Only a machine with a suspect voter whose group has lost a voter on the damaged disk. |
+
+The width mattered. With a planted bug, in which a suspect waits for all its peers instead of q, the
+old `RaftSimulation` passed all 10,000 seeds. The new one failed 24 of the first 336. No bug was
+planted for the other two.
+
+The narrower tests found no stall in the product: 10,000 seeds of `RaftSimulation`, and 400 each of
+`FaultSimulation` and `ClusterSimulation`.
+
+Two gaps remain in `ClusterSimulation`. The command covers a whole node, so it can also release
+another group on that node that should have recovered by itself. And it does not exclude groups of
+five voters, which need no override. The other two simulators check those cases.
+
+## Other changes
+
+| Test | Change | Verdict |
+|---|---|---|
+| `ClusterSimulation` | At most one machine is destroyed per run. | Accepted. The failing run had destroyed every seed, which docs/placement.md forbids. Repeated loss of disks is still covered by `empty-disk`. |
+| `ClusterSimulation` | No disk is lost while the metadata still lists another lost disk. | Accepted: two lost disks are outside the fault model. The failure is a real limit, now in docs/recovery.md. No acknowledged write is at risk. |
+| `ClusterSimulation` | A node is restarted if a failed fsync left a `FAILED` replica. | Accepted. With another node destroyed, the group had no majority. The restart is unconditional, so only `bit-flip` covers the rebuilding of a `FAILED` replica. |
+| `ClusterSimulation` | The operator drains destroyed nodes, drains only nodes that have joined, and asks for four copies only with five surviving machines. | Accepted. Without a spare node a dead voter stays a member, as docs/placement.md says. |
+| `ClusterSimulation` | It waits for running moves again before it compares replicas. | Accepted. The wait has the usual timeout, and the comparison is unchanged. |
+| `ClusterSimulation` | Stored outcomes are not compared in the seeds with a 4 s retention. | Accepted; it did not follow a failure. Replicas sweep at their own pace, and three seeds in four compare them. |
+| `HousekeepingIT` | The pull consumer reads and commits after each operation. | As strict. The reader keeps every event, so a leak still fails the final assertion. |
+| `SplitTest` in `replication` | A blocked link replaces a time bound. | Stricter. The time bound also held with the bug planted. |
+
+The other changes to `simulation` and to the housekeeping tests add faults and checks, or follow a
+changed method signature.
