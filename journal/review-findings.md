@@ -19,3 +19,25 @@ otherwise, its test failed before the fix.
 | Repair could stop the searches of a large shard | The checksum pass over the whole search index was a step of the indexer, on all replicas at once, so no view was renewed meanwhile. A pass longer than the 30 s request was repeated for ever. | It reads the view on a background thread, once per round. | Found by reading: the simulator's disk takes no time. |
 | 70 documents kept 529 MiB of heap for ever | Jackson caches up to 12,000 names across parsers, and a name could have 50,000 characters. The heap after a full collection went from 7 to 536 MiB, with 80 distinct long names per document. | Names have at most 1,024 characters, like mapped paths. | `JsonTest`, written after the measurement |
 | A crash during the build of a search index could leak its files | Only committed indices are listed, so nothing deleted the directory if the rollover was aborted or the replica removed meanwhile. The in-memory store has no uncommitted files. | A start deletes directories without a commit. | `LuceneSearchIndexStoreTest.startRemoves…` |
+| Split and deleted replicas stayed on the heap for six hours | The sweepers' timers held them, with their logs. After reshards and index deletions, a real node with 24 shards held 79 state machines. | Closing a scope cancels its timers. | `SplitTest.parentIsUnreachable…` |
+
+## Checks that found nothing
+
+- 1.9 million random documents against every field type and a range of date formats raised no exception
+  other than a 400. Any other would stop the leader, and then each node that the retry reaches.
+- Three real nodes took bulks with odd ids and documents of up to 3.9 MB, during reshards from 3 to 24
+  shards, a rollover, continuous repair, expiry, a `kill -9`, and deletions of other indices in the middle
+  of their tasks. A push and a pull consumer each received exactly the 5,537 acknowledged writes, and every
+  pushed `before` and `copy` matched the preceding event. No reader or search index with data was left.
+- Wrong guess: an unpaired surrogate in a field name would pass validation and then block the queue's
+  parser. Both of Jackson's parsers refuse it.
+
+## Suspected, and not shown
+
+- A crash between the ingestion of a copy's files and the write of its state record leaves rows that no
+  start deletes, until the same range is copied to that node again.
+- A field that `PUT _mapping` adds for existing content, such as a multi-field, is indexed for old documents
+  only on a replica that later rebuilds its search index. Replicas then answer differently until a rollover.
+- With an `index.idempotency.retention` far below a request's `timeout`, the coordinator's own retry can
+  outlive the outcome of a key that is not a UUIDv7, and apply twice.
+- Publishing a view releases the previous Lucene reader on the replication loop, which can delete files.

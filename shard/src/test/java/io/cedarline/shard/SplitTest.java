@@ -16,6 +16,8 @@ import io.cedarline.shard.event.EventType;
 import io.cedarline.shard.event.Origin;
 import io.cedarline.shard.host.ShardHost;
 import io.cedarline.shard.mutation.WriteOutcome;
+import java.lang.ref.Reference;
+import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -123,6 +125,20 @@ class SplitTest {
     for (TestNode<ShardHost> node : cluster.nodes.getNodes()) {
       assertThat(cluster.getStore(node).listShardStates().keySet())
           .containsExactlyElementsOf(GRANDCHILDREN);
+    }
+  }
+
+  @Test
+  void parentIsUnreachableSoonAfterItsSplit() {
+    ShardCluster idleCluster = new ShardCluster();
+    WeakReference<ShardReplica> parent = new WeakReference<>(idleCluster.getLeader(ROOT));
+    idleCluster.execute(ROOT, new ShardCommand.Split());
+    idleCluster.nodes.runFor(Duration.ofSeconds(10));
+    try {
+      System.gc();
+      assertThat(parent.get()).isNull();
+    } finally {
+      Reference.reachabilityFence(idleCluster);
     }
   }
 }

@@ -1,11 +1,14 @@
 package io.cedarline.shard.task;
 
 import io.cedarline.common.codec.CorruptDataException;
+import io.cedarline.common.runtime.EventLoop;
 import io.cedarline.common.runtime.Futures;
 import io.cedarline.common.runtime.NodeRuntime;
 import io.cedarline.common.runtime.WorkerPool;
 import io.cedarline.replication.ReplicatedGroup;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -22,6 +25,11 @@ public final class TaskScope {
 
   private final NodeRuntime runtime;
   private final ReplicatedGroup group;
+
+  /** A timer can be hours away, and keeps the replica and its cached log in memory until then. */
+  private final Map<Long, EventLoop.Timer> timers = new HashMap<>();
+
+  private long nextTimerId;
   private boolean closed;
 
   public TaskScope(NodeRuntime runtime, ReplicatedGroup group) {
@@ -34,7 +42,16 @@ public final class TaskScope {
   }
 
   public void schedule(Duration delay, Runnable task) {
-    group.getLoop().schedule(delay, guard(task));
+    if (closed) {
+      return;
+    }
+    long timerId = nextTimerId++;
+    Runnable expiry =
+        () -> {
+          timers.remove(timerId);
+          task.run();
+        };
+    timers.put(timerId, group.getLoop().schedule(delay, guard(expiry)));
   }
 
   /** Corrupt data stops this replica only; any other exception is a defect that stops the node. */
@@ -48,12 +65,6 @@ public final class TaskScope {
         group.reportCorruption(e);
       }
     };
-  }
-
-  public CompletableFuture<Void> sleep(Duration delay) {
-    CompletableFuture<Void> elapsed = new CompletableFuture<>();
-    schedule(delay, () -> elapsed.complete(null));
-    return elapsed;
   }
 
   /** Returns a future that completes like {@code source}, but on the event loop. */
@@ -96,5 +107,7 @@ public final class TaskScope {
 
   public void close() {
     closed = true;
+    timers.values().forEach(EventLoop.Timer::cancel);
+    timers.clear();
   }
 }
