@@ -21,6 +21,13 @@ otherwise, its test failed before the fix.
 | A crash during the build of a search index could leak its files | Only committed indices are listed, so nothing deleted the directory if the rollover was aborted or the replica removed meanwhile. The in-memory store has no uncommitted files. | A start deletes directories without a commit. | `LuceneSearchIndexStoreTest.startRemoves…` |
 | Split and deleted replicas stayed on the heap for six hours | The sweepers' timers held them, with their logs. After reshards and index deletions, a real node with 24 shards held 79 state machines. | Closing a scope cancels its timers. | `SplitTest.parentIsUnreachable…` |
 
+## A false alarm in the simulator
+
+One of 3,000 seeds reported that the audit feed lacked a rebuild marker with sequence number 0. The marker
+was logged before the audit consumer was created with `start: now`, and a later consumer with `earliest`
+received it, as it should. The audit consumer now starts at `earliest`; no check changed. That seed passes
+on the commit on which it failed.
+
 ## Checks that found nothing
 
 - 1.9 million random documents against every field type and a range of date formats raised no exception
@@ -29,6 +36,9 @@ otherwise, its test failed before the fix.
   shards, a rollover, continuous repair, expiry, a `kill -9`, and deletions of other indices in the middle
   of their tasks. A push and a pull consumer each received exactly the 5,537 acknowledged writes, and every
   pushed `before` and `copy` matched the preceding event. No reader or search index with data was left.
+- The lease ages that let a refresh skip a replica hold through elections, splits and removals. Counting a
+  membership's age from its append is safe only because a leader cannot remove itself, and stops granting
+  reads to a removed member at the append.
 - Wrong guess: an unpaired surrogate in a field name would pass validation and then block the queue's
   parser. Both of Jackson's parsers refuse it.
 
@@ -41,3 +51,5 @@ otherwise, its test failed before the fix.
 - With an `index.idempotency.retention` far below a request's `timeout`, the coordinator's own retry can
   outlive the outcome of a key that is not a UUIDv7, and apply twice.
 - Publishing a view releases the previous Lucene reader on the replication loop, which can delete files.
+- After `max_staleness` is lowered, a replica that is cut off keeps its longer lease, while a refresh waits
+  only for the new bound.

@@ -75,7 +75,8 @@ public final class Operator {
 
   /** Creates the audit consumer, and a push and a pull consumer with the default origin. */
   public void createInitialConsumers() {
-    createConsumer(List.of(Origin.values()), false, environment.getRandom().nextBoolean());
+    // A rebuild can log its marker before the first consumer exists.
+    createConsumer(List.of(Origin.values()), true, environment.getRandom().nextBoolean());
     createConsumer(List.of(Origin.CLIENT), false, true);
     createConsumer(List.of(Origin.CLIENT), false, false);
   }
