@@ -214,4 +214,15 @@ class CopyTest extends ListClusterFixture {
     assertThatThrownBy(() -> cluster.awaitResult(n2.getHost().joinGroup(LOWER, n0.getId())))
         .hasMessageContaining("its range is in use");
   }
+
+  @Test
+  void copyCompletesIfAFullChunkWouldOutlastTheRequestTimeout() {
+    n0.kill();
+    n0.setSettings(new ReplicationSettings(1, RaftConfig.DEFAULT, MEBIBYTE / 32));
+    restart(n0);
+    cluster.transferLeadership(SHARD, n0);
+    n0.getFactory().setExportPaddingBytes(2 * MEBIBYTE);
+    cluster.awaitResult(n3.getHost().joinGroup(SHARD, n0.getId()));
+    assertThat(n3.getFactory().getInstallCount()).isEqualTo(1);
+  }
 }

@@ -5,6 +5,7 @@ import io.cedarline.cluster.state.IndexMetadata;
 import io.cedarline.cluster.state.InitialMember;
 import io.cedarline.cluster.state.ShardRoute;
 import io.cedarline.common.id.NodeId;
+import io.cedarline.common.id.ReplicaId;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.common.runtime.EventLoop;
@@ -101,7 +102,9 @@ public final class ShardReconciler {
 
   private void createInitialMember(ShardRoute route) {
     for (InitialMember member : route.initialMembers()) {
-      if (member.node().equals(localNode) && createdShards.add(route.shardId())) {
+      if (member.node().equals(localNode)
+          && route.membership().isVoter(new ReplicaId(localNode, 0))
+          && createdShards.add(route.shardId())) {
         List<NodeId> voters = route.initialMembers().stream().map(InitialMember::node).toList();
         replication
             .createInitialMember(route.shardId(), voters, member.incarnation())

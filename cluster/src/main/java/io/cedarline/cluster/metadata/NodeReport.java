@@ -43,7 +43,7 @@ public record NodeReport(NodeInfo node, List<ReplicaStatus> replicas, List<Shard
         && replica.appliedIndex() > route.membershipIndex()
         && !membership.equals(route.membership())) {
       return state.toBuilder()
-          .putRoute(new ShardRoute(shardId, membership, replica.appliedIndex(), List.of()))
+          .putRoute(route.withMembership(membership, replica.appliedIndex()))
           .build();
     }
     return state;

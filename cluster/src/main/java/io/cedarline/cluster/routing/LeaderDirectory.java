@@ -118,7 +118,11 @@ public final class LeaderDirectory {
     ClusterState state = stateSupplier.get();
     return state
         .findRoute(shardId.indexUuid(), shardId.range().start())
-        .flatMap(route -> route.initialMembers().stream().findFirst())
+        .flatMap(
+            route ->
+                route.initialMembers().stream()
+                    .findFirst()
+                    .filter(member -> route.getNodes().contains(member.node())))
         .map(member -> member.node())
         .filter(state::isLive)
         .orElse(null);

@@ -11,7 +11,7 @@ import java.util.List;
  *
  * @param membershipIndex the log index at which {@code membership} was known to be committed
  * @param initialMembers the members that create the group, the intended leader first; empty after a
- *     split or a membership change
+ *     split, or once all of them have been removed
  */
 public record ShardRoute(
     ShardId shardId,
@@ -37,6 +37,14 @@ public record ShardRoute(
 
   public List<NodeId> getVoterNodes() {
     return membership.voters().stream().map(ReplicaId::node).distinct().toList();
+  }
+
+  /** An initial member that was down until now must still learn how to create its replica. */
+  public ShardRoute withMembership(Membership newMembership, long index) {
+    boolean hasInitialMember =
+        newMembership.voters().stream().anyMatch(voter -> voter.number() == 0);
+    return new ShardRoute(
+        shardId, newMembership, index, hasInitialMember ? initialMembers : List.of());
   }
 
   /** Returns the routes that replace this one when the shard splits. */

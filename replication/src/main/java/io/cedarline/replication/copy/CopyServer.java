@@ -175,7 +175,11 @@ public final class CopyServer {
     }
     session.lastRequestNanos = clock.getNanoTime();
     FileEntry entry = session.manifest.resultNow().files().get(request.fileIndex());
-    int length = Math.clamp(entry.size() - request.offset(), 0, CopyProtocol.CHUNK_BYTES);
+    // A chunk waits for one of every other session, and that must not outlast the request's
+    // timeout.
+    long bytesPerSession = context.settings().copyBytesPerSecond() / sessions.size();
+    int maxLength = Math.clamp(bytesPerSession, 1, CopyProtocol.CHUNK_BYTES);
+    int length = Math.clamp(entry.size() - request.offset(), 0, maxLength);
     return acquireBandwidth(length)
         .thenApplyAsync(
             _ -> {

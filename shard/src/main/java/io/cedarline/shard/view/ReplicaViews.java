@@ -205,7 +205,7 @@ public final class ReplicaViews {
             _ ->
                 CompletableFuture.allOf(
                     maintainers.values().stream()
-                        .filter(each -> each.hasOwnView() || each.getId().equals(getActiveId()))
+                        .filter(each -> each.hasStartedView() || each.getId().equals(getActiveId()))
                         .map(ViewMaintainer::awaitView)
                         .toArray(CompletableFuture<?>[]::new)));
   }

@@ -66,6 +66,7 @@ final class ViewMaintainer {
   private long appliedByteCount;
   private long indexedByteCount;
   private boolean reopenRequested;
+  private boolean viewStarted;
   private boolean rebuildRequested;
 
   /** Whether the view, and the last commit, may still contain a sibling's documents. */
@@ -224,6 +225,7 @@ final class ViewMaintainer {
 
   private void reopenView(Confirmation covered, long appliedIndex) {
     reopenRequested = false;
+    viewStarted = true;
     long byteCount = appliedByteCount;
     StoreSnapshot snapshot = context.store().openSnapshot();
     worker
@@ -264,6 +266,13 @@ final class ViewMaintainer {
 
   boolean hasOwnView() {
     return viewIndex >= 0;
+  }
+
+  /**
+   * Returns whether a view is served or is being opened, either of which may lack a later write.
+   */
+  boolean hasStartedView() {
+    return viewStarted;
   }
 
   boolean isCleanupPending() {

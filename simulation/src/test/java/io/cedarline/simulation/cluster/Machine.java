@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletionException;
 
 /**
  * A simulated node with the faults that are armed on it. It fails the run if it stops otherwise.
@@ -43,7 +44,12 @@ public final class Machine {
 
   /** Returns whether the process has finished starting, and so takes client requests. */
   public boolean isReady() {
-    return node.isStarted();
+    try {
+      return node.isStarted();
+    } catch (CompletionException e) {
+      handleStartFailure(e.getCause());
+      return false;
+    }
   }
 
   public SimulatedNode getSimulatedNode() {
@@ -79,11 +85,17 @@ public final class Machine {
       observeProcess();
     } catch (SimulatedCrashError _) {
       environment.trace("{} crashed while it opened its stores", this);
-    } catch (DiskFullException _) {
+    } catch (RuntimeException e) {
+      handleStartFailure(e);
+    }
+  }
+
+  private void handleStartFailure(Throwable cause) {
+    if (cause instanceof DiskFullException) {
       environment.trace("{} needs free space to start", this);
       kill();
-    } catch (RuntimeException e) {
-      handleFatalError("the node did not start", e);
+    } else {
+      handleFatalError("the node did not start", cause);
     }
   }
 
