@@ -201,9 +201,7 @@ public final class ClusterNode {
     return CompletableFuture.runAsync(reconciler::stop, controlLoop)
         .thenRun(search::close)
         .thenCompose(_ -> replication.close())
-        // The next start then has no entries to replay into the store.
-        .thenRunAsync(
-            ports.documentStore()::flush, ports.runtime().getExecutor(WorkerPool.BACKGROUND));
+        .thenRunAsync(shards::writeCheckpoint, ports.runtime().getExecutor(WorkerPool.BACKGROUND));
   }
 
   public NodeInfo getInfo() {

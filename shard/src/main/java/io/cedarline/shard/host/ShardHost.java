@@ -126,8 +126,10 @@ public final class ShardHost implements LocalShards, StateMachineFactory {
         () -> services.runtime().getExecutor(WorkerPool.BACKGROUND).execute(checkpoint));
   }
 
-  /** Flushes the store, which lets each replica drop the log entries that it had applied before. */
-  private void writeCheckpoint() {
+  /**
+   * Flushes the store, so that no start has to replay the entries applied so far into it. Blocks.
+   */
+  public void writeCheckpoint() {
     List<Runnable> notifications =
         replicas.values().stream().map(LocalReplica::prepareCheckpoint).toList();
     try {
