@@ -37,3 +37,9 @@ replicas need not sweep at the same time. RocksDB's Java API has no compaction f
 
 A coordinator whose clock is more than ten minutes behind a shard's gets 503 for writes without a key.
 Expiry reads the leader's wall clock, by its nature: a clock that is far ahead expires documents early.
+
+## A short retention doubled the coordinator's own retries
+
+A review found that with `index.idempotency.retention` far below a request's `timeout`, an undated key's
+outcome could be forgotten while the coordinator was still retrying that request. No watermark protects an
+undated key. Its outcome is now kept for at least ten minutes, and a coordinator retries for at most five.

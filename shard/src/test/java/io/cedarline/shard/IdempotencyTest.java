@@ -101,6 +101,16 @@ class IdempotencyTest {
   }
 
   @Test
+  void undatedKeyOutlastsACoordinatorsRetriesEvenWithAShortRetention() {
+    ClientMutation original = index("a", "undated", "{}");
+    WriteOutcome outcome = cluster.write(original);
+    cluster.nodes.runFor(Duration.ofMinutes(9));
+    assertThat(cluster.write(original)).isEqualTo(outcome);
+    cluster.nodes.runFor(Duration.ofMinutes(2));
+    assertThat(describe(cluster.write(original))).isEqualTo("UPDATE v2 #1");
+  }
+
+  @Test
   void keyDatedInTheFutureKeepsItsOutcomeUntilThen() {
     String key = createDatedKey(cluster.getEpochMillis() + Duration.ofHours(1).toMillis());
     WriteOutcome outcome = cluster.write(index("a", key, "{}"));

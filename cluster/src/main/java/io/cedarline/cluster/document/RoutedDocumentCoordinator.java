@@ -12,6 +12,7 @@ import io.cedarline.common.runtime.MemoryReservation;
 import io.cedarline.common.runtime.NodeRuntime;
 import io.cedarline.shard.ShardBudget;
 import io.cedarline.shard.mutation.IdempotencyKey;
+import io.cedarline.shard.state.RetentionClock;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -52,7 +53,7 @@ public final class RoutedDocumentCoordinator implements DocumentCoordinator {
       WriteItem item, RefreshPolicy refresh, Duration timeout) {
     MutationFactory factory = new MutationFactory(false, null, this::generateKey);
     return writes
-        .write(List.of(item), factory, refresh, Deadline.after(clock, timeout))
+        .write(List.of(item), factory, refresh, createWriteDeadline(timeout))
         .thenApply(List::getFirst);
   }
 
@@ -60,7 +61,7 @@ public final class RoutedDocumentCoordinator implements DocumentCoordinator {
   public CompletableFuture<List<WriteResult>> writeBulk(
       List<WriteItem> items, @Nullable String requestKey, RefreshPolicy refresh, Duration timeout) {
     MutationFactory factory = new MutationFactory(true, requestKey, this::generateKey);
-    return writes.write(items, factory, refresh, Deadline.after(clock, timeout));
+    return writes.write(items, factory, refresh, createWriteDeadline(timeout));
   }
 
   private synchronized IdempotencyKey generateKey() {
@@ -71,6 +72,12 @@ public final class RoutedDocumentCoordinator implements DocumentCoordinator {
   public CompletableFuture<List<GetResult>> getDocuments(
       List<GetItem> items, Duration timeout, MemoryReservation memory) {
     return gets.getDocuments(items, Deadline.after(clock, timeout), memory);
+  }
+
+  /** Retries must end while a shard still remembers the outcome of the first attempt. */
+  private Deadline createWriteDeadline(Duration timeout) {
+    Duration limit = RetentionClock.GENERATED_KEY_RETENTION.dividedBy(2);
+    return Deadline.after(clock, timeout.compareTo(limit) < 0 ? timeout : limit);
   }
 
   @Override

@@ -89,6 +89,10 @@ public record RetentionClock(
       case StoredValue.Outcome outcome when key.table() == Table.GENERATED_OUTCOMES ->
           outcome.ageMillis() < computeAgeFloor(GENERATED_KEY_RETENTION)
               && outcome.keyTimeMillis() < generatedKeyWatermark;
+      // No watermark refuses an undated key, so a coordinator must not outlast its outcome.
+      case StoredValue.Outcome outcome
+          when outcome.keyTimeMillis() == StoredValue.Outcome.UNDATED ->
+          outcome.ageMillis() < Math.min(outcomeAgeFloor, computeAgeFloor(GENERATED_KEY_RETENTION));
       case StoredValue.Outcome outcome ->
           outcome.ageMillis() < outcomeAgeFloor && outcome.keyTimeMillis() < clientKeyWatermark;
     };
