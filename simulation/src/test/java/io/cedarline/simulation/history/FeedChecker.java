@@ -2,7 +2,6 @@ package io.cedarline.simulation.history;
 
 import static io.cedarline.common.simulation.InvariantViolation.check;
 
-import io.cedarline.common.simulation.SimulatedRuntime;
 import io.cedarline.shard.mutation.WriteOutcome.Saved;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -141,16 +140,7 @@ final class FeedChecker {
         check(!isRequired, Invariant.P5_NO_SKIPPED_EVENTS, "{} lacks {}", feed, expected);
       }
     }
-    // A replica can be rebuilt before the audit consumer exists, and its marker is still retained.
-    long auditStartMillis =
-        SimulatedRuntime.START_EPOCH_MILLIS + history.getAuditFeed().creationNanos / 1_000_000;
-    unmatched
-        .values()
-        .removeIf(
-            event ->
-                feed.spec.startsAtEarliest()
-                    && event.isMarker("repair")
-                    && event.timestampMillis() <= auditStartMillis);
+
     check(
         unmatched.isEmpty(),
         Invariant.P5_NO_SKIPPED_EVENTS,
