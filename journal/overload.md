@@ -88,3 +88,20 @@ Leaders did change in the write storms, and also four times in each warm-up. Col
 the shared cores, against an election timeout of 300 ms; I did not confirm that as the cause. The heap after a
 collection was at most 252 MiB. In all four runs the sink got exactly the acknowledged events: 13,405, 12,835,
 136,745 and 216,453.
+
+## On separate machines
+
+The leader changes above could have come from the shared machine, so the storm was repeated on three virtual
+machines, each node confined to 3 cores and a 1 GiB heap, with 4 million listings in 16 shards and no consumer.
+A throwaway driver on a fourth machine measured capacity with 384 closed-loop clients, and then offered three
+times that for two windows of 12 s. Half of the updates hit 12 documents, and each was sent up to five times at
+once, with its key and a 500 ms timeout. It polled the leaders five times a second. One run:
+
+| Load | Capacity | Offered | Answered with 200 | 429/s | 5 to 12 s after the load fell |
+|---|---|---|---|---|---|
+| Only writes | 4,641/s | 13,924/s | 3,143 and 3,211/s | 32,575 and 37,887 | No error; p99 56 ms |
+| Three searches per write | 1,095/s | 3,287/s | All writes; 743 and 819 searches/s | 1,551 and 1,669, all searches | No error; write p99 22 ms |
+
+No shard changed its leader, the metadata group kept its term, and no node ran out of heap. In the write storm
+about 2,800 attempts a second got a 504, 3,000 to 6,000 a second lost their connection (a node with this heap
+takes about 11,000 connections), and the driver skipped a fifth of its arrivals at 15,000 open requests.

@@ -5,6 +5,7 @@ import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.json.Json;
 import io.cedarline.common.runtime.Futures;
+import java.util.concurrent.RejectedExecutionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,7 +21,10 @@ public final class ErrorResponses {
     if (cause instanceof CedarlineException expected) {
       return expected;
     }
-    logger.error("a request failed unexpectedly", cause);
+    // An executor rejects a request's last step only while the server stops.
+    if (!(cause instanceof RejectedExecutionException)) {
+      logger.error("a request failed unexpectedly", cause);
+    }
     return new CedarlineException(ErrorType.INTERNAL, cause.toString(), cause);
   }
 
