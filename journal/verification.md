@@ -50,11 +50,48 @@ No bug was planted in the server's code, since that would have meant reading it.
 
 ## Campaign
 
+Every local run is listed. The machine was a 32-core AMD EPYC virtual machine that other work kept at a load
+of 30 to 110, so the rates say little about the server. The commit is the server's; the first five runs used
+versions of the verifier that were committed a few minutes later. The 3-node runs from seed 2 on had 16 bulk
+clients. The 5-node runs were limited to 3,000 items a second, with 0.5 or 1 s between faults.
+
 | Commit | Seed | Nodes | Duration | Acknowledged writes | Faults | Reshards, rollovers, repairs | Result |
 |---|---|---|---|---|---|---|---|
 | 798dc03 | 1 | 3 | 60s | 242,860 | 3 | 1, 1, 1 | passed |
-| 116f414 | 2 | 3 | 300s | 7,358,235 | 13 | 0, 1, 1 | passed |
+| 810a6bf | 2 | 3 | 300s | 7,358,235 | 13 | 0, 1, 1 | passed |
 | b2b53f7 | 3 | 5 | 600s | 1,095,785 | 31 | 2, 8, 6 | passed |
 | b2b53f7 | 11 | 3 | 270s | 1,338,678 | 7 | 1, 1, 1 | passed |
 | b2b53f7 | 12 | 3 | 270s | 3,482,240 | 9 | 1, 3, 3 | passed |
-| Total | | | | 13,517,798 | 63 | 5, 14, 12 | |
+| eaedeeb | 21 | 5 | 420s | 865,549 | 27 | 3, 6, 4 | passed |
+| c363f8e | 13 | 3 | 270s | 2,732,229 | 12 | 2, 5, 3 | passed |
+| c363f8e | 22 | 5 | 420s | 901,779 | 27 | 3, 7, 4 | passed |
+| c363f8e | 14 | 3 | 270s | 2,268,367 | 10 | 2, 4, 2 | passed |
+| 6f49993 | 15 | 3 | 330s | 6,185,398 | 9 | 2, 7, 3 | passed |
+| 6f49993 | 23 | 5 | 420s | 974,060 | 38 | 3, 6, 4 | passed |
+| 7bfbc29 | 16 | 3 | 330s | 8,002,428 | 10 | 2, 8, 3 | passed |
+| 7bfbc29 | 24 | 5 | 420s | 954,950 | 43 | 3, 6, 4 | passed |
+| 625fd7c | 17 | 3 | 270s | 8,333,928 | 8 | 2, 8, 4 | passed |
+| Total | | | | 44,736,486 | 247 | 27, 71, 43 | |
+
+Each of the 15 kinds of fault occurred 15 to 19 times. A fault that stops several processes counts once.
+
+| Also checked | Count |
+|---|---|
+| Events, in four feeds | 182,147,384 |
+| Ambiguous writes that a retry resolved | 351,264 |
+| Ambiguous writes without a retry; of those, committed | 114,681; 56,098 |
+| Refused writes without a retry | 60,662 |
+| Documents read by get; searches | 2,028,735; 50,631 |
+
+The verifier ran in a 2 GB heap. The runs span several commits, so the total is not a result for any one of
+them. None had a power loss, a partition or clock skew, and the longest consumer outage missed a few million
+events at most.
+
+## Seen in the nodes' logs
+
+None of these changed an answer in any run.
+
+- After SIGCONT, a deposed leader warned that the sink was beyond the end of its shard (seed 2). The sink was
+  right, and the replica was behind.
+- SIGTERM under load logs a few `RejectedExecutionException` errors, still at 7bfbc29.
+- Repair logged a warning with a stack trace for an ordinary change of leader (seed 2).
