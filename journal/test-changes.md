@@ -44,3 +44,33 @@ five voters, which need no override. The other two simulators check those cases.
 
 The other changes to `simulation` and to the housekeeping tests add faults and checks, or follow a
 changed method signature.
+
+## Second review
+
+Another model, which had written none of them, reviewed the test changes from 258ea48 to f518ca5,
+and the narrower overrides above (c4aae73). It read the tests and the product code, and ran seeds 1
+to 5 of `ClusterSimulation`, which passed. It did not replay the failing seeds or plant bugs.
+
+| Change | Was the test wrong? | Verdict |
+|---|---|---|
+| The audit consumer starts at `earliest` (a05f90e). | Yes. Every feed must be a subset of the audit feed, but a later `earliest` consumer rightly gets a rebuild marker that precedes an audit consumer started at `now`. | As strict. The audit feed only gains events, and no write precedes it. Two initial consumers still start at `now`. No defect is hidden. |
+| `FeedChecker` exempts early rebuild markers (d27554c). | It addressed the same false alarm. | Looser, and removed in 2d899d7. The checker has no exemption now. |
+| `Machine` accepts a full disk during the recovery of replicas, as it did while the stores open (d27554c). | Yes. docs/storage.md already said that a start needs space. | Accepted, with the first gap below. Only `DiskFullException` is newly accepted, and the node is started again once it has space. |
+| `trust-disk` applies only to stalls on a lost voter (c4aae73). | It was too loose. | Stricter in all three simulators. The safety checks are unchanged. |
+
+The full-disk change did cover a limit that the docs stated only in part. docs/recovery.md said that
+the replicas of a node that returns with a full disk reopen every 5 seconds, and docs/storage.md
+attributed a failed start only to another program. The node can use up its reserve by itself, and a
+failed start is not retried. Both pages now say so.
+
+Two seeds that stopped a node with a full disk were fixed in the product (625fd7c), with no change to
+the simulator. The other test changes only add regression tests.
+
+These gaps remain:
+
+| Test | Gap | Proposed fix |
+|---|---|---|
+| `Machine` | It accepts a start that fails on a full disk even if the reserve file still exists, so it would miss a node that does not release it. | Accept the failure only if `log/reserve` is absent. |
+| `FeedChecker` | It accepts any suffix that covers the later writes. It would miss a `now` consumer that gets older events, or an `earliest` one that skips retained history. This predates a05f90e. | For `now`, reject events of writes acknowledged before the creation was requested. For `earliest`, require the events above the trim floor. |
+| `RaftSimulation` | The bound of four voters is tested against any running replica's log, so a stale log can excuse a stall among five voters. | Use the most up-to-date log, as the other two do. |
+| `ClusterSimulation` | The override follows 10 s in which any group is unhealthy, with no proof that the suspect's group is stalled. And any replica that is absent from the last damaged machine counts as lost, even one that was never created. | Require that the group commits nothing for the progress timeout, and record which replicas each disk fault removes. |
