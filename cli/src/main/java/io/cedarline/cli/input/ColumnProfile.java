@@ -16,7 +16,7 @@ final class ColumnProfile {
 
   private static final Set<String> NULL_MARKERS = Set.of("null", "nan", "n/a", "#n/a", "na", "\\n");
   private static final Pattern DIGIT = Pattern.compile("\\d");
-  private static final Pattern WHOLE_NUMBER = Pattern.compile("-?\\d+");
+  private static final Pattern WHOLE_NUMBER = Pattern.compile("-?\\d+([ ']\\d{3})*");
 
   /** Postal codes, barcodes and the like, which would change if they were stored as numbers. */
   private static final Pattern CODE = Pattern.compile("0\\d+|\\d{19,}");

@@ -37,11 +37,17 @@ final class CheckpointStore implements AutoCloseable {
     return new AtomicFile<>(disk, path, FORMAT_VERSION, Codec.ofJson(Checkpoint.class));
   }
 
-  /** Returns where to begin. Without {@code restarts}, it refuses whatever could double a write. */
-  Checkpoint findStart(String path, String options, boolean restarts) throws IOException {
+  /**
+   * Returns where to begin. Without {@code restarts}, it refuses whatever could double a write.
+   * With it, an unfinished load with the same options still resumes, so that repeating a command is
+   * safe.
+   */
+  Checkpoint findStart(String path, String options, long rowCount, boolean restarts)
+      throws IOException {
     Checkpoint stored = file.exists() ? file.read() : null;
     if (stored != null && stored.mayHaveWritten()) {
-      if (restarts) {
+      boolean isResumable = stored.firstRow() < rowCount && stored.options().equals(options);
+      if (restarts && !isResumable) {
         return Checkpoint.createInitial(stored.path(), options);
       } else if (!stored.options().equals(options)) {
         throw new IllegalArgumentException(

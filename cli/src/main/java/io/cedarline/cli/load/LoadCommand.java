@@ -79,7 +79,8 @@ public final class LoadCommand implements Callable<Integer> {
     Path indexDirectory = stateDirectory.resolve(description.uuid().toString());
     RowCounts counts;
     try (CheckpointStore store = new CheckpointStore(indexDirectory, file.contentHash())) {
-      Checkpoint start = store.findStart(file.path().toString(), input.describeOptions(), restarts);
+      Checkpoint start =
+          store.findStart(file.path().toString(), input.describeOptions(), rowCount, restarts);
       counts = start.counts();
       if (start.firstRow() > 0 && start.firstRow() == rowCount) {
         printResult("This file was loaded before, so nothing is sent; --restart loads it again.");
