@@ -71,17 +71,18 @@ clients. The 5-node runs were limited to 3,000 items a second, with 0.5 or 1 s b
 | 7bfbc29 | 16 | 3 | 330s | 8,002,428 | 10 | 2, 8, 3 | passed |
 | 7bfbc29 | 24 | 5 | 420s | 954,950 | 43 | 3, 6, 4 | passed |
 | 625fd7c | 17 | 3 | 270s | 8,333,928 | 8 | 2, 8, 4 | passed |
-| Total | | | | 44,736,486 | 247 | 27, 71, 43 | |
+| 625fd7c | 18 | 3 | 165s | 6,147,442 | 3 | 2, 5, 3 | passed |
+| Total | | | | 50,883,928 | 250 | 29, 76, 46 | |
 
 Each of the 15 kinds of fault occurred 15 to 19 times. A fault that stops several processes counts once.
 
 | Also checked | Count |
 |---|---|
-| Events, in four feeds | 182,147,384 |
-| Ambiguous writes that a retry resolved | 351,264 |
-| Ambiguous writes without a retry; of those, committed | 114,681; 56,098 |
-| Refused writes without a retry | 60,662 |
-| Documents read by get; searches | 2,028,735; 50,631 |
+| Events, in four feeds | 207,091,906 |
+| Ambiguous writes that a retry resolved | 362,150 |
+| Ambiguous writes without a retry; of those, committed | 122,193; 59,688 |
+| Refused writes without a retry | 64,197 |
+| Documents read by get; searches | 2,184,411; 54,646 |
 
 The verifier ran in a 2 GB heap. The runs span several commits, so the total is not a result for any one of
 them. None had a power loss, a partition or clock skew, and the longest consumer outage missed a few million
