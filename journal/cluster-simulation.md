@@ -80,3 +80,20 @@ What the misses taught us:
 | 404ac46 | 1,501 to about 12,440 | 1 false alarm |
 | a1b993c | 10,001 to 42,000 | 8: 5 from the last three bugs above, 1 false alarm, 2 full-disk errors |
 | d27554c | 1 to 1,500 | 0 |
+
+## Two stalls of the suspect rule
+
+Four seeds fail `PROGRESS_AFTER_HEALING` at f518ca5. Neither the product nor the simulator was changed for them; [recovery](../docs/recovery.md#the-price-of-the-suspect-rule) states both stalls.
+
+| Seeds | Symptom | Cause |
+|---|---|---|
+| 35183, 78792 | A new shard never gets its definition | A wiped disk and a suspect voter stall the metadata group until the override. Only then do the nodes create the replicas of a new index, which is placed on the wiped disk and on two restarted nodes. Both start suspect and wait for the third. The simulated operator overrides only once, before they exist. |
+| 65219, 103129 | A write does not finish | One replica is `COPYING` after an interrupted install, and both peers are suspect. It needs a copy up to index 94 (137 in seed 103129), but the peers have applied 35 and 77 (131 and 134), and apply no more without a leader. The election waits for the `COPYING` replica, which does not answer. The simulated operator does not override, because no voter is lost. |
+
+The second stall is a liveness defect: all three nodes run, and none of them can proceed.
+
+**Wrong guess.** The trace of 65219 names only one source, so we suspected that the peer whose message arrives first is the source of every attempt. Skipping an outdated source for 3 seconds showed that the copies of both peers end too early. That change was reverted.
+
+**Check.** In a temporary build, the operator trusted every node with a suspect replica, twice, 10 seconds apart. All four seeds then passed every invariant. That operator also trusts rolled-back disks, so it is not in the simulator.
+
+**Not tried.** A `COPYING` replica could answer the suspects from its stored term, vote and minimum index, or a copy could include entries after the applied index. Both change the safety argument for suspects.
