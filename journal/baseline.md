@@ -62,6 +62,20 @@ OpenSearch answered some searches of the open loop with 429, so its runs exited 
 phases, from which the CPU figures come, had no failures. Presumably a pause lets the open loop's
 requests, four shard tasks each, overflow its search queue; that was not examined.
 
+## Slice, at 25 million listings
+
+One run each, with the same commands without `--listings`, and the same columns. During OpenSearch's
+run the machine's cores waited 232 s for the host, against 3 s during Cedarline's.
+
+| Engine | Seed | Load s | Searches/s | CPU µs per search | CPU µs per edit | Open loop: relevance | browse | faceted | acknowledged | Failures |
+|---|---|---|---|---|---|---|---|---|---|---|
+| OpenSearch | 34735848 | 150 | 2,822 | 7,802 | 880 | 7.0/532 | 6.2/439 | 12.2/578 | 13.9/352 | 552 |
+| Cedarline | 1328741290 | 277 | 4,979 | 5,732 | 467 | 5.4/24.4 | 13.4/49.4 | 8.7/118 | 14.5/34.0 | 0 |
+
+Cedarline's edit cost is less than half that at 16 million, so a phase of 15 s does not measure it
+reliably; presumably it depends on which merges fall into the phase. The difference moves the cost of a
+search by about 5%.
+
 ## What the figures say
 
 - Search is 1.27 times as efficient as OpenSearch, where the goal is 10.
