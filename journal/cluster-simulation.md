@@ -97,17 +97,3 @@ The second stall is a liveness defect: all three nodes run, and none of them can
 **Check.** In a temporary build, the operator trusted every node with a suspect replica, twice, 10 seconds apart. All four seeds then passed every invariant. That operator also trusts rolled-back disks, so it is not in the simulator.
 
 **Not tried.** A `COPYING` replica could answer the suspects from its stored term, vote and minimum index, or a copy could include entries after the applied index. Both change the safety argument for suspects.
-
-## A replica copy propagates a wrong value
-
-At f518ca5, seed 78298 failed `EVENTS_MATCH_OPERATIONS`: a repair `copy` carried the value that the simulator had planted. At 40.8 s it altered `L117` on n0, the shard's leader. Balancing, which waits until nodes have run for 10 s, started just afterwards and replaced n2 with a copy of n0 on n5. At 41.6 s the repair found the altered value on two of three voters, and logged it.
-
-| Option | Verdict |
-|---|---|
-| Compare digests before a learner is promoted | Not built. It would cover this move, at the cost of a repair round per move. It cannot decide a rebuild, where the two remaining voters disagree. |
-| Alter only followers | Rejected: the repair of a leader would go untested. |
-| Alter documents only when placement is stable | Chosen. The limit is now in docs/housekeeping.md and docs/guarantees.md. |
-
-The simulator first waits until no membership has changed for 65 s, which exceeds the 60 s backoff after a failed copy. No check changed. It therefore no longer repairs altered documents during a move; repairs of intact replicas still overlap moves.
-
-Seeds 78298 and 1 to 1,000 pass. With a planted bug that skips restoring the majority's value, 11 of seeds 1 to 60 fail. The planted bug that keeps an extra document is not detected in seeds 1 to 900, nor in 1 to 300 without this change. It needs a document with neither a value nor a tombstone, which is probably rare because the load starts by upserting every document.

@@ -6,7 +6,6 @@ import io.cedarline.cluster.ClusterNode;
 import io.cedarline.cluster.feed.ConsumerStatus;
 import io.cedarline.common.simulation.InvariantViolation;
 import io.cedarline.common.simulation.SimulatedScheduler;
-import io.cedarline.raft.Membership;
 import io.cedarline.simulation.cluster.ClusterInspector;
 import io.cedarline.simulation.cluster.Environment;
 import io.cedarline.simulation.cluster.Machine;
@@ -39,9 +38,6 @@ final class ClusterSimulation {
 
   /** Longer than any periodic job waits before it logs an event. */
   private static final Duration QUIET_PERIOD = Duration.ofSeconds(3);
-
-  /** Longer than placement delays a move: 10 s after a node starts, 60 s after a failed copy. */
-  private static final Duration PLACEMENT_QUIET_PERIOD = Duration.ofSeconds(65);
 
   private final Set<String> excludedActions;
   private final Environment environment;
@@ -205,12 +201,8 @@ final class ClusterSimulation {
     awaitRest();
   }
 
-  /**
-   * No client writes and no replica moves meanwhile, because a write on an altered leader, or a
-   * copy from it, would propagate the altered value to a majority.
-   */
+  /** No client writes meanwhile, because a write on an altered leader would spread the damage. */
   private void repairAlteredDocuments() {
-    awaitStablePlacement();
     clients.getDocumentIds().stream()
         .filter(_ -> random.nextInt(3) == 0)
         .forEach(id -> diskFaults.alterDocument(getIndexUuid(), id));
@@ -218,17 +210,6 @@ final class ClusterSimulation {
         "the repair does not start",
         node -> node.getTasks().startRepair(INDEX, Environment.REQUEST_TIMEOUT));
     awaitRest();
-  }
-
-  private void awaitStablePlacement() {
-    awaitAbsence(
-        () -> {
-          List<Membership> memberships = inspector.listMemberships();
-          scheduler.runFor(PLACEMENT_QUIET_PERIOD);
-          return memberships.equals(inspector.listMemberships())
-              ? inspector.findUnfinishedWork()
-              : Optional.of("replicas are still being moved");
-        });
   }
 
   /** Waits until nothing is left to do and no event has been logged for the quiet period. */

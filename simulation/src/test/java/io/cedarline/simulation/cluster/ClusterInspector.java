@@ -9,7 +9,6 @@ import io.cedarline.cluster.state.ShardRoute;
 import io.cedarline.cluster.state.Task;
 import io.cedarline.common.id.ReplicaId;
 import io.cedarline.common.id.ShardId;
-import io.cedarline.raft.Membership;
 import io.cedarline.replication.ReplicaState;
 import io.cedarline.replication.ReplicaStatus;
 import io.cedarline.shard.Document;
@@ -107,13 +106,6 @@ public final class ClusterInspector {
       }
     }
     return findReplicationProblem();
-  }
-
-  /** Returns the memberships of all groups, in shard order. */
-  public List<Membership> listMemberships() {
-    return environment.getLatestState().routes().values().stream()
-        .map(ShardRoute::membership)
-        .toList();
   }
 
   /** Returns the sum of the next sequence numbers of all replicas, which rises with each event. */
