@@ -37,3 +37,20 @@ cannot be narrowed further; a difference there is counted as unresolved.
 
 What repair cannot undo: if a leader's store holds a wrong value with a valid checksum, and a client
 updates that document before the next round, the merged result is committed on every replica.
+
+## A move made one wrong value the majority's
+
+Three of 108,000 simulator seeds (36395, 78298 and 103225 at f518ca5) altered a document on a leader just before
+balancing copied that leader to a new node. The copy was promoted and a healthy voter removed, so two of three
+voters held the wrong value, and repair then spread it to the third. Two seeds lost a saved document that way.
+
+| Option | Verdict |
+|---|---|
+| Alter documents only while placement is stable, and document the limit | Tried, and reverted: it hides a loss from damage to a single replica. |
+| Run a repair task before every move | Rounds are numbered by tasks, and the controller would have to coordinate with them. |
+| Let the leader compare its voters once a learner is current, and promote only after that | Chosen. What it restores reaches the learner through the log. |
+
+The pass keeps its position in memory, and starts again under a new leader. It could overlap the copy, but a
+value that went wrong between the pass and the export would slip through. It adds about the time of one repair
+of the shard to each move. Promotion does not wait for it while a voter is down, since two voters cannot outvote
+each other.

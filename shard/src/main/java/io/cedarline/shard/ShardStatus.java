@@ -1,6 +1,8 @@
 package io.cedarline.shard;
 
+import io.cedarline.common.id.ReplicaId;
 import io.cedarline.common.id.ShardId;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param cleanupPending whether this replica still has to drop a sibling's documents from its disk,
  *     or the shard still has to log {@code copy} events for a consumer that opted in
  * @param writeBlockReason why the leader refuses client writes, or null
+ * @param comparedLearners on a leader, the learners since whose copy the voters have been compared
  */
 public record ShardStatus(
     ShardId shardId,
@@ -28,7 +31,8 @@ public record ShardStatus(
     @Nullable Rollover rollover,
     @Nullable Repair repair,
     boolean cleanupPending,
-    @Nullable String writeBlockReason) {
+    @Nullable String writeBlockReason,
+    List<ReplicaId> comparedLearners) {
 
   /**
    * Progress of a rollover on this replica.

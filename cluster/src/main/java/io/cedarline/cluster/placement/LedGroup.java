@@ -7,13 +7,16 @@ import io.cedarline.raft.Membership;
 import io.cedarline.replication.ReplicaStatus;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 
 /**
  * A group as its leader reports it.
  *
  * @param movable whether its replicas may move for the sake of balance
+ * @param isCompared whether the voters have been compared since a learner was copied from one
  */
-record LedGroup(ReplicaStatus status, int targetVoterCount, boolean movable) {
+record LedGroup(
+    ReplicaStatus status, int targetVoterCount, boolean movable, Predicate<ReplicaId> isCompared) {
   ShardId getShardId() {
     return status.shardId();
   }

@@ -2,6 +2,7 @@ package io.cedarline.cluster.placement;
 
 import io.cedarline.common.id.ReplicaId;
 import io.cedarline.common.id.ShardId;
+import io.cedarline.shard.repair.Repairer;
 import java.util.Comparator;
 import java.util.Optional;
 import java.util.function.BiPredicate;
@@ -85,6 +86,12 @@ record MembershipPlanner(PlacementPlan plan, BiPredicate<ShardId, ReplicaId> los
   private void planPromotion(LedGroup group, ReplicaId learner) {
     if (!group.status().isCurrent(learner)
         || !plan.getNode(learner.node()).hasApplied(group.getShardId())) {
+      return;
+    }
+    boolean canOutvote =
+        group.getVoters().size() >= Repairer.MIN_COMPARABLE_VOTER_COUNT
+            && group.getVoters().stream().allMatch(voter -> plan.getNode(voter.node()).isLive());
+    if (canOutvote && !group.isCompared().test(learner)) {
       return;
     }
     long survivorCount =

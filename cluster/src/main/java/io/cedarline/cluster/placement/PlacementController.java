@@ -128,7 +128,14 @@ final class PlacementController implements ClusterController {
             .ifPresent(
                 leader ->
                     groups.put(
-                        route.shardId(), new LedGroup(leader.replica(), voterCount, movable)));
+                        route.shardId(),
+                        new LedGroup(
+                            leader.replica(),
+                            voterCount,
+                            movable,
+                            learner ->
+                                leader.shard() != null
+                                    && leader.shard().comparedLearners().contains(learner))));
       }
     }
     reports
@@ -140,7 +147,8 @@ final class PlacementController implements ClusterController {
                     new LedGroup(
                         leader.replica(),
                         computeMetadataVoterCount(state, leader.replica()),
-                        true)));
+                        true,
+                        _ -> true)));
     return groups;
   }
 

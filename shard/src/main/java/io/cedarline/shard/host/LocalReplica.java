@@ -234,7 +234,8 @@ final class LocalReplica implements ShardReplica, ShardStateMachine.Observer {
 
   @Override
   public ShardStatus getStatus() {
-    return StatusReports.create(context.getState(), machine.getViews(), writeBlockReason);
+    return StatusReports.create(
+        context.getState(), machine.getViews(), writeBlockReason, machine.getComparedLearners());
   }
 
   private <T> CompletableFuture<T> callAtReadIndex(Supplier<CompletableFuture<T>> action) {

@@ -1,5 +1,6 @@
 package io.cedarline.shard.host;
 
+import io.cedarline.common.id.ReplicaId;
 import io.cedarline.raft.LogEntry;
 import io.cedarline.replication.NotLeaderException;
 import io.cedarline.replication.ReplicatedGroup;
@@ -58,6 +59,7 @@ final class ShardStateMachine implements StateMachine {
   private final SliceInspector inspector;
   private volatile ShardState state;
   private volatile @Nullable Leadership leadership;
+  private volatile @Nullable Repairer repairer;
   private volatile @Nullable ShardUnavailableException closeCause;
 
   /** The store holds the effects of the log up to here, even after a crash. */
@@ -103,6 +105,11 @@ final class ShardStateMachine implements StateMachine {
 
   @Nullable Leadership getLeadership() {
     return leadership;
+  }
+
+  List<ReplicaId> getComparedLearners() {
+    Repairer current = repairer;
+    return current == null ? List.of() : current.getComparedLearners();
   }
 
   /** Returns why the replica takes no more requests, or null while it is open. */
@@ -200,7 +207,8 @@ final class ShardStateMachine implements StateMachine {
     started.scope().start(new Expirer(started, views));
     started.scope().start(new CopyLogger(started));
     started.scope().start(new RolloverValidator(started));
-    started.scope().start(new Repairer(started, services.transport()));
+    repairer = new Repairer(started, services.transport());
+    started.scope().start(repairer);
     observer.onRoleChange();
   }
 
@@ -214,6 +222,7 @@ final class ShardStateMachine implements StateMachine {
   private boolean stopLeading(RuntimeException cause) {
     Leadership ended = leadership;
     leadership = null;
+    repairer = null;
     if (ended != null) {
       ended.stop(cause);
     }

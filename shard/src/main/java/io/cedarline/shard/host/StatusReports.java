@@ -1,12 +1,14 @@
 package io.cedarline.shard.host;
 
 import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.id.ReplicaId;
 import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.shard.ShardStatus;
 import io.cedarline.shard.state.Generations;
 import io.cedarline.shard.state.RepairRound;
 import io.cedarline.shard.state.ShardState;
 import io.cedarline.shard.view.ReplicaViews;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Describes a replica's state to the rest of the cluster. */
@@ -19,7 +21,10 @@ final class StatusReports {
   private StatusReports() {}
 
   static ShardStatus create(
-      ShardState state, ReplicaViews views, @Nullable String writeBlockReason) {
+      ShardState state,
+      ReplicaViews views,
+      @Nullable String writeBlockReason,
+      List<ReplicaId> comparedLearners) {
     IndexDefinition active = state.generations().active();
     ReplicaViews.Summary summary = views.getSummary();
     return new ShardStatus(
@@ -34,7 +39,8 @@ final class StatusReports {
         describeRollover(state, summary),
         describeRepair(state),
         summary.cleanupPending() || !state.copyJobs().isEmpty(),
-        writeBlockReason);
+        writeBlockReason,
+        comparedLearners);
   }
 
   private static ShardStatus.@Nullable Rollover describeRollover(
