@@ -96,3 +96,36 @@ None of these changed an answer in any run.
   right, and the replica was behind.
 - SIGTERM under load logs a few `RejectedExecutionException` errors, still at 7bfbc29.
 - Repair logged a warning with a stack trace for an ordinary change of leader (seed 2).
+
+The three findings above are fixed.
+
+## On separate machines
+
+At 4d877ff, five nodes ran on five 4-core virtual machines, and `verify --url` with the queue on a sixth, for
+540 s at up to 20,000 bulk items a second. The faults came from outside, in this order:
+
+- power loss of one node, which dropped its unsynced writes and its restart marker;
+- a two-way partition, a one-way partition, and a frozen node, 10 s each;
+- 5% packet loss with jitter, reordering and duplication on all nodes;
+- power loss of all five;
+- clocks 20 minutes ahead on one node and behind on another;
+- a rolling restart;
+- two of the three metadata voters cut off for 25 s;
+- a disk limited to 100 operations a second, a one-way partition in the other direction, and another power loss;
+- a destroyed node, which returned with an empty disk over two minutes later.
+
+It passed, with 7,943,363 acknowledged writes. While the two voters were cut off nothing was acknowledged,
+because every bulk waited for the shards that had lost their own majority. That fault was therefore repeated by
+hand on a new index of 8 shards. Creating an index failed. The six shards that kept a majority saved all their
+580 of 800 documents, and the sink and a search each had exactly 580; the other two shards answered 503 or 504.
+
+## Repeats after later fixes
+
+Each run had its own 8-core virtual machine, with 3 or 5 nodes and all kinds of local fault.
+
+| Commit | Seeds | Runs | Acknowledged writes | Faults | Violations |
+|---|---|---|---|---|---|
+| 0a4ff42 | 101 | 1 | 4,835,947 | 23 | 0 |
+| 4d877ff | 200, 202, 203, 214 to 217 | 7 | 36,718,258 | 162 | 0 |
+| f518ca5 | 400 to 403, 409 to 417 | 13 | 69,934,971 | 278 | 0 |
+| f518ca5 | 500, with 1 million documents; only kills and pauses, of nodes and the queue | 1 | 4,183,093 | 25 | 0 |
