@@ -80,6 +80,10 @@ What the misses taught us:
 | 404ac46 | 1,501 to about 12,440 | 1 false alarm |
 | a1b993c | 10,001 to 42,000 | 8: 5 from the last three bugs above, 1 false alarm, 2 full-disk errors |
 | d27554c | 1 to 1,500 | 0 |
+| f518ca5 | 1 to 108,000 | 7: 3 from [a move that spread a wrong value](expiry-and-repair.md), and the 4 stalls below |
+| 71282f5 | 1 to 108,000 | The same 4 stalls; no safety invariant failed |
+
+When the bug "repair keeps an extra document" was planted again shortly before 71282f5, seeds 1 to 300 missed it. `RepairTest` and `HousekeepingIT` cover that case; the simulator needs a more direct check.
 
 ## Two stalls of the suspect rule
 

@@ -129,3 +129,4 @@ Each run had its own 8-core virtual machine, with 3 or 5 nodes and all kinds of 
 | 4d877ff | 200, 202, 203, 214 to 217 | 7 | 36,718,258 | 162 | 0 |
 | f518ca5 | 400 to 403, 409 to 417 | 13 | 69,934,971 | 278 | 0 |
 | f518ca5 | 500, with 1 million documents; only kills and pauses, of nodes and the queue | 1 | 4,183,093 | 25 | 0 |
+| 71282f5 | 600 to 603, 609 to 617, 636 | 14 | 57,222,256 | 241 | 0 |

@@ -50,3 +50,13 @@ led. So once a leader has failed, new writes wait for a probe to find one, and a
 One byte limit per node lets the writes that wait ten seconds for one dead shard take all of it. A fixed share per
 shard is too small for a one-shard index, or too large for 64. A shard may instead hold as much as remains free: half
 for one stuck shard, two thirds for two.
+
+## Failover with everything on one small machine
+
+`bench failover` with three nodes, the queue and the driver on one 8-core virtual machine, one run each. Feeds
+and searches were right in both. Neither meets the goal of 1 s, and the cause was not profiled.
+
+| Load | Slowest write, leader killed | Slowest write, leader frozen | Failed requests |
+|---|---|---|---|
+| 1 million listings, 1,500 edits and 300 searches a second | 7.6 s | 9.3 s | 391 |
+| 200,000 listings, 500 edits and 50 searches a second | 0.72 s | 3.0 s | 4 |
