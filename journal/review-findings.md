@@ -46,10 +46,6 @@ on the commit on which it failed.
 
 - A crash between the ingestion of a copy's files and the write of its state record leaves rows that no
   start deletes, until the same range is copied to that node again.
-- A field that `PUT _mapping` adds for existing content, such as a multi-field, is indexed for old documents
-  only on a replica that later rebuilds its search index. Replicas then answer differently until a rollover.
-- With an `index.idempotency.retention` far below a request's `timeout`, the coordinator's own retry can
-  outlive the outcome of a key that is not a UUIDv7, and apply twice.
 - Publishing a view releases the previous Lucene reader on the replication loop, which can delete files.
 - After `max_staleness` is lowered, a replica that is cut off keeps its longer lease, while a refresh waits
   only for the new bound.

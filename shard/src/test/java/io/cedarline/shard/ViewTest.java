@@ -14,8 +14,11 @@ import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.common.index.IndexSettings;
 import io.cedarline.replication.testing.TestNode;
 import io.cedarline.search.index.SearchIndexId;
+import io.cedarline.search.mapping.IndexSchema;
+import io.cedarline.search.mapping.TestSchemas;
 import io.cedarline.shard.command.ShardCommand;
 import io.cedarline.shard.host.ShardHost;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -87,6 +90,35 @@ class ViewTest {
     cluster.nodes.startAll();
     cluster.awaitSearchableIds(1, ids);
     assertThat(cluster.getSearchStore(node).list()).containsExactly(new SearchIndexId(ROOT, 1));
+  }
+
+  @Test
+  void rebuiltSearchIndexUsesTheMappingsInForceWhenEachDocumentWasWritten() throws IOException {
+    ShardCluster cluster = new ShardCluster();
+    cluster.write(index("old", "1", "{'title':'lamp'}"));
+    IndexDefinition current = cluster.getDefinition(1);
+    String mappings =
+        IndexSchema.of(current)
+            .mergeMappings(
+                TestSchemas.parseJson(
+                    "{'properties':{'title':{'type':'text','fields':{'raw':{'type':'keyword'}}}}}"));
+    cluster.execute(ROOT, new ShardCommand.UpdateDefinition(current.withMappings(mappings)));
+    cluster.write(index("new", "2", "{'title':'lamp'}"));
+    cluster.nodes.runFor(Duration.ofSeconds(60));
+
+    TestNode<ShardHost> rebuilt = cluster.getFollowerNode(ROOT);
+    rebuilt.kill();
+    cluster.getSearchStore(rebuilt).crash();
+    cluster.getSearchStore(rebuilt).delete(new SearchIndexId(ROOT, 1));
+    cluster.nodes.startAll();
+    cluster.awaitSearchableIds(1, List.of("new", "old"));
+
+    for (TestNode<ShardHost> node : cluster.nodes.getNodes()) {
+      try (ShardView view =
+          node.getFactory().acquireViews(INDEX_UUID, 1, HashRange.ALL).getFirst()) {
+        assertThat(view.getReader().getLuceneReader().getDocCount("title.raw")).isEqualTo(1);
+      }
+    }
   }
 
   @Test

@@ -105,6 +105,11 @@ public final class IndexSchema {
     return canonicalMappings.toString();
   }
 
+  /** Returns whether a source that {@code previous} accepted may now be indexed differently. */
+  public boolean changesIndexingOf(IndexSchema previous) {
+    return MappingChanges.affectExistingSources(previous.parseMappingsJson(), parseMappingsJson());
+  }
+
   private ObjectNode parseMappingsJson() {
     return Json.parseObject(
         definition.mappingsJson().getBytes(UTF_8), ErrorType.MAPPER_PARSING, "mappings");

@@ -16,9 +16,12 @@ import org.jspecify.annotations.Nullable;
  * @param highestGeneration the highest generation that ever began or was aborted
  */
 public record Generations(
-    @Nullable IndexDefinition active, @Nullable Pending pending, int highestGeneration) {
+    @Nullable IndexDefinition active,
+    @Nullable Pending pending,
+    int highestGeneration,
+    MappingHistory history) {
 
-  static final Generations EMPTY = new Generations(null, null, 0);
+  static final Generations EMPTY = new Generations(null, null, 0, MappingHistory.EMPTY);
 
   /**
    * A generation under construction.
@@ -42,12 +45,13 @@ public record Generations(
     return new Generations(
         input.readNullable(IndexDefinition::read),
         input.readNullable(Pending::read),
-        input.readVarInt());
+        input.readVarInt(),
+        MappingHistory.read(input));
   }
 
   void write(BinaryWriter output) {
     output.writeNullable(active, IndexDefinition::write).writeNullable(pending, Pending::write);
-    output.writeVarLong(highestGeneration);
+    history.write(output.writeVarLong(highestGeneration));
   }
 
   /** Returns the active settings, or the defaults before the first definition. */
@@ -82,10 +86,13 @@ public record Generations(
         && candidate.version() > current.version();
   }
 
-  Generations update(IndexDefinition definition) {
+  Generations update(IndexDefinition definition, long nextSequence) {
     if (active == null || supersedes(definition, active)) {
       return new Generations(
-          definition, pending, Math.max(highestGeneration, definition.generation()));
+          definition,
+          pending,
+          Math.max(highestGeneration, definition.generation()),
+          active == null ? history : history.recordChange(active, definition, nextSequence));
     }
     if (pending != null && supersedes(definition, pending.definition)) {
       return withPending(new Pending(definition, pending.nextHash, pending.failure));
@@ -96,7 +103,8 @@ public record Generations(
   Generations begin(IndexDefinition definition) {
     return definition.generation() <= highestGeneration
         ? this
-        : new Generations(active, new Pending(definition, 0, null), definition.generation());
+        : new Generations(
+            active, new Pending(definition, 0, null), definition.generation(), history);
   }
 
   Generations advanceValidation(int generation, long nextHash, @Nullable String failure) {
@@ -106,15 +114,20 @@ public record Generations(
   }
 
   Generations finish() {
-    return pending == null ? this : new Generations(pending.definition, null, highestGeneration);
+    return pending == null
+        ? this
+        : new Generations(pending.definition, null, highestGeneration, MappingHistory.EMPTY);
   }
 
   Generations abort(int generation) {
     return new Generations(
-        active, isPending(generation) ? null : pending, Math.max(highestGeneration, generation));
+        active,
+        isPending(generation) ? null : pending,
+        Math.max(highestGeneration, generation),
+        history);
   }
 
   private Generations withPending(Pending newPending) {
-    return new Generations(active, newPending, highestGeneration);
+    return new Generations(active, newPending, highestGeneration, history);
   }
 }

@@ -77,7 +77,7 @@ final class StateTransition {
   private void applyCommand(ShardCommand command) {
     switch (command) {
       case ShardCommand.UpdateDefinition update ->
-          generations = generations.update(update.definition());
+          generations = generations.update(update.definition(), nextSequence);
       case ShardCommand.SetConsumers set ->
           history = history.setConsumers(set.version(), set.consumers(), range, nextSequence);
       case ShardCommand.Acknowledge acknowledge ->

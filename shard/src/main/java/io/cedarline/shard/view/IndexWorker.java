@@ -6,6 +6,7 @@ import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.common.runtime.WorkerPool;
 import io.cedarline.replication.LogUnavailableException;
 import io.cedarline.search.index.SearchIndexId;
+import io.cedarline.shard.state.MappingHistory;
 import io.cedarline.shard.task.ReplicaContext;
 import io.cedarline.storage.document.StoreSnapshot;
 import java.time.Duration;
@@ -102,8 +103,12 @@ final class IndexWorker {
    */
   <T> CompletableFuture<T> compute(Function<Indexer, T> step) {
     CompletableFuture<T> result = new CompletableFuture<>();
+    MappingHistory history = context.getState().generations().history();
     runStep(
-        () -> step.apply(Objects.requireNonNull(indexer)),
+        () -> {
+          Objects.requireNonNull(indexer).setMappingHistory(history);
+          return step.apply(indexer);
+        },
         result::complete,
         result::completeExceptionally);
     return result;

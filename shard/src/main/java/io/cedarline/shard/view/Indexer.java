@@ -11,6 +11,7 @@ import io.cedarline.shard.Document;
 import io.cedarline.shard.command.ShardCommand;
 import io.cedarline.shard.log.ShardEntry;
 import io.cedarline.shard.state.Generations;
+import io.cedarline.shard.state.MappingHistory;
 import io.cedarline.shard.store.ScanPage;
 import io.cedarline.shard.store.StoreChange;
 import io.cedarline.shard.store.StoredValue;
@@ -38,6 +39,7 @@ final class Indexer implements AutoCloseable {
   private final ReplicatedGroup group;
   private final SearchIndex index;
   private IndexSchema schema;
+  private MappingHistory history = MappingHistory.EMPTY;
 
   /** The index reflects the log up to here, or will once the build is complete. */
   private long logIndex;
@@ -79,6 +81,11 @@ final class Indexer implements AutoCloseable {
     Indexer indexer = new Indexer(group, index, definition, snapshotLogIndex);
     indexer.buildSnapshot = snapshot;
     return indexer;
+  }
+
+  /** {@code history} must be from a state that has applied whatever is indexed next. */
+  void setMappingHistory(MappingHistory history) {
+    this.history = history;
   }
 
   Progress getProgress() {
@@ -155,7 +162,7 @@ final class Indexer implements AutoCloseable {
 
   private void upsert(TableKey key, Document document) {
     index.upsert(
-        schema,
+        history.selectSchema(document.sequence(), schema),
         key.getDocumentId(),
         key.key().hash(),
         document.sequence(),
