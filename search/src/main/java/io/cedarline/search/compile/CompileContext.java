@@ -4,6 +4,7 @@ import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.search.mapping.FieldType;
 import io.cedarline.search.mapping.IndexSchema;
+import io.cedarline.search.mapping.NestedPaths;
 import java.util.List;
 import org.apache.lucene.search.IndexSearcher;
 import org.jspecify.annotations.Nullable;
@@ -12,14 +13,42 @@ import org.jspecify.annotations.Nullable;
  * What a query is compiled against.
  *
  * @param nowMillis the value of {@code now} in date math, which the coordinator fixes once
+ * @param level the path of the nested objects that the query is about, or {@link NestedPaths#ROOT}
  */
 public record CompileContext(
-    IndexSchema schema, IndexSearcher searcher, long nowMillis, CompileBudget budget) {
+    IndexSchema schema,
+    IndexSearcher searcher,
+    long nowMillis,
+    CompileBudget budget,
+    String level) {
   /** A well-formed request that does not fit the index's mappings. */
   public static final ErrorType QUERY_SHARD = new ErrorType(400, "query_shard_exception");
 
   private static final List<String> METADATA_FIELDS =
       List.of("_id", "_index", "_routing", "_seq_no", "_version", "_field_names", "_ignored");
+
+  /** Creates the context of a request's root documents. */
+  public CompileContext(IndexSchema schema, IndexSearcher searcher, long nowMillis) {
+    this(schema, searcher, nowMillis, new CompileBudget(), NestedPaths.ROOT);
+  }
+
+  public CompileContext withLevel(String newLevel) {
+    return new CompileContext(schema, searcher, nowMillis, budget, newLevel);
+  }
+
+  /**
+   * Returns the context of the nested objects at {@code path}, which must lie inside this level.
+   */
+  public CompileContext enterNested(String path) {
+    if (!schema.getNestedPaths().isNested(path)) {
+      throw createError("[nested] failed to find nested object under path [" + path + "]");
+    }
+    if (!NestedPaths.isInside(path, level)) {
+      throw createError(
+          "[nested] path [%s] is not inside the enclosing path [%s]".formatted(path, level));
+    }
+    return withLevel(path);
+  }
 
   /** Returns the type of a field, or null if it is unmapped. A metadata field is an error. */
   public @Nullable FieldType findField(String name) {

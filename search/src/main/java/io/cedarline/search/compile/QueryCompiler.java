@@ -4,7 +4,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.search.mapping.FieldType;
 import io.cedarline.search.mapping.GeoPointFieldType;
 import io.cedarline.search.mapping.MetadataFields;
+import io.cedarline.search.mapping.NestedPaths;
 import io.cedarline.search.mapping.TextFieldType;
+import io.cedarline.search.nested.NestedLevelQuery;
 import io.cedarline.search.query.Fuzziness;
 import io.cedarline.search.query.MinimumShouldMatch;
 import io.cedarline.search.query.QueryNode;
@@ -33,6 +35,20 @@ public final class QueryCompiler {
     this.context = context;
   }
 
+  /** Compiles {@code node} so that it matches only documents of the context's nesting level. */
+  public Query compileRestricted(QueryNode node) {
+    Query query = compile(node);
+    NestedPaths paths = context.schema().getNestedPaths();
+    if (paths.isEmpty() || new QueryLevels(paths, context.level()).isConfined(node)) {
+      return query;
+    }
+    return new BooleanQuery.Builder()
+        .add(query, Occur.MUST)
+        .add(new NestedLevelQuery(context.level()), Occur.FILTER)
+        .build();
+  }
+
+  /** The result may also match documents of other nesting levels. */
   public Query compile(QueryNode node) {
     return switch (node) {
       case QueryNode.MatchAll _ -> MatchAllDocsQuery.INSTANCE;
@@ -47,6 +63,7 @@ public final class QueryCompiler {
           FunctionScoreQuery.boostByQuery(
               compile(boosting.positive()), compile(boosting.negative()), boosting.negativeBoost());
       case QueryNode.FunctionScore functionScore -> compileFunctionScore(functionScore);
+      case QueryNode.Nested nested -> NestedQueries.compile(context, nested);
       case QueryNode.Term term -> compileTerm(term);
       case QueryNode.Terms terms -> compileTerms(terms);
       case QueryNode.Range range -> compileOnField(range.field(), f -> compileRange(f, range));
@@ -102,6 +119,7 @@ public final class QueryCompiler {
       case QueryNode.MatchAll _, QueryNode.MatchNone _, QueryNode.ConstantScore _ -> true;
       case QueryNode.Terms _, QueryNode.Range _, QueryNode.Exists _, QueryNode.Prefix _ -> true;
       case QueryNode.Wildcard _, QueryNode.GeoDistance _, QueryNode.GeoBoundingBox _ -> true;
+      case QueryNode.Nested nested -> nested.scoreMode() == QueryNode.NestedScoreMode.NONE;
       case QueryNode.DisMax _, QueryNode.Boosting _, QueryNode.FunctionScore _ -> false;
       case QueryNode.Fuzzy _, QueryNode.MultiMatch _ -> false;
     };

@@ -6,7 +6,6 @@ import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.search.aggregation.AggregationCollector;
 import io.cedarline.search.aggregation.Aggregations;
-import io.cedarline.search.compile.CompileBudget;
 import io.cedarline.search.compile.CompileContext;
 import io.cedarline.search.compile.QueryCompiler;
 import io.cedarline.search.mapping.IndexSchema;
@@ -21,6 +20,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Supplier;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.MultiReader;
 import org.apache.lucene.index.QueryTimeout;
@@ -82,8 +82,7 @@ public final class LuceneExecutor {
       IndexSearcher searcher = new IndexSearcher(reader);
       searcher.setQueryCache(null);
       searcher.setTimeout(timeout);
-      CompileContext context =
-          new CompileContext(schema, searcher, request.nowMillis(), new CompileBudget());
+      CompileContext context = new CompileContext(schema, searcher, request.nowMillis());
       return new LuceneExecutor(request, targets, context).search();
     } catch (IndexSearcher.TooManyClauses _) {
       throw QueryLimits.createTooManyClausesError();
@@ -101,7 +100,8 @@ public final class LuceneExecutor {
   private QueryResult search() throws IOException {
     Query query = compileMainQuery();
     QueryNode postFilter = request.postFilter();
-    Query hitQuery = postFilter == null ? query : addFilter(query, compile(postFilter));
+    Query hitQuery =
+        postFilter == null ? query : addFilter(query, compile(() -> compiler.compile(postFilter)));
     LuceneSort sort = new LuceneSort(context, allHitsTie ? List.of() : request.sort());
     FieldDoc after =
         request.searchAfter().isEmpty() ? null : sort.createPositionAfter(request.searchAfter());
@@ -133,7 +133,7 @@ public final class LuceneExecutor {
   }
 
   private Query compileMainQuery() {
-    Query query = compile(request.query());
+    Query query = compile(() -> compiler.compileRestricted(request.query()));
     if (request.minScore() != null) {
       query = QueryCompiler.applyMinScore(query, request.minScore());
     }
@@ -142,9 +142,9 @@ public final class LuceneExecutor {
   }
 
   /** Rewrites at once, because several passes use the query and expanding fuzzy terms is slow. */
-  private Query compile(QueryNode node) {
+  private Query compile(Supplier<Query> compilation) {
     try {
-      return searcher.rewrite(compiler.compile(node));
+      return searcher.rewrite(compilation.get());
     } catch (CedarlineException | IllegalArgumentException e) {
       if (e instanceof CedarlineException error
           && !error.getType().equals(ErrorType.ILLEGAL_ARGUMENT)) {
@@ -163,7 +163,8 @@ public final class LuceneExecutor {
 
   private Aggregated aggregate(Aggregations aggregations, Query query) throws IOException {
     AggregationCollector collector =
-        aggregations.createCollector(context.schema(), json -> compile(QueryParser.parse(json)));
+        aggregations.createCollector(
+            context.schema(), json -> compile(() -> compiler.compile(QueryParser.parse(json))));
     TotalHitCountCollector counter = new TotalHitCountCollector();
     // A searcher without an executor has one slice, so it asks for one collector.
     return searcher.search(

@@ -6,13 +6,13 @@ import java.util.Map;
 
 /**
  * What each Lucene commit records in its user data, under the commit's checksum: {@code format}
- * (1), {@code log_index} (decimal) and {@code user_data} (Base64). The format also covers the
+ * (2), {@code log_index} (decimal) and {@code user_data} (Base64). The format also covers the
  * layout of the fields.
  */
 record CommitData(long logIndex, byte[] userData) {
   static final CommitData NONE = new CommitData(0, new byte[0]);
 
-  private static final String FORMAT_VERSION = "1";
+  private static final String FORMAT_VERSION = "2";
 
   static CommitData parse(Map<String, String> entries) {
     String logIndex = entries.get("log_index");

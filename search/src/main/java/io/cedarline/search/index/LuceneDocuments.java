@@ -28,29 +28,34 @@ final class LuceneDocuments {
 
   private LuceneDocuments() {}
 
-  static List<IndexableField> create(IndexSchema schema, IndexedDocument document, byte[] source) {
-    List<IndexableField> fields = new ArrayList<>(createSourceFields(schema, source));
+  /** Returns the documents of the source's nested objects, and then its root. */
+  static List<List<IndexableField>> create(
+      IndexSchema schema, IndexedDocument document, byte[] source) {
+    List<List<IndexableField>> block = createSourceFields(schema, source);
     BytesRef id = encodeId(document.id());
-    fields.add(new StringField(MetadataFields.ID, id, Field.Store.NO));
-    fields.add(new BinaryDocValuesField(MetadataFields.ID, id));
-    fields.add(new LongPoint(MetadataFields.ROUTING_HASH, document.routingHash()));
-    fields.add(new NumericDocValuesField(MetadataFields.ROUTING_HASH, document.routingHash()));
-    fields.add(new NumericDocValuesField(MetadataFields.SEQ_NO, document.seqNo()));
-    fields.add(new NumericDocValuesField(MetadataFields.VERSION, document.version()));
-    fields.add(new NumericDocValuesField(MetadataFields.CHECKSUM, document.checksum()));
-    return fields;
+    for (List<IndexableField> fields : block) {
+      fields.add(new StringField(MetadataFields.ID, id, Field.Store.NO));
+      fields.add(new BinaryDocValuesField(MetadataFields.ID, id));
+      fields.add(new LongPoint(MetadataFields.ROUTING_HASH, document.routingHash()));
+      fields.add(new NumericDocValuesField(MetadataFields.ROUTING_HASH, document.routingHash()));
+    }
+    List<IndexableField> root = block.getLast();
+    root.add(new NumericDocValuesField(MetadataFields.SEQ_NO, document.seqNo()));
+    root.add(new NumericDocValuesField(MetadataFields.VERSION, document.version()));
+    root.add(new NumericDocValuesField(MetadataFields.CHECKSUM, document.checksum()));
+    return block;
   }
 
   /**
    * A committed source that does not parse is indexed by id only, so that replicas keep running.
    */
-  private static List<IndexableField> createSourceFields(IndexSchema schema, byte[] source) {
+  private static List<List<IndexableField>> createSourceFields(IndexSchema schema, byte[] source) {
     try {
-      return schema.createLuceneFields(
+      return schema.createLuceneDocuments(
           Json.parseObject(source, ErrorType.MAPPER_PARSING, "source"));
     } catch (CedarlineException e) {
       LOGGER.warn("A source of {} bytes is not searchable: {}", source.length, e.getType().name());
-      return List.of();
+      return List.of(new ArrayList<>());
     }
   }
 

@@ -1,6 +1,7 @@
 package io.cedarline.search.index;
 
 import io.cedarline.search.mapping.IndexSchema;
+import io.cedarline.search.mapping.MetadataFields;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.locks.Lock;
@@ -59,6 +60,7 @@ final class LuceneSearchIndex implements SearchIndex {
 
   private static IndexWriterConfig createConfig(LuceneOptions options, MergeLimiter mergeLimiter) {
     IndexWriterConfig config = new IndexWriterConfig();
+    config.setParentField(MetadataFields.BLOCK_END);
     config.setRAMBufferSizeMB(options.ramBufferMegabytes());
     config.setMergeScheduler(mergeLimiter.createScheduler());
     config.setMergePolicy(new TieredMergePolicy().setForceMergeDeletesPctAllowed(0));
@@ -83,7 +85,7 @@ final class LuceneSearchIndex implements SearchIndex {
     LuceneCalls.run(
         id,
         () ->
-            writer.updateDocument(
+            writer.updateDocuments(
                 LuceneDocuments.createIdTerm(documentId),
                 LuceneDocuments.create(schema, document, source)));
   }

@@ -1,6 +1,7 @@
 package io.cedarline.search.index;
 
 import io.cedarline.common.id.ShardId;
+import io.cedarline.search.mapping.MetadataFields;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -115,7 +116,10 @@ public final class LuceneSearchIndexStore implements SearchIndexStore {
         ancestor,
         () -> {
           Path staging = stageCommit(id, getPath(ancestor));
-          IndexWriterConfig config = new IndexWriterConfig().setMergePolicy(NoMergePolicy.INSTANCE);
+          IndexWriterConfig config =
+              new IndexWriterConfig()
+                  .setMergePolicy(NoMergePolicy.INSTANCE)
+                  .setParentField(MetadataFields.BLOCK_END);
           try (Directory directory = FSDirectory.open(staging);
               IndexWriter writer = new IndexWriter(directory, config.setCommitOnClose(false))) {
             writer.deleteDocuments(LuceneDocuments.createOutsideRangeQueries(descendant.range()));

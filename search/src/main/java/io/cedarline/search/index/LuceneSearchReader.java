@@ -2,6 +2,8 @@ package io.cedarline.search.index;
 
 import io.cedarline.common.id.HashRange;
 import io.cedarline.search.mapping.MetadataFields;
+import io.cedarline.search.mapping.NestedPaths;
+import io.cedarline.search.nested.NestedDocuments;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,7 +40,7 @@ record LuceneSearchReader(SearchIndexId id, IndexReader reader) implements Searc
 
   @Override
   public int getDocumentCount() {
-    return reader.numDocs();
+    return LuceneCalls.call(id, () -> NestedDocuments.countRoots(reader));
   }
 
   @Override
@@ -97,6 +99,10 @@ record LuceneSearchReader(SearchIndexId id, IndexReader reader) implements Searc
       LeafReader leaf, DocIdSetIterator matches, Predicate<IndexedDocument> visitor)
       throws IOException {
     Bits liveDocuments = leaf.getLiveDocs();
+    Bits roots =
+        NestedDocuments.isPresentIn(leaf)
+            ? NestedDocuments.getDocuments(leaf, NestedPaths.ROOT)
+            : null;
     BinaryDocValues ids = DocValues.getBinary(leaf, MetadataFields.ID);
     NumericDocValues hashes = DocValues.getNumeric(leaf, MetadataFields.ROUTING_HASH);
     NumericDocValues seqNos = DocValues.getNumeric(leaf, MetadataFields.SEQ_NO);
@@ -105,7 +111,8 @@ record LuceneSearchReader(SearchIndexId id, IndexReader reader) implements Searc
     for (int doc = matches.nextDoc();
         doc != DocIdSetIterator.NO_MORE_DOCS;
         doc = matches.nextDoc()) {
-      if (liveDocuments != null && !liveDocuments.get(doc)) {
+      if ((liveDocuments != null && !liveDocuments.get(doc))
+          || (roots != null && !roots.get(doc))) {
         continue;
       }
       if (!(ids.advanceExact(doc)

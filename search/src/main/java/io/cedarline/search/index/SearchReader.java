@@ -16,6 +16,7 @@ public interface SearchReader {
   /** Returns the Lucene reader, valid while the caller holds a reference. */
   IndexReader getLuceneReader();
 
+  /** Returns the number of sources; nested objects do not count. */
   int getDocumentCount();
 
   /** Returns whether a document outside {@code range}, deleted or not, still takes space. */

@@ -13,8 +13,22 @@ final class DocumentFields {
   private final List<IndexableField> fields = new ArrayList<>(32);
   private final Map<String, AnalyzedField> textFields = new HashMap<>();
 
-  private final TermBudget textBudget = new TermBudget();
-  private final TermBudget normalizedBudget = new TermBudget();
+  private final TermBudget textBudget;
+  private final TermBudget normalizedBudget;
+
+  DocumentFields() {
+    this(new TermBudget(), new TermBudget());
+  }
+
+  private DocumentFields(TermBudget textBudget, TermBudget normalizedBudget) {
+    this.textBudget = textBudget;
+    this.normalizedBudget = normalizedBudget;
+  }
+
+  /** Returns another document of the same source, which shares its budgets. */
+  DocumentFields createSibling() {
+    return new DocumentFields(textBudget, normalizedBudget);
+  }
 
   /** Returns the budget of keywords with a normalizer, which long text cannot use up. */
   TermBudget getNormalizedBudget() {

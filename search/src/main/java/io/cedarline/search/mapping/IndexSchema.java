@@ -97,10 +97,13 @@ public final class IndexSchema {
     Optional<String> expiryField = settings.getExpiryField();
     if (expiryField.isPresent()
         && !(parsed.fields().get(expiryField.get()) instanceof DateFieldType type
-            && type.isIndexed())) {
+            && type.isIndexed()
+            && parsed.nestedPaths().findLevel(type.getName()).equals(NestedPaths.ROOT))) {
       throw new CedarlineException(
           ErrorType.ILLEGAL_ARGUMENT,
-          "[index.expiry.field] [" + expiryField.get() + "] must be mapped as an indexed date");
+          "[index.expiry.field] ["
+              + expiryField.get()
+              + "] must be mapped as an indexed date outside nested objects");
     }
     return canonicalMappings.toString();
   }
@@ -139,6 +142,10 @@ public final class IndexSchema {
   /** Returns a leaf field or multi-field. Objects and metadata fields have no field type. */
   public @Nullable FieldType findField(String path) {
     return mappings.fields().get(path);
+  }
+
+  public NestedPaths getNestedPaths() {
+    return mappings.nestedPaths();
   }
 
   /** Returns the fields that match {@code pattern}, where {@code *} is any text, in path order. */
@@ -190,13 +197,14 @@ public final class IndexSchema {
   }
 
   /**
-   * Returns Lucene fields that an index writer cannot refuse. Unmapped and malformed values are
-   * skipped: the source may have been validated against older mappings.
+   * Returns the fields of each nested object and then of the root, in modifiable lists that an
+   * index writer cannot refuse. Unmapped and malformed values are skipped: the source may have been
+   * validated against older mappings.
    */
-  public List<IndexableField> createLuceneFields(ObjectNode source) {
-    DocumentFields fields = new DocumentFields();
-    walkLeniently(source, (type, value) -> type.indexValue(value, fields));
-    return fields.getFields();
+  public List<List<IndexableField>> createLuceneDocuments(ObjectNode source) {
+    DocumentBlock block = new DocumentBlock();
+    SourceWalker.walk(mappings.root(), source, block);
+    return block.finish();
   }
 
   /** Returns the lowest value that {@code source} indexes in a date field, in epoch millis. */

@@ -24,6 +24,7 @@ final class MappingNormalizer {
   private static final String FIELDS = "fields";
   private static final String TYPE = "type";
   private static final String OBJECT = "object";
+  private static final String NESTED = "nested";
 
   private static final Set<String> UPDATABLE_PARAMETERS =
       Set.of(
@@ -86,7 +87,7 @@ final class MappingNormalizer {
   JsonNode mergeField(String path, JsonNode definition) {
     requireObject(definition, "the mapping of field [" + path + "]");
     List<String> names = FieldPaths.split(path);
-    boolean isObject = getType(definition).equals(OBJECT);
+    boolean isObject = isObjectType(getType(definition));
     if (names.size() + (isObject ? 1 : 0) > settings.getDepthLimit()) {
       throw createError(
           "Limit of mapping depth [%d] has been exceeded by field [%s]"
@@ -100,6 +101,10 @@ final class MappingNormalizer {
     boolean exists = parent.path(PROPERTIES).has(names.getLast());
     ObjectNode target =
         getOrAddChild(parent, PROPERTIES, names.getLast(), path, getType(definition));
+    if (definition.has(TYPE) && !getType(definition).equals(getType(target))) {
+      throw createError(
+          "mapper [%s] cannot be changed from type [nested] to [object]".formatted(path));
+    }
     if (isObject) {
       mergeObject(path + ".", target, definition, exists);
     } else {
@@ -111,7 +116,9 @@ final class MappingNormalizer {
   private ObjectNode getOrAddChild(
       ObjectNode parent, String section, String name, String path, String type) {
     if (parent.path(section).get(name) instanceof ObjectNode existing) {
-      if (!getType(existing).equals(type)) {
+      // A definition without a type, or a dotted name, adds properties to a nested object too.
+      if (!getType(existing).equals(type)
+          && !(type.equals(OBJECT) && getType(existing).equals(NESTED))) {
         throw createError(
             "mapper [%s] cannot be changed from type [%s] to [%s]"
                 .formatted(path, getType(existing), type));
@@ -135,11 +142,13 @@ final class MappingNormalizer {
           value.forEachEntry((name, definition) -> mergeField(prefix + name, definition));
         }
         case "dynamic" -> target.put("dynamic", value.asText());
-        case "enabled" -> {
-          if (exists && !value.asText().equals(target.path("enabled").asText("true"))) {
-            throw createError("parameter [" + prefix + "enabled] cannot be changed");
+        case "enabled", "include_in_parent", "include_in_root" -> {
+          String key = entry.getKey();
+          String currentValue = target.path(key).asText(Boolean.toString(key.equals("enabled")));
+          if (exists && !value.asText().equals(currentValue)) {
+            throw createError("parameter [" + prefix + key + "] cannot be changed");
           }
-          target.set("enabled", value);
+          target.set(key, value);
         }
         default -> target.set(entry.getKey(), value.deepCopy());
       }
@@ -221,13 +230,19 @@ final class MappingNormalizer {
 
   private static void sortChildren(ObjectNode definition) {
     if (definition.get(PROPERTIES) instanceof ObjectNode children
-        && getType(definition).equals(OBJECT)) {
-      definition.remove(TYPE);
+        && isObjectType(getType(definition))) {
+      if (getType(definition).equals(OBJECT)) {
+        definition.remove(TYPE);
+      }
       Map<String, JsonNode> sorted = new TreeMap<>();
       children.forEachEntry(sorted::put);
       children.removeAll().setAll(sorted);
       children.forEach(child -> sortChildren((ObjectNode) child));
     }
+  }
+
+  private static boolean isObjectType(String type) {
+    return type.equals(OBJECT) || type.equals(NESTED);
   }
 
   private static String getType(JsonNode definition) {

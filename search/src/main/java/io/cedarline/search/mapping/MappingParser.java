@@ -29,9 +29,17 @@ final class MappingParser {
   MappingNode parseNode(String path, JsonNode definition) {
     JsonOptions parameters = createParameters(path, definition);
     MappingNode node =
-        parameters.getString("type", "object").equals("object")
-            ? parseObject(path + ".", parameters)
-            : parseField(path, parameters);
+        switch (parameters.getString("type", "object")) {
+          case "object" -> parseObject(path + ".", null, parameters);
+          case "nested" ->
+              parseObject(
+                  path + ".",
+                  new MappingNode.Nesting(
+                      parameters.getBoolean("include_in_parent", false),
+                      parameters.getBoolean("include_in_root", false)),
+                  parameters);
+          default -> parseField(path, parameters);
+        };
     parameters.rejectUnreadKeys();
     return node;
   }
@@ -40,7 +48,8 @@ final class MappingParser {
     return new JsonOptions("field " + path, definition, ErrorType.MAPPER_PARSING);
   }
 
-  ObjectMapping parseObject(String prefix, JsonOptions parameters) {
+  ObjectMapping parseObject(
+      String prefix, MappingNode.@Nullable Nesting nesting, JsonOptions parameters) {
     Map<String, MappingNode> children = new LinkedHashMap<>();
     for (Map.Entry<String, JsonNode> property : parameters.getEntries("properties")) {
       children.put(property.getKey(), parseNode(prefix + property.getKey(), property.getValue()));
@@ -49,7 +58,8 @@ final class MappingParser {
         parameters.find("dynamic") == null
             ? null
             : parameters.getChoice("dynamic", "true", DYNAMIC_MODES);
-    return new ObjectMapping(prefix, parameters.getBoolean("enabled", true), dynamicMode, children);
+    return new ObjectMapping(
+        prefix, parameters.getBoolean("enabled", true), dynamicMode, nesting, children);
   }
 
   private FieldMapping parseField(String path, JsonOptions parameters) {

@@ -19,6 +19,15 @@ public final class MetadataFields {
   /** The checksum of the source, as numeric doc values. */
   public static final String CHECKSUM = "_checksum";
 
+  /**
+   * The path of a nested object, as an indexed term. Its document has the id and routing hash of
+   * its root, so that both are deleted together, and none of the other fields above.
+   */
+  public static final String NESTED_PATH = "_nested_path";
+
+  /** Lucene adds it to each root, so that sorting an index keeps a block of documents together. */
+  public static final String BLOCK_END = "_block_end";
+
   /** One term for each field of the document that has neither doc values nor norms. */
   static final String FIELD_NAMES = "_field_names";
 
@@ -34,7 +43,8 @@ public final class MetadataFields {
           "_source",
           "_routing",
           "_ignored",
-          "_nested_path");
+          NESTED_PATH,
+          BLOCK_END);
 
   private MetadataFields() {}
 

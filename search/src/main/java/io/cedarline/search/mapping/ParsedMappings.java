@@ -14,12 +14,15 @@ import java.util.TreeMap;
  * @param fields the leaf fields and multi-fields by path
  */
 record ParsedMappings(
-    ObjectMapping root, DynamicRules dynamicRules, NavigableMap<String, FieldType> fields) {
+    ObjectMapping root,
+    DynamicRules dynamicRules,
+    NavigableMap<String, FieldType> fields,
+    NestedPaths nestedPaths) {
 
   static ParsedMappings parse(JsonNode canonicalMappings, MappingParser parser) {
     JsonOptions parameters =
         new JsonOptions("mappings", canonicalMappings, ErrorType.MAPPER_PARSING);
-    ObjectMapping root = parser.parseObject("", parameters);
+    ObjectMapping root = parser.parseObject("", null, parameters);
     DynamicRules dynamicRules = new DynamicRules(parameters);
     // The contents of _meta are the user's; they are only stored.
     var _ = parameters.getEntries("_meta");
@@ -31,7 +34,7 @@ record ParsedMappings(
     parameters.rejectUnreadKeys();
     NavigableMap<String, FieldType> fields = new TreeMap<>();
     addFields(root, fields);
-    return new ParsedMappings(root, dynamicRules, fields);
+    return new ParsedMappings(root, dynamicRules, fields, new NestedPaths(root));
   }
 
   private static void addFields(MappingNode node, NavigableMap<String, FieldType> fields) {

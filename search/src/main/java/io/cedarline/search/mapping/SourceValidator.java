@@ -35,6 +35,7 @@ final class SourceValidator implements SourceWalker.Visitor {
   private @Nullable MappingNormalizer extendedMappings;
   private long cost;
   private long characterCount;
+  private int nestedObjectCount;
 
   SourceValidator(
       DynamicRules rules, MappingParser parser, Supplier<MappingNormalizer> normalizerFactory) {
@@ -55,6 +56,17 @@ final class SourceValidator implements SourceWalker.Visitor {
           "failed to parse field [%s] of type [%s]: %s"
               .formatted(type.getName(), type.getTypeName(), e.getReason()));
     }
+  }
+
+  @Override
+  public void visitNestedObject(ObjectMapping object, Runnable walkProperties) {
+    if (++nestedObjectCount > NestedPaths.MAX_OBJECT_COUNT) {
+      throw new CedarlineException(
+          ErrorType.MAPPER_PARSING,
+          "the document has more than %d nested objects".formatted(NestedPaths.MAX_OBJECT_COUNT));
+    }
+    addCost(1);
+    walkProperties.run();
   }
 
   private void addCost(int addedCost) {

@@ -24,6 +24,11 @@ final class SourceWalker {
       return null;
     }
 
+    /** Reports one value of a nested object; {@code walkProperties} visits what is inside it. */
+    default void visitNestedObject(ObjectMapping object, Runnable walkProperties) {
+      walkProperties.run();
+    }
+
     /** Reports an object where the mapping has a leaf field, or the reverse. */
     default void visitStructureMismatch(String reason) {}
   }
@@ -51,14 +56,19 @@ final class SourceWalker {
     }
     if (value.isArray()) {
       value.forEach(element -> walkObject(object, element, inheritedMode));
-    } else if (value.isObject()) {
-      for (Map.Entry<String, JsonNode> property : value.properties()) {
-        walkProperty(object, property.getKey(), property.getValue(), inheritedMode);
-      }
-    } else {
-      String path = object.prefix().substring(0, object.prefix().length() - 1);
+    } else if (!value.isObject()) {
       visitor.visitStructureMismatch(
-          "field [" + path + "] is mapped as an object, but has a concrete value");
+          "field [" + object.getPath() + "] is mapped as an object, but has a concrete value");
+    } else if (object.nesting() == null || copying) {
+      walkProperties(object, value, inheritedMode);
+    } else {
+      visitor.visitNestedObject(object, () -> walkProperties(object, value, inheritedMode));
+    }
+  }
+
+  private void walkProperties(ObjectMapping object, JsonNode value, DynamicMode inheritedMode) {
+    for (Map.Entry<String, JsonNode> property : value.properties()) {
+      walkProperty(object, property.getKey(), property.getValue(), inheritedMode);
     }
   }
 
@@ -70,7 +80,11 @@ final class SourceWalker {
       String name = key.substring(0, dot);
       switch (findChild(parent, name, IMPLIED_OBJECT, mode)) {
         case ObjectMapping child -> {
-          if (child.enabled()) {
+          if (child.nesting() != null && !copying) {
+            visitor.visitStructureMismatch(
+                "the dotted name [%.256s] cannot reach into the nested object [%s]"
+                    .formatted(key, child.getPath()));
+          } else if (child.enabled()) {
             walkProperty(child, key.substring(dot + 1), value, mode);
           }
         }

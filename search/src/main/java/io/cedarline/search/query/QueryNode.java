@@ -39,6 +39,28 @@ public sealed interface QueryNode {
       @Nullable Float minScore)
       implements QueryNode {}
 
+  /**
+   * Matches a document if one of its objects at {@code path} matches {@code query}.
+   *
+   * @param innerHits the options of {@code inner_hits}, which the request's parser reads
+   */
+  record Nested(
+      String path,
+      QueryNode query,
+      NestedScoreMode scoreMode,
+      boolean ignoreUnmapped,
+      @Nullable JsonNode innerHits)
+      implements QueryNode {}
+
+  /** How the scores of the matching objects combine into that of their document. */
+  enum NestedScoreMode {
+    AVG,
+    MAX,
+    MIN,
+    SUM,
+    NONE
+  }
+
   record Term(String field, JsonNode value, boolean caseInsensitive) implements QueryNode {}
 
   /** The {@code terms} query, and the {@code ids} query on the field {@code _id}. */

@@ -46,6 +46,7 @@ public final class QueryParser {
       case "dis_max" -> parseOptions(type, body, this::parseDisMax);
       case "constant_score" -> parseOptions(type, body, this::parseConstantScore);
       case "boosting" -> parseOptions(type, body, this::parseBoosting);
+      case "nested" -> parseOptions(type, body, this::parseNested);
       case "function_score" ->
           parseOptions(type, body, options -> FunctionScoreParser.parse(options, this::parseQuery));
       case "term" -> parseField(type, body, "value", TermLevelParser::parseTerm);
@@ -119,6 +120,15 @@ public final class QueryParser {
 
   private QueryNode parseConstantScore(JsonOptions options) {
     return new QueryNode.ConstantScore(parseQuery(options.require("filter")));
+  }
+
+  private QueryNode parseNested(JsonOptions options) {
+    return new QueryNode.Nested(
+        options.requireString("path"),
+        parseQuery(options.require("query")),
+        options.getEnum("score_mode", QueryNode.NestedScoreMode.AVG),
+        options.getBoolean("ignore_unmapped", false),
+        null);
   }
 
   private QueryNode parseBoosting(JsonOptions options) {

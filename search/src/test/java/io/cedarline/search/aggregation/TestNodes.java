@@ -31,7 +31,7 @@ final class TestNodes {
     config.setMaxBufferedDocs(2 + sources.size() / 3);
     try (IndexWriter writer = new IndexWriter(new ByteBuffersDirectory(), config)) {
       for (ObjectNode source : sources) {
-        writer.addDocument(schema.createLuceneFields(source));
+        writer.addDocuments(schema.createLuceneDocuments(source));
       }
       nodes.add(new Node(schema, DirectoryReader.open(writer)));
       return this;

@@ -55,7 +55,7 @@ final class InMemorySearchReader implements SearchReader {
     config.setUseCompoundFile(false);
     try (IndexWriter writer = new IndexWriter(new ByteBuffersDirectory(), config)) {
       for (Entry entry : entries) {
-        writer.addDocument(
+        writer.addDocuments(
             LuceneDocuments.create(entry.schema(), entry.document(), entry.source()));
       }
       return DirectoryReader.open(writer);

@@ -61,7 +61,7 @@ class IndexingTest {
     for (JsonNode value : values) {
       ObjectNode source = parseJson("{}").set("a", value);
       assertThat(schema.validate(source)).isEmpty();
-      writer.addDocument(schema.createLuceneFields(source));
+      writer.addDocuments(schema.createLuceneDocuments(source));
     }
     return schema.findField("a");
   }
@@ -140,7 +140,7 @@ class IndexingTest {
     ObjectNode source = (ObjectNode) parseValue("{'a': ['" + text + "', 'x']}");
 
     assertThat(schema.validate(source)).isEmpty();
-    writer.addDocument(schema.createLuceneFields(source));
+    writer.addDocuments(schema.createLuceneDocuments(source));
 
     assertThat(countMatches(new PhraseQuery("a", "x"))).isOne();
     assertThat(countMatches(new PhraseQuery("a.text", "x"))).isOne();
@@ -199,7 +199,7 @@ class IndexingTest {
         assertThat(e.getType().status()).isEqualTo(400);
       }
       // A rebuild also indexes sources that the current mappings would refuse.
-      writer.addDocument(schema.createLuceneFields(source));
+      writer.addDocuments(schema.createLuceneDocuments(source));
     }
 
     writer.forceMerge(1);
