@@ -11,29 +11,30 @@ import java.util.Locale;
  * Keeps web pages of other origins away from the server, which a browser on the same machine can
  * reach even when the server listens on loopback only.
  *
+ * @param scheme {@code http} or {@code https}, as in the server's own origin
  * @param checksHost whether to refuse DNS names other than {@code localhost}; with DNS rebinding, a
  *     page's own origin resolves to loopback, and only {@code Host} shows it
  */
-record BrowserGuard(boolean checksHost) {
-  private static final ErrorType FORBIDDEN = new ErrorType(403, "security_exception");
+record BrowserGuard(String scheme, boolean checksHost) {
 
   void check(HttpHeaders headers) {
     String host = headers.get(HttpHeaderNames.HOST);
     if (checksHost && host != null && !isAddressOrLocalhost(host)) {
       throw new CedarlineException(
-          FORBIDDEN,
+          ErrorType.FORBIDDEN,
           "header [Host] is [" + host + "]; a loopback server expects localhost or an IP address");
     }
     String origin = headers.get(HttpHeaderNames.ORIGIN);
-    if (origin != null && !origin.equalsIgnoreCase("http://" + host)) {
-      throw new CedarlineException(FORBIDDEN, "requests from origin [" + origin + "] are refused");
+    if (origin != null && !origin.equalsIgnoreCase(scheme + "://" + host)) {
+      throw new CedarlineException(
+          ErrorType.FORBIDDEN, "requests from origin [" + origin + "] are refused");
     }
     // Image and script loads carry no Origin header.
     String site = headers.get("sec-fetch-site");
     if (site != null && !site.equals("same-origin") && !site.equals("none")) {
       if (!"document".equals(headers.get("sec-fetch-dest"))) {
         throw new CedarlineException(
-            FORBIDDEN, "requests with header [Sec-Fetch-Site: " + site + "] are refused");
+            ErrorType.FORBIDDEN, "requests with header [Sec-Fetch-Site: " + site + "] are refused");
       }
     }
   }

@@ -47,6 +47,9 @@ public final class ErrorResponses {
 
   public static RestResponse createResponse(Throwable failure) {
     CedarlineException error = toClientError(failure);
-    return RestResponse.ofJson(error.getType().status(), renderBody(error));
+    RestResponse response = RestResponse.ofJson(error.getType().status(), renderBody(error));
+    return error.getType().equals(ErrorType.UNAUTHENTICATED)
+        ? response.withHeader("www-authenticate", "Basic realm=\"cedarline\", charset=\"UTF-8\"")
+        : response;
   }
 }

@@ -2,6 +2,8 @@ package io.cedarline.http;
 
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.security.Principal;
+import io.cedarline.common.security.Role;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -9,6 +11,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -18,10 +21,13 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,12 +41,20 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private static final Logger logger = LoggerFactory.getLogger(HttpConnection.class);
   private static final ErrorType REQUEST_TIMEOUT = new ErrorType(408, "request_timeout_exception");
 
+  /** The client of a public route. */
+  private static final Principal GUEST = new Principal("guest", List.of(Role.MONITOR), List.of());
+
   /** The estimated heap of a decoded request head. */
   private static final int MESSAGE_BYTES = 512;
 
   /** What all connections of a server share. */
   record Services(
-      Router router, BrowserGuard guard, ByteBudget budget, int maxBodyBytes, Executor workers) {}
+      Router router,
+      BrowserGuard guard,
+      @Nullable Authenticator authenticator,
+      ByteBudget budget,
+      int maxBodyBytes,
+      Executor workers) {}
 
   /** A request whose body is still arriving. */
   private record Upload(
@@ -56,6 +70,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private long backlogBytes;
   private @Nullable Upload upload;
+  private boolean authenticated;
   private boolean busy;
   private boolean draining;
   private boolean inputClosed;
@@ -151,7 +166,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         String reason = "invalid HTTP request: " + message.decoderResult().cause().getMessage();
         abort(new CedarlineException(ErrorType.ILLEGAL_ARGUMENT, reason));
       } else if (message instanceof HttpRequest request) {
-        startRequest(request);
+        authenticateRequest(request);
       } else if (message instanceof HttpContent content) {
         receiveContent(content);
       }
@@ -160,28 +175,82 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  private void startRequest(HttpRequest request) {
-    ResponseFormat format = ResponseFormat.PLAIN;
-    boolean expectsContinue = HttpUtil.is100ContinueExpected(request);
+  /** Authentication precedes routing and the body, so an unknown client can reserve no memory. */
+  private void authenticateRequest(HttpRequest request) {
     try {
       services.guard().check(request.headers());
+    } catch (CedarlineException e) {
+      refuseRequest(request, ErrorResponses.createResponse(e));
+      return;
+    }
+    Authenticator authenticator = services.authenticator();
+    if (authenticator == null) {
+      startRequest(request, Principal.ANONYMOUS);
+      return;
+    }
+    String header = request.headers().get(HttpHeaderNames.AUTHORIZATION);
+    if (header == null && services.router().isPublic(request)) {
+      startRequest(request, GUEST);
+      return;
+    }
+    busy = true;
+    authenticator
+        .authenticate(header, ((InetSocketAddress) channel.remoteAddress()).getAddress())
+        .whenCompleteAsync(
+            (principal, failure) -> finishAuthentication(request, principal, failure),
+            this::runOnChannelThread);
+  }
+
+  private void finishAuthentication(
+      HttpRequest request, Principal principal, @Nullable Throwable failure) {
+    if (!channel.isActive()) {
+      return;
+    }
+    busy = false;
+    if (failure == null) {
+      authenticated = true;
+      startRequest(request, principal);
+    } else {
+      refuseRequest(request, ErrorResponses.createResponse(failure));
+    }
+    drainBacklog();
+  }
+
+  /** Keeps clients without credentials from holding the server's connections. */
+  void closeIfUnauthenticated() {
+    if (!authenticated) {
+      channel.close();
+    }
+  }
+
+  void recordSentBytes(long byteCount) {
+    writer.recordSentBytes(byteCount);
+  }
+
+  private void refuseRequest(HttpRequest request, RestResponse response) {
+    discarding = true;
+    if (HttpUtil.is100ContinueExpected(request)) {
+      // The client may or may not send the body now, so the next request cannot be located.
+      HttpUtil.setKeepAlive(request, false);
+    }
+    sendResponse(request, response);
+  }
+
+  private void startRequest(HttpRequest request, Principal principal) {
+    ResponseFormat format = ResponseFormat.PLAIN;
+    try {
       RequestTarget target = RequestTarget.parse(request.uri());
       format = ResponseFormat.parse(target.parameters(), request.headers());
-      RequestHead head = RequestHead.of(request, target, services.router());
+      RequestHead head = RequestHead.of(request, target, services.router(), principal);
       long length = HttpUtil.getContentLength(request, -1L);
       RequestMemory memory = new RequestMemory(services.budget());
       upload =
           new Upload(head, format, new BodyBuffer(memory, services.maxBodyBytes(), length), memory);
     } catch (CedarlineException e) {
-      discarding = true;
-      if (expectsContinue) {
-        // The client may or may not send the body now, so the next request cannot be located.
-        HttpUtil.setKeepAlive(request, false);
-      }
-      sendResponse(request, format.apply(format.createErrorResponse(e)));
+      refuseRequest(request, format.apply(format.createErrorResponse(e)));
       return;
     }
-    if (expectsContinue) {
+    if (HttpUtil.is100ContinueExpected(request)) {
       channel.writeAndFlush(
           new DefaultFullHttpResponse(
               HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE, Unpooled.EMPTY_BUFFER));
@@ -323,7 +392,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    if (!(cause instanceof IOException)) {
+    // A TLS error is the client's, and its message can quote what the client sent.
+    if (!(cause instanceof IOException) && !(cause.getCause() instanceof SSLException)) {
       logger.warn("closing the connection from {}", channel.remoteAddress(), cause);
     }
     channel.close();

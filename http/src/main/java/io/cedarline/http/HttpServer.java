@@ -18,8 +18,10 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /** Serves the routes of a {@link Router} over HTTP/1.1. Thread-safe. */
 public final class HttpServer implements AutoCloseable {
@@ -35,9 +37,16 @@ public final class HttpServer implements AutoCloseable {
   private final HttpConnection.Services services;
   private final AtomicInteger connectionCount = new AtomicInteger();
   private final InetSocketAddress address;
+  private final @Nullable TlsAcceptor tls;
 
-  /** Starts listening. */
+  /** Starts listening. With security, it accepts only the API keys in {@code config}. */
   public HttpServer(HttpServerConfig config, Router router) throws IOException {
+    this(config, router, CredentialVerifier.EMPTY);
+  }
+
+  /** Starts listening. With security, it also accepts the credentials of {@code verifier}. */
+  public HttpServer(HttpServerConfig config, Router router, CredentialVerifier verifier)
+      throws IOException {
     this.config = config;
     ioThreads =
         new MultiThreadIoEventLoopGroup(
@@ -47,11 +56,14 @@ public final class HttpServer implements AutoCloseable {
     workers =
         Executors.newFixedThreadPool(
             config.threadCount(), new DefaultThreadFactory("http-worker", true));
+    ServerSecurity security = config.security();
+    tls = security == null ? null : new TlsAcceptor(security.tls(), workers);
     ByteBudget budget = new ByteBudget(config.maxInFlightBytes());
     services =
         new HttpConnection.Services(
             router,
-            new BrowserGuard(config.address().getAddress().isLoopbackAddress()),
+            createBrowserGuard(config),
+            security == null ? null : new Authenticator(security.principalsByKeyDigest(), verifier),
             budget,
             (int)
                 Math.min(
@@ -81,6 +93,13 @@ public final class HttpServer implements AutoCloseable {
     address = (InetSocketAddress) binding.channel().localAddress();
   }
 
+  /** With TLS, a rebound DNS name matches no certificate, and the page has no credentials. */
+  private static BrowserGuard createBrowserGuard(HttpServerConfig config) {
+    return config.security() == null
+        ? new BrowserGuard("http", config.address().getAddress().isLoopbackAddress())
+        : new BrowserGuard("https", false);
+  }
+
   private void acceptConnection(Channel channel) {
     channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
     if (connectionCount.incrementAndGet() > config.maxConnectionCount()) {
@@ -93,13 +112,22 @@ public final class HttpServer implements AutoCloseable {
             .setMaxHeaderSize(MAX_LINE_BYTES)
             .setMaxChunkSize(MAX_CHUNK_BYTES);
     long stallMillis = config.stallTimeout().toMillis();
+    HttpConnection connection = new HttpConnection(services, channel);
     channel
         .pipeline()
         .addLast(
             new IdleStateHandler(0, 0, stallMillis, TimeUnit.MILLISECONDS),
             new HttpRequestDecoder(decoderConfig),
             new HttpResponseEncoder(),
-            new HttpConnection(services, channel));
+            connection);
+    if (tls != null) {
+      tls.addHandlers(channel.pipeline(), connection::recordSentBytes);
+      Future<?> timer =
+          channel
+              .eventLoop()
+              .schedule(connection::closeIfUnauthenticated, stallMillis, TimeUnit.MILLISECONDS);
+      channel.closeFuture().addListener(_ -> timer.cancel(false));
+    }
   }
 
   public InetSocketAddress getAddress() {

@@ -2,6 +2,7 @@ package io.cedarline.http;
 
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.security.Principal;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
@@ -11,7 +12,12 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A request line and headers that have a route and passed its checks. */
-record RequestHead(HttpRequest message, RequestTarget target, Router.Match match, boolean gzipped) {
+record RequestHead(
+    HttpRequest message,
+    RequestTarget target,
+    Router.Match match,
+    boolean gzipped,
+    Principal principal) {
   private static final ErrorType NOT_ACCEPTABLE = new ErrorType(406, "media_type_header_exception");
   private static final ErrorType UNSUPPORTED_ENCODING =
       new ErrorType(415, "unsupported_content_encoding_exception");
@@ -24,8 +30,10 @@ record RequestHead(HttpRequest message, RequestTarget target, Router.Match match
           "application/vnd.opensearch+json",
           "application/vnd.opensearch+x-ndjson");
 
-  static RequestHead of(HttpRequest message, RequestTarget target, Router router) {
+  static RequestHead of(
+      HttpRequest message, RequestTarget target, Router router, Principal principal) {
     Router.Match match = router.findMatch(message.method().name(), target);
+    principal.checkRole(match.route().role());
     List<String> unknownNames =
         target.parameters().values().keySet().stream()
             .filter(name -> !match.route().parameters().contains(name))
@@ -36,7 +44,7 @@ record RequestHead(HttpRequest message, RequestTarget target, Router.Match match
           "request [%s] contains unrecognized parameter%s: %s"
               .formatted(target.path(), unknownNames.size() == 1 ? "" : "s", unknownNames));
     }
-    return new RequestHead(message, target, match, isGzipped(message));
+    return new RequestHead(message, target, match, isGzipped(message), principal);
   }
 
   private static boolean isGzipped(HttpRequest message) {

@@ -63,8 +63,7 @@ final class ResponseWriter {
 
           @Override
           public void operationProgressed(ChannelProgressiveFuture future, long sent, long total) {
-            progressed = true;
-            progressListener.accept(sent - reportedBytes);
+            recordSentBytes(sent - reportedBytes);
             reportedBytes = sent;
           }
 
@@ -83,6 +82,11 @@ final class ResponseWriter {
     if (heldBytes > 0 && budget.isOverdrawn(byteCount)) {
       channel.close();
     }
+  }
+
+  void recordSentBytes(long byteCount) {
+    progressed = true;
+    progressListener.accept(byteCount);
   }
 
   /** Returns the size of the response that the socket has not taken completely, or 0. */

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.json.Json;
+import io.cedarline.common.security.Principal;
 import io.cedarline.common.text.Utf8;
 import java.util.List;
 import java.util.Objects;
@@ -37,6 +38,11 @@ public final class RestRequest {
 
   public @Nullable String findPathParameter(String name) {
     return head.match().pathParameters().get(name);
+  }
+
+  /** Returns the client, which has the role that the route requires. */
+  public Principal getPrincipal() {
+    return head.principal();
   }
 
   public QueryParameters getParameters() {

@@ -1,5 +1,6 @@
 package io.cedarline.http;
 
+import io.cedarline.common.security.Role;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -11,32 +12,45 @@ import java.util.Set;
  *
  * {@snippet :
  * router.add(
- *     Route.of(GET, POST)
+ *     Route.of(Role.READ, GET, POST)
  *         .at("/_count", "/{index}/_count")
  *         .withParameters("q")
  *         .withBody()
  *         .handledBy(this::countDocuments));
  * }
+ *
+ * @param role what a client needs for this route; there is no default
  */
 public record Route(
+    Role role,
+    boolean isPublic,
     List<Method> methods,
     List<String> paths,
     Set<String> parameters,
     boolean acceptsBody,
     RestHandler handler) {
 
-  public static Builder of(Method... methods) {
-    return new Builder(List.of(methods));
+  public static Builder of(Role role, Method... methods) {
+    return new Builder(role, false, List.of(methods));
+  }
+
+  /** Starts a GET route that needs no credentials. It must serve only static content. */
+  public static Builder ofPublicContent() {
+    return new Builder(Role.MONITOR, true, List.of(Method.GET));
   }
 
   /** Collects the parts of a route. */
   public static final class Builder {
+    private final Role role;
+    private final boolean isPublic;
     private final List<Method> methods;
     private final List<String> paths = new ArrayList<>();
     private final Set<String> parameters = new HashSet<>(ResponseFormat.PARAMETERS);
     private boolean acceptsBody;
 
-    private Builder(List<Method> methods) {
+    private Builder(Role role, boolean isPublic, List<Method> methods) {
+      this.isPublic = isPublic;
+      this.role = role;
       this.methods = methods;
     }
 
@@ -63,7 +77,14 @@ public record Route(
     }
 
     public Route handledBy(RestHandler handler) {
-      return new Route(methods, List.copyOf(paths), Set.copyOf(parameters), acceptsBody, handler);
+      return new Route(
+          role,
+          isPublic,
+          methods,
+          List.copyOf(paths),
+          Set.copyOf(parameters),
+          acceptsBody,
+          handler);
     }
   }
 }

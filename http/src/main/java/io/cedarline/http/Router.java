@@ -2,6 +2,8 @@ package io.cedarline.http;
 
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -51,6 +53,21 @@ public final class Router {
           throw new IllegalArgumentException("duplicate route [" + method + " " + path + "]");
         }
       }
+    }
+  }
+
+  /** Returns whether {@code request} has no body, and a route that needs no credentials. */
+  boolean isPublic(HttpRequest request) {
+    if (HttpUtil.getContentLength(request, 0L) != 0
+        || HttpUtil.isTransferEncodingChunked(request)) {
+      return false;
+    }
+    try {
+      return findMatch(request.method().name(), RequestTarget.parse(request.uri()))
+          .route()
+          .isPublic();
+    } catch (CedarlineException _) {
+      return false;
     }
   }
 

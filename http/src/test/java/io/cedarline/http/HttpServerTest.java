@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cedarline.common.security.Role;
 import io.cedarline.http.RawClient.Reply;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -41,21 +42,21 @@ class HttpServerTest {
   @BeforeEach
   void addRoutes() throws IOException {
     addRoute(
-        Route.of(GET).at("/{index}/_doc/{id}").withParameters("q"),
+        Route.of(Role.READ, GET).at("/{index}/_doc/{id}").withParameters("q"),
         request ->
             RestResponse.ofText(
                     200,
                     request.getPathParameter("id") + request.getParameters().getString("q", ""))
                 .toFuture());
     addRoute(
-        Route.of(POST).at("/_echo").withBody(),
+        Route.of(Role.READ, POST).at("/_echo").withBody(),
         request -> RestResponse.ofJsonBytes(200, request.getBody()).toFuture());
-    addRoute(Route.of(POST).at("/_delayed").withBody(), _ -> delayedResponse);
+    addRoute(Route.of(Role.READ, POST).at("/_delayed").withBody(), _ -> delayedResponse);
     addRoute(
-        Route.of(GET).at("/_large"),
+        Route.of(Role.READ, GET).at("/_large"),
         _ -> RestResponse.ofJson(200, Map.of("a", "x".repeat(16 << 20))).toFuture());
     addRoute(
-        Route.of(GET, POST).at("/_bug"),
+        Route.of(Role.READ, GET, POST).at("/_bug"),
         _ -> {
           throw new IllegalStateException("bug");
         });
@@ -75,7 +76,8 @@ class HttpServerTest {
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     server =
         new HttpServer(
-            new HttpServerConfig(address, false, 2, MAX_BODY_BYTES, 2 << 20, 16, stallTimeout),
+            new HttpServerConfig(
+                address, null, false, 2, MAX_BODY_BYTES, 2 << 20, 16, stallTimeout),
             router);
     client = new RawClient(server.getAddress());
   }
@@ -157,7 +159,7 @@ class HttpServerTest {
 
   @Test
   void refusesANonLoopbackAddressUnlessInsecure() {
-    assertThatThrownBy(() -> HttpServerConfig.of(new InetSocketAddress(0), false, 1))
+    assertThatThrownBy(() -> HttpServerConfig.of(new InetSocketAddress(0), null, false, 1))
         .hasMessageContaining("--insecure");
   }
 

@@ -1,6 +1,7 @@
 package io.cedarline.queue;
 
 import io.cedarline.common.json.RawJsonWriter;
+import io.cedarline.common.security.Role;
 import io.cedarline.common.sink.AppendRequest;
 import io.cedarline.common.sink.AppendRequestJson;
 import io.cedarline.common.sink.AppendResponseJson;
@@ -35,15 +36,16 @@ final class QueueRoutes {
   }
 
   void register(Router router) {
-    router.add(Route.of(Method.GET).at("/").handledBy(_ -> describeQueue()));
-    router.add(Route.of(Method.GET).at("/topics/{topic}").handledBy(this::describeTopic));
+    router.add(Route.of(Role.MONITOR, Method.GET).at("/").handledBy(_ -> describeQueue()));
     router.add(
-        Route.of(Method.POST)
+        Route.of(Role.MONITOR, Method.GET).at("/topics/{topic}").handledBy(this::describeTopic));
+    router.add(
+        Route.of(Role.WRITE, Method.POST)
             .at("/topics/{topic}/append")
             .withBody()
             .handledBy(this::appendBatches));
     router.add(
-        Route.of(Method.GET)
+        Route.of(Role.READ, Method.GET)
             .at("/topics/{topic}/events")
             .withParameters("offset", "limit", "wait")
             .handledBy(this::readEvents));

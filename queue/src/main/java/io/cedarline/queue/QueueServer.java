@@ -43,6 +43,7 @@ public final class QueueServer implements AutoCloseable {
   private static HttpServerConfig applyProtocolLimits(HttpServerConfig config) {
     return new HttpServerConfig(
         config.address(),
+        config.security(),
         config.insecure(),
         config.threadCount(),
         SinkProtocol.MAX_REQUEST_BYTES,

@@ -12,7 +12,7 @@ public final class QueueProcessMain {
 
   static QueueServer startQueue(Path directory) throws IOException {
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    return new QueueServer(directory, HttpServerConfig.of(address, false, 2));
+    return new QueueServer(directory, HttpServerConfig.of(address, null, false, 2));
   }
 
   public static void main(String[] arguments) throws IOException {

@@ -32,7 +32,7 @@ public final class QueueCommand implements Callable<Integer> {
     int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors(), 1, 4);
     HttpServerConfig config =
         HttpServerConfig.of(
-            new HostAndPort(listen.host, port).resolve(), listen.insecure, threadCount);
+            new HostAndPort(listen.host, port).resolve(), null, listen.insecure, threadCount);
     QueueServer server = new QueueServer(dataDirectory, config);
     Foreground.closeOnExit(server);
     LoggerFactory.getLogger(QueueCommand.class)

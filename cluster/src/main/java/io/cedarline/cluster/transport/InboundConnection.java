@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,6 +62,11 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
       hello = Hello.read(input);
     } catch (CorruptDataException e) {
       refuse(String.valueOf(e.getMessage()));
+      return;
+    }
+    String mismatch = config.findPeerMismatch(channel, hello.sender());
+    if (mismatch != null) {
+      refuse(mismatch);
       return;
     }
     if (!hello.clusterName().equals(config.clusterName())
@@ -149,7 +155,8 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    if (!(cause instanceof IOException)) {
+    // The connecting side reports a TLS error, once rather than at each attempt.
+    if (!(cause instanceof IOException) && !(cause.getCause() instanceof SSLException)) {
       logger.warn("closing the connection from {}: {}", channel.remoteAddress(), cause.toString());
     }
     channel.close();

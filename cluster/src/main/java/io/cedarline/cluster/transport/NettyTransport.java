@@ -98,6 +98,9 @@ public final class NettyTransport implements Transport, AutoCloseable {
             new FlushConsolidationHandler(MAX_WRITES_PER_FLUSH, true),
             new FrameDecoder(),
             new InboundConnection(config, handlers, this::getThreads, channel));
+    if (config.tls() != null) {
+      config.tls().secureInbound(channel);
+    }
   }
 
   @Override

@@ -27,6 +27,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -196,6 +197,9 @@ final class OutboundConnection {
                     @Override
                     protected void initChannel(Channel newChannel) {
                       newChannel.pipeline().addLast(new FrameDecoder(), Session.this);
+                      if (config.tls() != null) {
+                        config.tls().secureOutbound(newChannel);
+                      }
                     }
                   })
               .connect(resolvedAddress);
@@ -258,12 +262,12 @@ final class OutboundConnection {
       if (!equals(session)) {
         return;
       }
+      if (!accepted && frame.kind() != Frame.Kind.ACCEPT && frame.kind() != Frame.Kind.REFUSE) {
+        throw new CorruptDataException(
+            "frame of kind " + frame.kind() + " before the handshake ended");
+      }
       switch (frame.kind()) {
-        case ACCEPT -> {
-          accepted = true;
-          lastFailure = "";
-          writeUnwritten();
-        }
+        case ACCEPT -> handleAcceptance(context.channel());
         case REFUSE -> handleRefusal("refused: " + frame.body().readString());
         case RESPONSE -> {
           OutboundCall<?> call = calls.remove(frame.requestId());
@@ -282,6 +286,17 @@ final class OutboundConnection {
         case HELLO, MESSAGE, REQUEST ->
             throw new CorruptDataException("unexpected frame of kind " + frame.kind());
       }
+    }
+
+    private void handleAcceptance(Channel acceptedChannel) {
+      String mismatch = config.findPeerMismatch(acceptedChannel, hello.target());
+      if (mismatch != null) {
+        handleRefusal("failed: " + mismatch);
+        return;
+      }
+      accepted = true;
+      lastFailure = "";
+      writeUnwritten();
     }
 
     private void handleRefusal(String reason) {
@@ -312,7 +327,11 @@ final class OutboundConnection {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-      fail(cause.toString());
+      if (cause.getCause() instanceof SSLException tlsError && equals(session)) {
+        handleRefusal("failed in TLS: " + tlsError.getMessage());
+      } else {
+        fail(cause.toString());
+      }
     }
   }
 }

@@ -62,7 +62,8 @@ class NettyTransportTest {
 
   private NettyTransport createTransport(String cluster, NodeId node, Duration keepAliveInterval) {
     transports.add(
-        new NettyTransport(new TransportConfig(cluster, node, 1, 8 << 20, keepAliveInterval)));
+        new NettyTransport(
+            new TransportConfig(cluster, node, null, 1, 8 << 20, keepAliveInterval)));
     return transports.getLast();
   }
 

@@ -10,6 +10,8 @@ public record ErrorType(int status, String name) {
   public static final ErrorType MAPPER_PARSING = new ErrorType(400, "mapper_parsing_exception");
   public static final ErrorType VALIDATION =
       new ErrorType(400, "action_request_validation_exception");
+  public static final ErrorType UNAUTHENTICATED = new ErrorType(401, "security_exception");
+  public static final ErrorType FORBIDDEN = new ErrorType(403, "security_exception");
   public static final ErrorType INDEX_NOT_FOUND = new ErrorType(404, "index_not_found_exception");
   public static final ErrorType RESOURCE_NOT_FOUND =
       new ErrorType(404, "resource_not_found_exception");

@@ -8,6 +8,7 @@ import io.cedarline.cluster.document.DocumentCoordinator;
 import io.cedarline.cluster.document.RefreshPolicy;
 import io.cedarline.cluster.document.WriteItem;
 import io.cedarline.cluster.document.WriteResult;
+import io.cedarline.common.security.Role;
 import io.cedarline.http.RestRequest;
 import io.cedarline.http.RestResponse;
 import io.cedarline.http.Route;
@@ -31,7 +32,7 @@ public final class BulkRoutes {
 
   public void register(Router router) {
     router.add(
-        Route.of(POST, PUT)
+        Route.of(Role.WRITE, POST, PUT)
             .at("/_bulk", "/{index}/_bulk")
             .withParameters(DocumentParameters.WRITE)
             .withParameters(DocumentParameters.SOURCE)

@@ -10,6 +10,7 @@ import io.cedarline.cluster.document.GetResult;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.index.Limits;
+import io.cedarline.common.security.Role;
 import io.cedarline.http.Method;
 import io.cedarline.http.RestRequest;
 import io.cedarline.http.RestResponse;
@@ -44,7 +45,7 @@ public final class GetRoutes {
 
   /** A linearizable read satisfies every value of {@code realtime} and {@code preference}. */
   private static Route.Builder startRoute(Method... methods) {
-    return Route.of(methods)
+    return Route.of(Role.READ, methods)
         .withParameters("timeout", "realtime", "preference")
         .withParameters(DocumentParameters.SOURCE);
   }

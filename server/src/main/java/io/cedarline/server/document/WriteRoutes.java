@@ -9,6 +9,7 @@ import io.cedarline.cluster.document.DocumentCoordinator;
 import io.cedarline.cluster.document.RefreshPolicy;
 import io.cedarline.cluster.document.WriteResult;
 import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.security.Role;
 import io.cedarline.http.Method;
 import io.cedarline.http.QueryParameters;
 import io.cedarline.http.RestRequest;
@@ -61,7 +62,7 @@ public final class WriteRoutes {
   }
 
   private static Route.Builder startRoute(Method... methods) {
-    return Route.of(methods)
+    return Route.of(Role.WRITE, methods)
         .withParameters(DocumentParameters.WRITE)
         .withParameters("if_seq_no", "if_primary_term");
   }

@@ -9,6 +9,7 @@ import io.cedarline.cluster.feed.ConsumerSpec;
 import io.cedarline.cluster.feed.FeedService;
 import io.cedarline.common.index.Limits;
 import io.cedarline.common.json.RawJsonWriter;
+import io.cedarline.common.security.Role;
 import io.cedarline.feed.SinkConfig;
 import io.cedarline.feed.pull.PullResult;
 import io.cedarline.http.Method;
@@ -31,19 +32,28 @@ public final class FeedRoutes {
   }
 
   public void register(Router router) {
-    router.add(Route.of(GET).at("/_feed").handledBy(this::listConsumers));
-    router.add(Route.of(GET).at(CONSUMER_PATH).handledBy(this::getConsumer));
-    router.add(Route.of(POST).at(CONSUMER_PATH + "/_read").withBody().handledBy(this::readEvents));
+    router.add(Route.of(Role.MONITOR, GET).at("/_feed").handledBy(this::listConsumers));
+    router.add(Route.of(Role.MONITOR, GET).at(CONSUMER_PATH).handledBy(this::getConsumer));
+    router.add(
+        Route.of(Role.FEED, POST)
+            .at(CONSUMER_PATH + "/_read")
+            .withBody()
+            .handledBy(this::readEvents));
     router.add(declareUpdate(PUT, "").withBody().handledBy(this::createConsumer));
     router.add(declareUpdate(PUT, "/_sink").withBody().handledBy(this::setSink));
     router.add(declareUpdate(DELETE, "").handledBy(this::deleteConsumer));
     router.add(declareUpdate(POST, "/_pause").handledBy(request -> setPaused(request, true)));
     router.add(declareUpdate(POST, "/_resume").handledBy(request -> setPaused(request, false)));
-    router.add(declareUpdate(POST, "/_commit").withBody().handledBy(this::commitCursor));
+    router.add(
+        Route.of(Role.FEED, POST)
+            .at(CONSUMER_PATH + "/_commit")
+            .withParameters("timeout")
+            .withBody()
+            .handledBy(this::commitCursor));
   }
 
   private static Route.Builder declareUpdate(Method method, String pathSuffix) {
-    return Route.of(method).at(CONSUMER_PATH + pathSuffix).withParameters("timeout");
+    return Route.of(Role.ADMIN, method).at(CONSUMER_PATH + pathSuffix).withParameters("timeout");
   }
 
   private CompletableFuture<RestResponse> listConsumers(RestRequest request) {
@@ -61,7 +71,8 @@ public final class FeedRoutes {
   }
 
   private CompletableFuture<RestResponse> readEvents(RestRequest request) {
-    return feed.readEvents(getName(request), FeedRequestParser.parseRead(request.parseJsonBody()))
+    return feed.readEvents(
+            getPermittedName(request), FeedRequestParser.parseRead(request.parseJsonBody()))
         .thenApplyAsync(result -> renderPage(request, result), request.getExecutor());
   }
 
@@ -93,7 +104,8 @@ public final class FeedRoutes {
 
   private CompletableFuture<RestResponse> commitCursor(RestRequest request) {
     String cursor = FeedRequestParser.parseCommit(request.parseJsonBody());
-    return renderAcknowledgement(feed.commitCursor(getName(request), cursor, getTimeout(request)));
+    return renderAcknowledgement(
+        feed.commitCursor(getPermittedName(request), cursor, getTimeout(request)));
   }
 
   private static CompletableFuture<RestResponse> renderAcknowledgement(
@@ -103,6 +115,12 @@ public final class FeedRoutes {
 
   private static String getName(RestRequest request) {
     return request.getPathParameter("consumer");
+  }
+
+  private static String getPermittedName(RestRequest request) {
+    String name = getName(request);
+    request.getPrincipal().checkConsumer(name);
+    return name;
   }
 
   private static Duration getTimeout(RestRequest request) {

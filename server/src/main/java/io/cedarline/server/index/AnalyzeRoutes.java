@@ -8,6 +8,7 @@ import io.cedarline.cluster.search.SearchService;
 import io.cedarline.cluster.state.IndexMetadata;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.security.Role;
 import io.cedarline.http.RestRequest;
 import io.cedarline.http.RestResponse;
 import io.cedarline.http.Route;
@@ -30,7 +31,7 @@ public final class AnalyzeRoutes {
 
   public void register(Router router) {
     router.add(
-        Route.of(GET, POST)
+        Route.of(Role.READ, GET, POST)
             .at("/_analyze", "/{index}/_analyze")
             .withBody()
             .handledBy(this::handleAnalyze));

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.cluster.index.IndexAdministration;
 import io.cedarline.cluster.metadata.MetadataClient;
 import io.cedarline.common.json.Json;
+import io.cedarline.common.security.Role;
 import io.cedarline.http.Method;
 import io.cedarline.http.RestRequest;
 import io.cedarline.http.RestResponse;
@@ -51,7 +52,7 @@ public final class IndexChangeRoutes {
   }
 
   private static Route.Builder startRoute(Method... methods) {
-    return Route.of(methods).withParameters(TIMEOUT_PARAMETERS);
+    return Route.of(Role.ADMIN, methods).withParameters(TIMEOUT_PARAMETERS);
   }
 
   /** Returns the shortest of the {@link #TIMEOUT_PARAMETERS} that the request has. */

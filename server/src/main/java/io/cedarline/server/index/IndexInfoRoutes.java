@@ -12,6 +12,7 @@ import io.cedarline.cluster.state.ClusterState;
 import io.cedarline.cluster.state.IndexMetadata;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.json.Json;
+import io.cedarline.common.security.Role;
 import io.cedarline.common.text.Wildcards;
 import io.cedarline.http.RestRequest;
 import io.cedarline.http.RestResponse;
@@ -33,23 +34,23 @@ public final class IndexInfoRoutes {
 
   public void register(Router router) {
     router.add(
-        Route.of(HEAD)
+        Route.of(Role.MONITOR, HEAD)
             .at("/{index}")
             .withParameters(IndexSelection.METADATA_READ_PARAMETERS)
             .handledBy(this::checkExistence));
     router.add(
-        Route.of(GET)
+        Route.of(Role.READ, GET)
             .at("/{index}")
             .withParameters(IndexSelection.METADATA_READ_PARAMETERS)
             .withParameters("flat_settings")
             .handledBy(this::getIndices));
     router.add(
-        Route.of(GET)
+        Route.of(Role.READ, GET)
             .at("/_mapping", "/{index}/_mapping")
             .withParameters(IndexSelection.METADATA_READ_PARAMETERS)
             .handledBy(request -> describeEach(request, (_, index) -> renderMappings(index))));
     router.add(
-        Route.of(GET)
+        Route.of(Role.READ, GET)
             .at(
                 "/_settings",
                 "/_settings/{name}",

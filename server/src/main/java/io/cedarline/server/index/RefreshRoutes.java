@@ -10,6 +10,7 @@ import io.cedarline.cluster.state.IndexMetadata;
 import io.cedarline.common.index.IndexSettings;
 import io.cedarline.common.json.Json;
 import io.cedarline.common.runtime.Futures;
+import io.cedarline.common.security.Role;
 import io.cedarline.http.RestRequest;
 import io.cedarline.http.RestResponse;
 import io.cedarline.http.Route;
@@ -30,13 +31,13 @@ public final class RefreshRoutes {
 
   public void register(Router router) {
     router.add(
-        Route.of(POST, GET)
+        Route.of(Role.WRITE, POST, GET)
             .at("/_refresh", "/{index}/_refresh")
             .withParameters(IndexSelection.PARAMETERS)
             .withParameters("timeout")
             .handledBy(this::refreshIndices));
     router.add(
-        Route.of(POST, GET)
+        Route.of(Role.WRITE, POST, GET)
             .at("/_flush", "/{index}/_flush")
             .withParameters(IndexSelection.PARAMETERS)
             .withParameters("timeout", "force", "wait_if_ongoing")

@@ -6,6 +6,7 @@ import io.cedarline.cluster.metadata.MetadataClient;
 import io.cedarline.cluster.state.Alias;
 import io.cedarline.cluster.state.ClusterState;
 import io.cedarline.cluster.state.IndexNames;
+import io.cedarline.common.security.Role;
 import io.cedarline.http.RestRequest;
 import io.cedarline.http.RestResponse;
 import io.cedarline.http.Route;
@@ -31,7 +32,7 @@ public record CatAliasRoutes(MetadataClient metadata) {
 
   public void register(Router router) {
     router.add(
-        Route.of(GET)
+        Route.of(Role.MONITOR, GET)
             .at("/_cat/aliases", "/_cat/aliases/{name}")
             .withParameters(CatTable.PARAMETERS)
             .handledBy(this::listAliases));

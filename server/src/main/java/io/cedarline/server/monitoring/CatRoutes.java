@@ -8,6 +8,7 @@ import io.cedarline.cluster.health.ShardHealth;
 import io.cedarline.cluster.state.IndexMetadata;
 import io.cedarline.cluster.state.NodeMetadata;
 import io.cedarline.cluster.transport.HostAndPort;
+import io.cedarline.common.security.Role;
 import io.cedarline.http.QueryParameters;
 import io.cedarline.http.RestHandler;
 import io.cedarline.http.Route;
@@ -65,7 +66,7 @@ public final class CatRoutes {
   }
 
   private static Route.Builder startRoute(String... paths) {
-    return Route.of(GET).at(paths).withParameters(CatTable.PARAMETERS);
+    return Route.of(Role.MONITOR, GET).at(paths).withParameters(CatTable.PARAMETERS);
   }
 
   private <R> RestHandler createHandler(

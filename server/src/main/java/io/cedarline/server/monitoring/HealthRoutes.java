@@ -9,6 +9,7 @@ import io.cedarline.cluster.health.HealthService;
 import io.cedarline.cluster.health.ShardHealth;
 import io.cedarline.cluster.state.IndexMetadata;
 import io.cedarline.common.json.Json;
+import io.cedarline.common.security.Role;
 import io.cedarline.http.RestRequest;
 import io.cedarline.http.RestResponse;
 import io.cedarline.http.Route;
@@ -31,7 +32,7 @@ public final class HealthRoutes {
 
   public void register(Router router) {
     router.add(
-        Route.of(GET)
+        Route.of(Role.MONITOR, GET)
             .at("/_cluster/health", "/_cluster/health/{index}")
             .withParameters(HealthCondition.PARAMETERS)
             .withParameters(IndexChangeRoutes.TIMEOUT_PARAMETERS)

@@ -15,6 +15,7 @@ import io.cedarline.common.id.NodeId;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.index.Limits;
 import io.cedarline.common.json.Json;
+import io.cedarline.common.security.Role;
 import io.cedarline.common.text.Wildcards;
 import io.cedarline.http.RestRequest;
 import io.cedarline.http.RestResponse;
@@ -43,9 +44,9 @@ public final class NodeInfoRoutes {
   }
 
   public void register(Router router) {
-    router.add(Route.of(GET).at("/").handledBy(_ -> describeLocalNode().toFuture()));
+    router.add(Route.of(Role.MONITOR, GET).at("/").handledBy(_ -> describeLocalNode().toFuture()));
     router.add(
-        Route.of(GET)
+        Route.of(Role.MONITOR, GET)
             .at("/_nodes", "/_nodes/http", "/_nodes/{nodes}", "/_nodes/{nodes}/http")
             .withParameters("timeout")
             .handledBy(this::listNodes));

@@ -65,6 +65,7 @@ public final class Node implements AutoCloseable {
     HttpServerConfig httpConfig =
         HttpServerConfig.of(
             new HostAndPort(config.host(), config.httpPort()).resolve(),
+            null,
             config.insecure(),
             Math.ceilDiv(processorCount, 2));
     DataDirectoryOwner.claimDirectory(config.dataDirectory(), config.name());
@@ -72,7 +73,7 @@ public final class Node implements AutoCloseable {
     NettyTransport transport =
         new NettyTransport(
             TransportConfig.of(
-                config.clusterName(), config.name(), Math.ceilDiv(processorCount, 4)));
+                config.clusterName(), config.name(), null, Math.ceilDiv(processorCount, 4)));
     ClusterNode clusterNode =
         new ClusterNode(
             createClusterConfig(config, runtime), openPorts(config, runtime, transport));

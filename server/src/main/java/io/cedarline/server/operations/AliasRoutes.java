@@ -18,6 +18,7 @@ import io.cedarline.cluster.state.ClusterState;
 import io.cedarline.cluster.state.IndexMetadata;
 import io.cedarline.cluster.state.IndexNames;
 import io.cedarline.common.json.Json;
+import io.cedarline.common.security.Role;
 import io.cedarline.http.RestRequest;
 import io.cedarline.http.RestResponse;
 import io.cedarline.http.Route;
@@ -36,7 +37,7 @@ public record AliasRoutes(IndexAdministration indices, MetadataClient metadata) 
 
   public void register(Router router) {
     router.add(
-        Route.of(POST)
+        Route.of(Role.ADMIN, POST)
             .at("/_aliases")
             .withParameters(TIMEOUT_PARAMETERS)
             .withBody()
@@ -44,18 +45,18 @@ public record AliasRoutes(IndexAdministration indices, MetadataClient metadata) 
                 request ->
                     updateAliases(request, AliasParser.parseActions(request.parseJsonBody()))));
     router.add(
-        Route.of(PUT, POST)
+        Route.of(Role.ADMIN, PUT, POST)
             .at(ALIAS_PATHS)
             .withParameters(TIMEOUT_PARAMETERS)
             .withBody()
             .handledBy(this::addAlias));
     router.add(
-        Route.of(DELETE)
+        Route.of(Role.ADMIN, DELETE)
             .at(ALIAS_PATHS)
             .withParameters(TIMEOUT_PARAMETERS)
             .handledBy(this::removeAliases));
     router.add(
-        Route.of(GET, HEAD)
+        Route.of(Role.READ, GET, HEAD)
             .at(
                 "/_alias",
                 "/_aliases",

@@ -7,6 +7,7 @@ import io.cedarline.cluster.ClusterNode;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.json.Json;
+import io.cedarline.common.security.Role;
 import io.cedarline.http.RestRequest;
 import io.cedarline.http.RestResponse;
 import io.cedarline.http.Route;
@@ -18,7 +19,8 @@ import java.util.concurrent.CompletableFuture;
 /** Forms a new cluster. */
 public record BootstrapRoutes(ClusterNode node) {
   public void register(Router router) {
-    router.add(Route.of(POST).at("/_cluster/bootstrap").withBody().handledBy(this::bootstrap));
+    router.add(
+        Route.of(Role.ADMIN, POST).at("/_cluster/bootstrap").withBody().handledBy(this::bootstrap));
   }
 
   private CompletableFuture<RestResponse> bootstrap(RestRequest request) {

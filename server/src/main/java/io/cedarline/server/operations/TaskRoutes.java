@@ -12,6 +12,7 @@ import io.cedarline.cluster.state.Task;
 import io.cedarline.cluster.task.TaskService;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.json.Json;
+import io.cedarline.common.security.Role;
 import io.cedarline.http.RestRequest;
 import io.cedarline.http.RestResponse;
 import io.cedarline.http.Route;
@@ -31,9 +32,9 @@ public record TaskRoutes(TaskService tasks) {
         (index, request) ->
             tasks.startRollover(index, request.parseJsonBody(), parseTimeout(request)));
     addStartRoute(router, "/{index}/_repair", this::startRepair);
-    router.add(Route.of(GET).at("/_tasks").handledBy(_ -> listTasks()));
+    router.add(Route.of(Role.MONITOR, GET).at("/_tasks").handledBy(_ -> listTasks()));
     router.add(
-        Route.of(GET)
+        Route.of(Role.MONITOR, GET)
             .at("/_tasks/{task}")
             .withParameters("wait_for_completion", "timeout")
             .handledBy(this::getTask));
@@ -44,7 +45,7 @@ public record TaskRoutes(TaskService tasks) {
       String path,
       BiFunction<String, RestRequest, CompletableFuture<Task>> starter) {
     router.add(
-        Route.of(POST)
+        Route.of(Role.ADMIN, POST)
             .at(path)
             .withParameters(TIMEOUT_PARAMETERS)
             .withParameters("wait_for_completion")

@@ -13,6 +13,7 @@ import io.cedarline.cluster.placement.PlacementService;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.json.Json;
+import io.cedarline.common.security.Role;
 import io.cedarline.http.Method;
 import io.cedarline.http.RestResponse;
 import io.cedarline.http.Route;
@@ -53,7 +54,7 @@ public record NodeRoutes(PlacementService placement) {
       String path,
       BiFunction<NodeId, Duration, CompletableFuture<T>> action,
       Function<T, ObjectNode> renderer) {
-    return Route.of(method)
+    return Route.of(Role.ADMIN, method)
         .at(path)
         .withParameters(TIMEOUT_PARAMETERS)
         .handledBy(

@@ -9,6 +9,7 @@ import io.cedarline.cluster.search.SearchService;
 import io.cedarline.common.json.Json;
 import io.cedarline.common.runtime.Clock;
 import io.cedarline.common.runtime.MemoryReservation;
+import io.cedarline.common.security.Role;
 import io.cedarline.http.RestRequest;
 import io.cedarline.http.RestResponse;
 import io.cedarline.http.Route;
@@ -47,7 +48,7 @@ public final class SearchRoutes {
   }
 
   private static Route.Builder startRoute(String endpoint) {
-    return Route.of(GET, POST)
+    return Route.of(Role.READ, GET, POST)
         .at("/" + endpoint, "/{index}/" + endpoint)
         .withParameters(IndexSelection.PARAMETERS)
         .withParameters("preference", "allow_partial_search_results")

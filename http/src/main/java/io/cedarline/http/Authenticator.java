@@ -1,0 +1,72 @@
+package io.cedarline.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.security.ApiKeys;
+import io.cedarline.common.security.Principal;
+import java.net.InetAddress;
+import java.util.Base64;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Maps an {@code Authorization} header to a principal. No error quotes the header. Thread-safe. */
+record Authenticator(Map<String, Principal> configuredKeys, CredentialVerifier verifier) {
+  /** Completes with the principal, or fails with a 401, or with the verifier's error. */
+  CompletableFuture<Principal> authenticate(@Nullable String header, InetAddress client) {
+    if (header == null) {
+      return refuse("header [Authorization] is missing; send an API key, or a name and password");
+    }
+    int separator = header.indexOf(' ');
+    String value = header.substring(separator + 1).strip();
+    return switch (header.substring(0, Math.max(0, separator)).toLowerCase(Locale.ROOT)) {
+      case "apikey", "bearer" -> verifyApiKey(value);
+      case "basic" -> verifyBasic(value, client);
+      default -> refuse("header [Authorization] must start with ApiKey, Bearer or Basic");
+    };
+  }
+
+  private CompletableFuture<Principal> verifyApiKey(String key) {
+    // Looking up a digest reveals nothing about a key through its timing.
+    String digest = ApiKeys.computeDigest(key);
+    Principal configured = configuredKeys.get(digest);
+    return configured != null
+        ? CompletableFuture.completedFuture(configured)
+        : requirePrincipal(verifier.verifyApiKey(digest), "the API key is unknown or was deleted");
+  }
+
+  /** An API key may stand for the password, since some clients support only this scheme. */
+  private CompletableFuture<Principal> verifyBasic(String encoded, InetAddress client) {
+    String decoded;
+    try {
+      decoded = new String(Base64.getDecoder().decode(encoded), UTF_8);
+    } catch (IllegalArgumentException _) {
+      return refuse("the Basic credentials are not valid Base64");
+    }
+    int separator = decoded.indexOf(':');
+    if (separator < 0) {
+      return refuse("the Basic credentials are not of the form name:password");
+    }
+    String password = decoded.substring(separator + 1);
+    return password.startsWith(ApiKeys.PREFIX)
+        ? verifyApiKey(password)
+        : requirePrincipal(
+            verifier.verifyPassword(decoded.substring(0, separator), password, client),
+            "the user name or password is wrong");
+  }
+
+  private static CompletableFuture<Principal> requirePrincipal(
+      CompletableFuture<Optional<Principal>> result, String reason) {
+    return result.thenCompose(
+        found -> found.map(CompletableFuture::completedFuture).orElseGet(() -> refuse(reason)));
+  }
+
+  private static CompletableFuture<Principal> refuse(String reason) {
+    return CompletableFuture.failedFuture(
+        new CedarlineException(ErrorType.UNAUTHENTICATED, reason));
+  }
+}
