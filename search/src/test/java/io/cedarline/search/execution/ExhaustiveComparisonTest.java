@@ -1,0 +1,112 @@
+package io.cedarline.search.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.common.id.HashRange;
+import io.cedarline.common.json.Json;
+import io.cedarline.search.mapping.TestSchemas;
+import io.cedarline.search.request.SearchRequest;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Compares searches with Lucene's exhaustive evaluation, over random mappings and requests, while
+ * documents are added, updated and deleted. {@code -Dcedarline.seeds=N} runs more seeds.
+ */
+class ExhaustiveComparisonTest {
+  private static final int ROUND_COUNT = 4;
+  private static final int REQUESTS_PER_ROUND = 150;
+
+  @TempDir Path directory;
+
+  static IntStream listSeeds() {
+    return IntStream.range(0, Integer.getInteger("cedarline.seeds", 6));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void searchEqualsExhaustiveEvaluation(int seed) {
+    Random random = new Random(seed);
+    SkewedCatalog catalog = new SkewedCatalog(random);
+    SkewedRequests requests = new SkewedRequests(random, catalog);
+    // The largest corpus has segments that span several evaluation windows.
+    int idCount = List.of(300, 6000, 90_000).get(seed % 3);
+    int nonEmptyCount = 0;
+    try (TestShards shards =
+        new TestShards(
+            directory, TestSchemas.createSchema(catalog.createMappings()), random.nextInt(1, 3))) {
+      for (int round = 0; round < ROUND_COUNT; round++) {
+        for (int i = 0; i < idCount >> (2 * round); i++) {
+          String id = "d" + (round == 0 ? i : random.nextInt(2 * idCount));
+          if (round > 0 && random.nextInt(5) == 0) {
+            shards.delete(id);
+          } else {
+            shards.upsert(id, catalog.createSource());
+          }
+        }
+        shards.refresh();
+        for (int i = 0; i < REQUESTS_PER_ROUND; i++) {
+          ObjectNode body = requests.createRequest();
+          List<SearchTarget> targets = selectTargets(shards, random);
+          List<Hit> hits = compare(shards, targets, body);
+          if (!hits.isEmpty()) {
+            nonEmptyCount++;
+            if (random.nextInt(4) == 0 && !SearchRequest.parse(body, 0).isSortedByRelevance()) {
+              body.putArray("search_after").addAll(Listing.pick(hits, random).sortValues());
+              compare(shards, targets, body);
+            }
+          }
+        }
+      }
+    }
+    assertThat(nonEmptyCount).isGreaterThan(ROUND_COUNT * REQUESTS_PER_ROUND / 3);
+  }
+
+  /** Sometimes a shard is searched in part, or as two halves, as it is just after a split. */
+  private static List<SearchTarget> selectTargets(TestShards shards, Random random) {
+    List<SearchTarget> targets = new ArrayList<>(shards.getTargets());
+    if (random.nextInt(6) == 0) {
+      SearchTarget whole = targets.removeFirst();
+      List<HashRange> halves = shards.getRanges().getFirst().divide(2);
+      halves.stream()
+          .limit(random.nextInt(1, 3))
+          .forEach(half -> targets.add(new SearchTarget(whole.reader(), half)));
+    }
+    return targets;
+  }
+
+  private static List<Hit> compare(TestShards shards, List<SearchTarget> targets, ObjectNode body) {
+    SearchRequest request = SearchRequest.parse(body, TestShards.NOW_MILLIS);
+    // Lucene skips no document while it counts all matches.
+    SearchRequest exhaustive =
+        SearchRequest.parse(body.deepCopy().put("track_total_hits", true), TestShards.NOW_MILLIS);
+    QueryResult expected = shards.search(exhaustive, targets);
+
+    QueryResult actual = shards.search(request, targets);
+
+    assertThat(actual.hits()).as("%s", body).isEqualTo(expected.hits());
+    assertThat(Float.compare(actual.maxScore(), expected.maxScore())).as("%s", body).isZero();
+    assertThat(actual.matchCount())
+        .as("%s", body)
+        .isBetween(
+            Math.min(expected.matchCount(), request.totalHitsLimit() + 1L), expected.matchCount());
+    assertThat(renderAggregations(request, actual))
+        .as("%s", body)
+        .isEqualTo(renderAggregations(request, expected));
+    return actual.hits();
+  }
+
+  private static JsonNode renderAggregations(SearchRequest request, QueryResult result) {
+    return request.aggregations() == null
+        ? Json.MAPPER.nullNode()
+        : request.aggregations().render(List.of(result.aggregations()), false);
+  }
+}
