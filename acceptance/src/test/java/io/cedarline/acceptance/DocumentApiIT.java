@@ -102,6 +102,29 @@ class DocumentApiIT {
   }
 
   @Test
+  void keepsTheHighestExternalVersion() throws IOException {
+    String path = "/items/_doc/mirrored?version_type=external&version=";
+    assertFields(assertStatus(send("PUT", path + 0, "{}"), 201), "{\"_version\":0}");
+    assertFields(assertStatus(send("PUT", path + 7, "{}"), 200), "{\"_version\":7}");
+    assertError(send("PUT", path + 7, "{}"), 409, CONFLICT);
+    assertError(send("DELETE", path + 6, null), 409, CONFLICT);
+    assertStatus(send("PUT", path.replace("external", "external_gte") + 7, "{}"), 200);
+    assertStatus(get("/items/_doc/mirrored?version=7"), 200);
+    assertError(get("/items/_doc/mirrored?version=6"), 409, CONFLICT);
+    assertFields(assertStatus(send("PUT", "/items/_doc/mirrored", "{}"), 200), "{\"_version\":8}");
+    assertError(send("PUT", path + Long.MAX_VALUE, "{}"), 400, "illegal_argument_exception");
+  }
+
+  @Test
+  void refusesAWriteThatIsOlderThanAnEarlierDelete() throws IOException {
+    String path = "/items/_doc/reordered?version_type=external&version=";
+    assertFields(assertStatus(send("DELETE", path + 2, null), 200), "{\"_version\":2}");
+    assertError(send("PUT", path + 1, "{}"), 409, CONFLICT);
+    assertStatus(get("/items/_doc/reordered"), 404);
+    assertStatus(send("PUT", path + 3, "{}"), 201);
+  }
+
+  @Test
   void serialisesConcurrentUpdatesThatAddFields() throws Exception {
     List<Future<ApiResponse>> responses = new ArrayList<>();
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {

@@ -40,7 +40,7 @@ final class Mutations {
     return new ClientMutation(
         mutation.documentId(),
         mutation.operation(),
-        new Precondition(sequence, Precondition.PRIMARY_TERM),
+        new Precondition.Sequence(sequence, Precondition.PRIMARY_TERM),
         mutation.key(),
         mutation.fingerprint());
   }

@@ -136,7 +136,7 @@ final class MutationFactory {
     item.operation().write(output);
     Precondition precondition = item.precondition();
     if (precondition != null) {
-      output.writeLong(precondition.sequence()).writeLong(precondition.primaryTerm());
+      precondition.write(output);
     }
     ByteBuffer bytes = output.toByteBuffer();
     long[] hash = MurmurHash3.hash128x64(bytes.array(), bytes.arrayOffset(), bytes.limit(), 0);

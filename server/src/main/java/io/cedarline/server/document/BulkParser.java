@@ -151,7 +151,7 @@ final class BulkParser {
             type,
             index,
             ItemFields.findName(options, "_id"),
-            ItemFields.readPrecondition(options),
+            ConditionFields.readPrecondition(options::findString),
             ItemFields.findName(options, "idempotency_key"),
             // A delete creates no index, so the default of the request does not cover it.
             options.getBoolean(

@@ -37,8 +37,16 @@ public final class GetRoutes {
   }
 
   public void register(Router router) {
-    router.add(startRoute(GET).at("/{index}/_doc/{id}").handledBy(this::getDocument));
-    router.add(startRoute(GET).at("/{index}/_source/{id}").handledBy(this::getSource));
+    router.add(
+        startRoute(GET)
+            .at("/{index}/_doc/{id}")
+            .withParameters(ConditionFields.VERSION_NAMES)
+            .handledBy(this::getDocument));
+    router.add(
+        startRoute(GET)
+            .at("/{index}/_source/{id}")
+            .withParameters(ConditionFields.VERSION_NAMES)
+            .handledBy(this::getSource));
     router.add(
         startRoute(GET, POST).at("/_mget", "/{index}/_mget").withBody().handledBy(this::getMany));
   }
@@ -90,6 +98,7 @@ public final class GetRoutes {
   private CompletableFuture<RestResponse> readOne(
       RestRequest request, Function<GetResult, RestResponse> renderer) {
     GetItem item = new GetItem(request.getPathParameter("index"), request.getPathParameter("id"));
+    Long requiredVersion = ConditionFields.readRequiredVersion(request.getParameters()::findString);
     return readAll(
         request,
         List.of(item),
@@ -98,8 +107,19 @@ public final class GetRoutes {
           if (failure != null) {
             throw failure;
           }
+          checkVersion(results.getFirst(), requiredVersion);
           return renderer.apply(results.getFirst());
         });
+  }
+
+  private static void checkVersion(GetResult result, @Nullable Long requiredVersion) {
+    Document document = result.document();
+    if (document != null && requiredVersion != null && document.version() != requiredVersion) {
+      throw new CedarlineException(
+          ErrorType.VERSION_CONFLICT,
+          "[%s]: version conflict, current version [%d] is different than the one provided [%d]"
+              .formatted(result.documentId(), document.version(), requiredVersion));
+    }
   }
 
   private CompletableFuture<RestResponse> readAll(

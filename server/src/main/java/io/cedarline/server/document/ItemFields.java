@@ -5,7 +5,6 @@ import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.text.Utf8;
 import io.cedarline.search.parse.JsonOptions;
-import io.cedarline.shard.mutation.Precondition;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the fields that bulk actions, update bodies and multi-get items have in common. */
@@ -24,21 +23,5 @@ final class ItemFields {
           ErrorType.ILLEGAL_ARGUMENT, "[" + key + "] must be a number or a valid Unicode string");
     }
     return value.asText();
-  }
-
-  static @Nullable Precondition readPrecondition(JsonOptions options) {
-    return WriteAction.createPrecondition(
-        readCounter(options, "if_seq_no"), readCounter(options, "if_primary_term"));
-  }
-
-  private static long readCounter(JsonOptions options, String key) {
-    String text = options.findString(key);
-    if (text == null) {
-      return WriteAction.UNSET;
-    }
-    if (!text.matches("\\d{1,18}")) {
-      throw options.createInvalidValueError(key, "a non-negative integer", text);
-    }
-    return Long.parseLong(text);
   }
 }

@@ -56,10 +56,15 @@ record UpdateBody(
     boolean detectsNoop = options.getBoolean("detect_noop", false);
     SourceFilter filter =
         Objects.requireNonNullElse(options.find("_source", SourceFilter::parse), defaultFilter);
-    Precondition precondition = ItemFields.readPrecondition(options);
+    Precondition precondition = ConditionFields.readPrecondition(options::findString);
     options.rejectUnreadKeys();
     if (partialSource == null) {
       throw WriteAction.createValidationError("doc is missing");
+    }
+    if (precondition instanceof Precondition.ExternalVersion
+        || outerPrecondition instanceof Precondition.ExternalVersion) {
+      throw WriteAction.createValidationError(
+          "update operations do not support [version]; use [if_seq_no] instead");
     }
     if (precondition == null) {
       precondition = outerPrecondition;

@@ -22,8 +22,6 @@ record WriteAction(
     @Nullable String idempotencyKey,
     boolean requiresAlias,
     SourceFilter sourceFilter) {
-  /** The value of {@code if_seq_no} or {@code if_primary_term} when it is absent. */
-  static final long UNSET = -1;
 
   enum Type {
     INDEX("index"),
@@ -41,13 +39,6 @@ record WriteAction(
   /** A valid write, and what its response shows of the resulting document. */
   record Parsed(WriteItem item, SourceFilter sourceFilter) {}
 
-  static @Nullable Precondition createPrecondition(long sequence, long primaryTerm) {
-    if ((sequence == UNSET) != (primaryTerm == UNSET)) {
-      throw createValidationError("[if_seq_no] and [if_primary_term] must be given together");
-    }
-    return sequence == UNSET ? null : new Precondition(sequence, primaryTerm);
-  }
-
   static CedarlineException createValidationError(String problem) {
     return new CedarlineException(ErrorType.VALIDATION, "Validation Failed: 1: " + problem + ";");
   }
@@ -59,7 +50,9 @@ record WriteAction(
     }
     if (precondition != null && (type == Type.CREATE || documentId == null)) {
       throw createValidationError(
-          "create operations do not support [if_seq_no]; use index with an id instead");
+          precondition instanceof Precondition.ExternalVersion
+              ? "create operations only support internal versioning. use index instead"
+              : "create operations do not support [if_seq_no]; use index with an id instead");
     }
     return switch (type) {
       case INDEX -> complete(new Operation.Index(checkEncoding(body)), SourceFilter.NONE);

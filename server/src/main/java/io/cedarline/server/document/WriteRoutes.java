@@ -64,7 +64,8 @@ public final class WriteRoutes {
   private static Route.Builder startRoute(Method... methods) {
     return Route.of(Role.WRITE, methods)
         .withParameters(DocumentParameters.WRITE)
-        .withParameters("if_seq_no", "if_primary_term");
+        .withParameters(ConditionFields.SEQUENCE_NAMES)
+        .withParameters(ConditionFields.VERSION_NAMES);
   }
 
   private CompletableFuture<RestResponse> indexDocument(RestRequest request) {
@@ -93,9 +94,7 @@ public final class WriteRoutes {
             type,
             request.getPathParameter("index"),
             request.findPathParameter("id"),
-            WriteAction.createPrecondition(
-                parameters.getLong("if_seq_no", WriteAction.UNSET, 0, Long.MAX_VALUE),
-                parameters.getLong("if_primary_term", WriteAction.UNSET, 0, Long.MAX_VALUE)),
+            ConditionFields.readPrecondition(parameters::findString),
             request.findHeader(DocumentParameters.IDEMPOTENCY_KEY_HEADER),
             parameters.getBoolean("require_alias", false),
             DocumentParameters.parseSourceFilter(parameters, SourceFilter.NONE));

@@ -46,7 +46,7 @@ class BulkParserTest {
         .usingRecursiveComparison()
         .isEqualTo(
             List.of(
-                new WriteItem("items", "7", index, new Precondition(3, 1), "k"),
+                new WriteItem("items", "7", index, new Precondition.Sequence(3, 1), "k"),
                 new WriteItem("other", "é", update, null, null),
                 new WriteItem("items", "c", new Operation.Delete(), null, null)));
   }

@@ -227,7 +227,9 @@ final class ClientEntryBuilder {
   private WriteOutcome evaluate(ClientMutation mutation, RequestKey request) {
     Document current = currentValue instanceof StoredValue.Live live ? live.document() : null;
     OperationEvaluator.Effect effect;
+    long version;
     try {
+      version = OperationEvaluator.assignVersion(mutation, currentValue);
       effect = OperationEvaluator.evaluate(mutation, current);
       if (effect instanceof OperationEvaluator.Put put) {
         if (newFieldRefusal == null) {
@@ -244,9 +246,9 @@ final class ClientEntryBuilder {
     return switch (effect) {
       case OperationEvaluator.Unchanged unchanged -> unchanged.outcome();
       case OperationEvaluator.Put put ->
-          addEvent(mutation, request, put.type(), put.source(), current);
+          addEvent(mutation, request, put.type(), version, put.source(), current);
       case OperationEvaluator.Remove _ ->
-          addEvent(mutation, request, EventType.DELETE, null, current);
+          addEvent(mutation, request, EventType.DELETE, version, null, current);
     };
   }
 
@@ -254,21 +256,17 @@ final class ClientEntryBuilder {
       ClientMutation mutation,
       RequestKey request,
       EventType type,
+      long version,
       byte @Nullable [] after,
       @Nullable Document current) {
-    long previousVersion =
-        switch (currentValue) {
-          case StoredValue.Live live -> live.document().version();
-          case StoredValue.Tombstone tombstone -> tombstone.version();
-          case null, default -> 0;
-        };
+
     byte[] before = current == null ? null : current.source();
     DocumentEvent event =
         new DocumentEvent(
             mutation.getOrigin(),
             type,
             mutation.documentId(),
-            previousVersion + 1,
+            version,
             request,
             mutation.operation() instanceof Operation.Update update && update.returnsSource(),
             after,

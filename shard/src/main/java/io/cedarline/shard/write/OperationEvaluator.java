@@ -9,12 +9,15 @@ import io.cedarline.shard.mutation.ClientMutation;
 import io.cedarline.shard.mutation.Operation;
 import io.cedarline.shard.mutation.Precondition;
 import io.cedarline.shard.mutation.WriteOutcome;
+import io.cedarline.shard.store.StoredValue;
 import org.jspecify.annotations.Nullable;
 
 /** The meaning of index, create, update and delete, as a pure function of the current document. */
 final class OperationEvaluator {
-  private static final ErrorType CONFLICT = new ErrorType(409, "version_conflict_engine_exception");
+
   private static final ErrorType MISSING = new ErrorType(404, "document_missing_exception");
+
+  private static final long NO_VERSION = -1;
 
   /** What an operation does. */
   sealed interface Effect {}
@@ -46,9 +49,40 @@ final class OperationEvaluator {
       case Operation.Update update -> evaluateUpdate(mutation, update, current);
       case Operation.Delete _ -> {
         checkPrecondition(mutation, current);
-        yield current == null ? new Unchanged(new WriteOutcome.NotFound()) : new Remove();
+        // An external version is recorded in a tombstone, to refuse an older write that is late.
+        boolean hasVersion = mutation.precondition() instanceof Precondition.ExternalVersion;
+        yield current == null && !hasVersion
+            ? new Unchanged(new WriteOutcome.NotFound())
+            : new Remove();
       }
     };
+  }
+
+  /**
+   * Returns the version of the document after {@code mutation}. Throws {@link CedarlineException}
+   * if its external version is too low.
+   *
+   * @param currentValue the document, its tombstone, or null
+   */
+  static long assignVersion(ClientMutation mutation, @Nullable StoredValue currentValue) {
+    long current =
+        switch (currentValue) {
+          case StoredValue.Live live -> live.document().version();
+          case StoredValue.Tombstone tombstone -> tombstone.version();
+          case null, default -> NO_VERSION;
+        };
+    if (!(mutation.precondition() instanceof Precondition.ExternalVersion external)) {
+      return current == NO_VERSION ? 1 : current + 1;
+    }
+    if (external.version() < current
+        || (external.version() == current && !external.allowsEqual())) {
+      throw createConflict(
+          mutation,
+          "current version [%d] is higher %s the one provided [%d]"
+              .formatted(
+                  current, external.allowsEqual() ? "than" : "or equal to", external.version()));
+    }
+    return external.version();
   }
 
   private static Put createPut(byte[] source, @Nullable Document current) {
@@ -77,10 +111,10 @@ final class OperationEvaluator {
   }
 
   private static void checkPrecondition(ClientMutation mutation, @Nullable Document current) {
-    Precondition required = mutation.precondition();
-    if (required == null
+    if (!(mutation.precondition() instanceof Precondition.Sequence required)
         || (current != null
-            && required.equals(new Precondition(current.sequence(), Precondition.PRIMARY_TERM)))) {
+            && required.equals(
+                new Precondition.Sequence(current.sequence(), Precondition.PRIMARY_TERM)))) {
       return;
     }
     String actual =
@@ -96,6 +130,6 @@ final class OperationEvaluator {
 
   private static CedarlineException createConflict(ClientMutation mutation, String detail) {
     return new CedarlineException(
-        CONFLICT, "[" + mutation.documentId() + "]: version conflict, " + detail);
+        ErrorType.VERSION_CONFLICT, "[" + mutation.documentId() + "]: version conflict, " + detail);
   }
 }

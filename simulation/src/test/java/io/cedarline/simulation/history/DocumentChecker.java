@@ -102,8 +102,7 @@ public final class DocumentChecker {
   /** Returns whether {@code write} must get a 404 or a 409 in {@code state}. */
   private static boolean isConflict(WriteRecord write, State state) {
     boolean exists = state.source() != null;
-    Precondition precondition = write.item.precondition();
-    if (precondition != null) {
+    if (write.item.precondition() instanceof Precondition.Sequence precondition) {
       return !exists || precondition.sequence() != state.sequence();
     }
     return switch (write.item.operation()) {

@@ -137,7 +137,7 @@ public final class Clients {
     Long seenSequence = lastSeenSequences.get(id);
     Precondition precondition =
         seenSequence != null && (kind == 0 || kind == 7) && random.nextBoolean()
-            ? new Precondition(seenSequence, Precondition.PRIMARY_TERM)
+            ? new Precondition.Sequence(seenSequence, Precondition.PRIMARY_TERM)
             : null;
     ObjectNode body = kind == 7 ? null : createBody();
     return history.addWrite(
