@@ -42,10 +42,18 @@ on the commit on which it failed.
 - Wrong guess: an unpaired surrogate in a field name would pass validation and then block the queue's
   parser. Both of Jackson's parsers refuse it.
 
-## Suspected, and not shown
+## Suspected at first, and shown later
 
-- A crash between the ingestion of a copy's files and the write of its state record leaves rows that no
-  start deletes, until the same range is copied to that node again.
-- Publishing a view releases the previous Lucene reader on the replication loop, which can delete files.
-- After `max_staleness` is lowered, a replica that is cut off keeps its longer lease, while a refresh waits
-  only for the new bound.
+The review could not show these. Each test below failed before its fix.
+
+| Defect | Cause | Fix | Test |
+|---|---|---|---|
+| A cut-off replica served an old view after an acknowledged refresh | The refresh waited for the coordinator's `max_staleness`. After a change from 30 s to 1 s the replica still held a 30 s lease. The reverse failed too, which nobody had suspected: a coordinator with outdated settings waited 5 s after the bound was raised to 30 s. | The leader names the bound, from its log. The shard's state keeps a lowered bound until its logged age shows that those leases have ended. `PUT _settings` with `max_staleness` ends with a refresh. | `RefreshTest.leaseOfALonger…`, `coordinatorWithOutdatedSettings…` |
+| A crash in the installation of a copy left its rows for ever | A start deletes the ranges whose state record has no log, and that record was written after the rows. | The definition record is written before the rows, and a start looks for those. | `DocumentStoreContract.ingestedRowsNever…`, `ViewTest.startDeletesTheRows…` |
+| Replacing a view could block a replication loop | Releasing the last reference to a Lucene reader takes the writer's lock and deletes merged files. | The indexing pool releases it, also after a search. | `SharedViewTest` |
+
+Rejected for the lease: a timer on the leader, from when it applied the change. A restart loses it, so each
+start would have to assume the longest bound that the index ever had. Rejected for the copy: writing the state
+record first, since a state without its rows is lost data if any later step trusts it.
+
+The fourth suspicion, replicas that differ after `PUT _mapping`, is in [mapping-history.md](mapping-history.md).

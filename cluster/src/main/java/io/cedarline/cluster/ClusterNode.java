@@ -133,10 +133,11 @@ public final class ClusterNode {
     router = new RetryingShardRouter(clock, leaders, endpoint, shards);
     reconciler = new ShardReconciler(info.id(), controlLoop, localState::get, replication, shards);
     DefinitionEditor editor = new DefinitionEditor(metadata, shortJobs);
-    indices = new MetadataIndexAdministration(clock, editor, router);
+
     RefreshCoordinator refreshes =
         new RefreshCoordinator(
             clock, timers, transport, router, replication, shards, metadata::getState);
+    indices = new MetadataIndexAdministration(clock, editor, router, refreshes::refresh);
     documents =
         new RoutedDocumentCoordinator(
             runtime, metadata, indices, leaders, router, refreshes, config.maxInFlightWriteBytes());

@@ -6,6 +6,7 @@ import io.cedarline.shard.consumer.FeedState;
 import io.cedarline.shard.event.EventPage;
 import io.cedarline.shard.mutation.ClientMutation;
 import io.cedarline.shard.mutation.WriteOutcome;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -49,9 +50,15 @@ public interface ShardReplica {
    * With {@code immediate} it refreshes now; otherwise it waits for the next periodic refresh.
    *
    * <p>For the refresh API, first execute {@link ShardCommand.Refresh}: a replica that cannot be
-   * reached then serves no older view once {@code index.search.max_staleness} has passed.
+   * reached then serves no older view once {@link #getLongestLease} has passed.
    */
   CompletableFuture<Void> awaitSearchable(boolean immediate);
+
+  /**
+   * Returns how long after its ReadIndex a view of any replica may serve, as of the applied state.
+   * For a while after {@code index.search.max_staleness} is lowered, that is the previous bound.
+   */
+  Duration getLongestLease();
 
   /** Returns the latest applied feed state. It may lag on a follower or a deposed leader. */
   FeedState getFeedState();

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.ReplicaId;
+import io.cedarline.common.id.ShardId;
 import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.common.index.IndexSettings;
 import io.cedarline.replication.testing.TestNode;
@@ -18,9 +19,12 @@ import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.search.mapping.TestSchemas;
 import io.cedarline.shard.command.ShardCommand;
 import io.cedarline.shard.host.ShardHost;
+import io.cedarline.shard.store.TableKey;
+import io.cedarline.storage.document.StoreBatch;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 class ViewTest {
@@ -172,5 +176,39 @@ class ViewTest {
     assertThat(findSearchableIds(node, 1)).isEmpty();
     cluster.nodes.runFor(ShardCluster.CHECKPOINT_INTERVAL.multipliedBy(2));
     assertThat(cluster.getSearchStore(node).list()).isEmpty();
+  }
+
+  @Test
+  void longestLeaseFollowsALoweredBoundOnceTheOldLeasesHaveEnded() {
+    ShardCluster cluster = new ShardCluster(1, "{'index.search.max_staleness':'2m'}");
+    IndexDefinition defaults =
+        cluster.getDefinition(1).withSettings(IndexSettings.DEFAULT.toJson());
+    cluster.execute(ROOT, new ShardCommand.UpdateDefinition(defaults));
+    cluster.restartAll();
+
+    cluster.nodes.runFor(Duration.ofMinutes(2));
+    assertThat(cluster.getLeader(ROOT).getLongestLease()).hasMinutes(2);
+    cluster.nodes.runFor(Duration.ofMinutes(1));
+    assertThat(cluster.getLeader(ROOT).getLongestLease()).hasSeconds(5);
+  }
+
+  @Test
+  void startDeletesTheRowsOfACopyWhoseInstallationCrashed() {
+    ShardCluster cluster = new ShardCluster();
+    TestNode<ShardHost> node = cluster.getFollowerNode(ROOT);
+    ShardId copied = new ShardId(new UUID(7, 7), HashRange.ALL);
+    TableKey key = TableKey.ofDocument(copied.indexUuid(), "a");
+    cluster
+        .getStore(node)
+        .write(
+            new StoreBatch()
+                .putShardDefinition(copied, new byte[1])
+                .put(key.table(), key.key(), new byte[1]));
+    cluster.getStore(node).flush();
+
+    cluster.restartAll();
+    cluster.awaitSearchableIds(1, List.of());
+
+    assertThat(cluster.getStore(node).get(key.table(), key.key())).isNull();
   }
 }

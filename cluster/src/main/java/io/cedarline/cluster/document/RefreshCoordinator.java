@@ -48,23 +48,27 @@ public final class RefreshCoordinator {
   record Confirmation(ShardId shardId, int generation, boolean immediate) {}
 
   /**
-   * Asks a leader for its members, and whether another may have left within the staleness bound.
+   * A leader's members, and whether another may have left within {@code longestLease}. That bound
+   * comes from the shard's log, because the coordinator's settings may be older or newer.
    */
-  record BeginRequest(RefreshPolicy policy, long maxStalenessMillis) {}
+  record Members(Duration longestLease, boolean mayHaveChanged, List<ReadIndexAge> ages) {}
 
-  record Members(boolean mayHaveChanged, List<ReadIndexAge> ages) {}
-
-  private static final ShardRpc<BeginRequest, Members> BEGIN =
+  private static final ShardRpc<RefreshPolicy, Members> BEGIN =
       new ShardRpc<>(
           "refresh.begin",
           Lane.WRITE,
-          Codec.ofJson(BeginRequest.class),
+          Codec.ofJson(RefreshPolicy.class),
           new Codec<>(
               (members, output) ->
                   output
+                      .writeVarLong(members.longestLease.toNanos())
                       .writeBoolean(members.mayHaveChanged)
                       .writeList(members.ages, ReadIndexAge::write),
-              input -> new Members(input.readBoolean(), input.readList(ReadIndexAge::read))));
+              input ->
+                  new Members(
+                      Duration.ofNanos(input.readVarLong()),
+                      input.readBoolean(),
+                      input.readList(ReadIndexAge::read))));
 
   private static final Rpc<Confirmation, Empty> CONFIRM =
       new Rpc<>("refresh.confirm", Lane.WRITE, Codec.ofJson(Confirmation.class), Empty.CODEC);
@@ -96,14 +100,17 @@ public final class RefreshCoordinator {
     transport.register(CONFIRM, (_, confirmation) -> confirmLocally(confirmation));
   }
 
+  /** Refreshes all of {@code index} now. Completes with the number of replicas that confirmed. */
+  public CompletableFuture<Integer> refresh(IndexMetadata index, Deadline deadline) {
+    return refresh(index, HashRange.ALL, RefreshPolicy.IMMEDIATE, deadline);
+  }
+
   /** Completes with the number of replicas that confirmed. */
   CompletableFuture<Integer> refresh(
       IndexMetadata index, HashRange range, RefreshPolicy policy, Deadline deadline) {
-    BeginRequest request =
-        new BeginRequest(policy, index.parseSettings().getMaxStaleness().toMillis());
     CompletableFuture<Integer> refresh =
         router
-            .callLeaders(index.uuid(), range, BEGIN, _ -> request, deadline.getRemaining())
+            .callLeaders(index.uuid(), range, BEGIN, _ -> policy, deadline.getRemaining())
             .thenCompose(shards -> confirmMembers(index, shards, policy, deadline));
     // A replica that misses its periodic refresh can only be waited out after a logged one.
     return policy == RefreshPolicy.WAIT_FOR
@@ -117,12 +124,13 @@ public final class RefreshCoordinator {
       List<ShardResult<Members>> shards,
       RefreshPolicy policy,
       Deadline deadline) {
-    Duration staleness = index.parseSettings().getMaxStaleness();
+
     boolean immediate = policy == RefreshPolicy.IMMEDIATE;
     List<CompletableFuture<Boolean>> confirmations = new ArrayList<>();
     for (ShardResult<Members> shard : shards) {
       Confirmation request =
           new Confirmation(shard.shardId(), index.definition().generation(), immediate);
+      Duration staleness = shard.value().longestLease;
       Map<NodeId, Duration> leases = new TreeMap<>();
       shard
           .value()
@@ -183,17 +191,19 @@ public final class RefreshCoordinator {
     return result;
   }
 
-  private CompletableFuture<Members> beginOnLeader(ShardReplica replica, BeginRequest request) {
-    Duration maxStaleness = Duration.ofMillis(request.maxStalenessMillis);
+  private CompletableFuture<Members> beginOnLeader(ShardReplica replica, RefreshPolicy policy) {
     CompletableFuture<Void> begun =
-        request.policy == RefreshPolicy.IMMEDIATE
+        policy == RefreshPolicy.IMMEDIATE
             ? replica.execute(new ShardCommand.Refresh())
             : replica.awaitCommittedState();
     ShardId shardId = replica.getShardId();
     return begun
         .thenCompose(_ -> replication.measureReadIndexAges(shardId))
         .thenApply(
-            ages -> new Members(replication.mayHaveChangedMembership(shardId, maxStaleness), ages));
+            ages -> {
+              Duration lease = replica.getLongestLease();
+              return new Members(lease, replication.mayHaveChangedMembership(shardId, lease), ages);
+            });
   }
 
   private CompletableFuture<Empty> confirmLocally(Confirmation request) {

@@ -6,7 +6,6 @@ import io.cedarline.cluster.routing.Deadline;
 import io.cedarline.cluster.routing.LeaderDirectory;
 import io.cedarline.cluster.routing.ShardRouter;
 import io.cedarline.cluster.state.IndexMetadata;
-import io.cedarline.common.id.HashRange;
 import io.cedarline.common.runtime.Clock;
 import io.cedarline.common.runtime.MemoryReservation;
 import io.cedarline.common.runtime.NodeRuntime;
@@ -82,7 +81,6 @@ public final class RoutedDocumentCoordinator implements DocumentCoordinator {
 
   @Override
   public CompletableFuture<Integer> refresh(IndexMetadata index, Duration timeout) {
-    return refreshes.refresh(
-        index, HashRange.ALL, RefreshPolicy.IMMEDIATE, Deadline.after(clock, timeout));
+    return refreshes.refresh(index, Deadline.after(clock, timeout));
   }
 }

@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /** Validates index changes on the receiving node, and submits them. Thread-safe. */
@@ -39,16 +40,22 @@ public final class MetadataIndexAdministration implements IndexAdministration {
   private final MetadataClient metadata;
   private final DefinitionEditor editor;
   private final ShardRouter router;
+  private final BiFunction<IndexMetadata, Deadline, CompletableFuture<Integer>> refresher;
 
   /** The automatic creations in flight, which all writes to the same new name share. */
   private final Map<String, CompletableFuture<ClusterState>> automaticCreations =
       new ConcurrentHashMap<>();
 
-  public MetadataIndexAdministration(Clock clock, DefinitionEditor editor, ShardRouter router) {
+  public MetadataIndexAdministration(
+      Clock clock,
+      DefinitionEditor editor,
+      ShardRouter router,
+      BiFunction<IndexMetadata, Deadline, CompletableFuture<Integer>> refresher) {
     this.clock = clock;
     this.metadata = editor.metadata();
     this.editor = editor;
     this.router = router;
+    this.refresher = refresher;
     metadata.registerCommand(CreateIndex.class);
     metadata.registerCommand(DeleteIndices.class);
     metadata.registerCommand(ReplaceDefinitions.class);
@@ -137,6 +144,7 @@ public final class MetadataIndexAdministration implements IndexAdministration {
           IndexDefinition active = index.definition();
           return List.of(active.withMappings(IndexSchema.of(active).mergeMappings(mappings)));
         },
+        false,
         timeout);
   }
 
@@ -147,6 +155,7 @@ public final class MetadataIndexAdministration implements IndexAdministration {
         expression,
         index ->
             index.getDefinitions().stream().map(each -> applySettings(each, settings)).toList(),
+        IndexSettings.changesMaxStaleness(settings),
         timeout);
   }
 
@@ -159,7 +168,10 @@ public final class MetadataIndexAdministration implements IndexAdministration {
   }
 
   private CompletableFuture<Void> replaceDefinitions(
-      String expression, Function<IndexMetadata, List<IndexDefinition>> edit, Duration timeout) {
+      String expression,
+      Function<IndexMetadata, List<IndexDefinition>> edit,
+      boolean refreshes,
+      Duration timeout) {
     Deadline deadline = Deadline.after(clock, timeout);
     return editor
         .submitDerived(
@@ -174,14 +186,19 @@ public final class MetadataIndexAdministration implements IndexAdministration {
             state ->
                 Futures.collectAll(
                     IndexNames.resolveAll(state, expression, true).stream()
-                        .map(index -> logStoredChange(index, deadline))
+                        .map(index -> logStoredChange(index, refreshes, deadline))
                         .toList()))
         .thenAccept(_ -> {});
   }
 
-  /** The change is stored, so a shard that misses it now gets it later: that is not a 503. */
-  private CompletableFuture<Void> logStoredChange(IndexMetadata index, Deadline deadline) {
+  /**
+   * The change is stored, so a shard that misses it now gets it later: that is not a 503. A refresh
+   * replaces or waits out every lease that was granted under the previous settings.
+   */
+  private CompletableFuture<?> logStoredChange(
+      IndexMetadata index, boolean refreshes, Deadline deadline) {
     return logInShards(index.definition(), deadline)
+        .thenCompose(_ -> refreshes ? refresher.apply(index, deadline) : completedFuture(0))
         .exceptionallyCompose(
             failure ->
                 failedFuture(

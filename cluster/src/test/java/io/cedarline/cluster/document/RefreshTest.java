@@ -183,4 +183,58 @@ class RefreshTest {
                 .acquireViews(index.uuid(), 1, route.shardId().range()))
         .isEmpty();
   }
+
+  private static CompletableFuture<Void> setMaxStaleness(SimulatedNode node, String value) {
+    String settings = "{\"search.max_staleness\": \"" + value + "\"}";
+    return node.getProcess()
+        .getIndices()
+        .updateSettings("items", SimulatedCluster.parseJson(settings), TIMEOUT);
+  }
+
+  private static void assertServesNothing(SimulatedNode node, IndexMetadata index) {
+    assertThat(node.getProcess().getLocalShards().acquireViews(index.uuid(), 1, HashRange.ALL))
+        .isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void leaseOfALongerStalenessBoundSurvivesNeitherTheChangeNorARefresh(boolean refreshes) {
+    SimulatedCluster cluster = SimulatedCluster.start(1, 3);
+    IndexMetadata index = createIndex(cluster, "1s");
+    SimulatedNode leader = cluster.awaitLeader(new ShardId(index.uuid(), HashRange.ALL));
+    SimulatedNode isolated =
+        cluster.getNodes().stream().filter(node -> node != leader).findFirst().orElseThrow();
+    cluster.await(setMaxStaleness(leader, "30s"));
+    cluster.runFor(Duration.ofSeconds(3));
+    cluster.getNetwork().isolate(isolated.getId());
+
+    CompletableFuture<Void> change = setMaxStaleness(leader, "1s");
+    if (refreshes) {
+      cluster.runFor(Duration.ofSeconds(5));
+      IndexMetadata changed =
+          leader.getProcess().getMetadata().getState().findIndex(index.uuid()).orElseThrow();
+      assertThat(changed.parseSettings().getMaxStaleness()).hasSeconds(1);
+      cluster.await(leader.getProcess().getDocuments().refresh(changed, TIMEOUT));
+    } else {
+      cluster.await(change);
+    }
+
+    assertServesNothing(isolated, index);
+  }
+
+  @Test
+  void coordinatorWithOutdatedSettingsWaitsForTheRaisedStalenessBound() {
+    SimulatedCluster cluster = SimulatedCluster.start(1, 3);
+    IndexMetadata outdated = createIndex(cluster, "1s");
+    SimulatedNode leader = cluster.awaitLeader(new ShardId(outdated.uuid(), HashRange.ALL));
+    SimulatedNode isolated =
+        cluster.getNodes().stream().filter(node -> node != leader).findFirst().orElseThrow();
+    cluster.await(setMaxStaleness(leader, "30s"));
+    cluster.runFor(Duration.ofSeconds(3));
+    cluster.getNetwork().isolate(isolated.getId());
+
+    cluster.await(leader.getProcess().getDocuments().refresh(outdated, TIMEOUT));
+
+    assertServesNothing(isolated, outdated);
+  }
 }

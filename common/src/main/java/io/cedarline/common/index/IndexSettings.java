@@ -141,6 +141,13 @@ public final class IndexSettings {
     return applyChanges(changes, IndexSettings::isDynamic);
   }
 
+  /** Returns whether {@code changes} names {@code index.search.max_staleness} or a parent of it. */
+  public static boolean changesMaxStaleness(JsonNode changes) {
+    return changes.isObject()
+        && SettingsTree.flatten(changes).keySet().stream()
+            .anyMatch(MAX_STALENESS.key()::startsWith);
+  }
+
   /** Like {@link #update}, for a new generation: all but the shard count may change. */
   public IndexSettings updateForRollover(JsonNode changes) {
     return applyChanges(changes, key -> !key.equals(SHARD_COUNT.key()));

@@ -15,6 +15,7 @@ import io.cedarline.shard.event.EventPage;
 import io.cedarline.shard.event.HistoryTrimmedException;
 import io.cedarline.shard.mutation.ClientMutation;
 import io.cedarline.shard.mutation.WriteOutcome;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -67,6 +68,11 @@ final class ModelReplica implements ShardReplica {
   @Override
   public boolean isLeader() {
     return believesItLeads;
+  }
+
+  @Override
+  public Duration getLongestLease() {
+    throw new UnsupportedOperationException();
   }
 
   @Override

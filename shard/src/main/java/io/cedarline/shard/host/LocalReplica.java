@@ -29,6 +29,7 @@ import io.cedarline.shard.write.ClientRequest;
 import io.cedarline.shard.write.CommandEvaluator;
 import io.cedarline.shard.write.Leadership;
 import io.cedarline.storage.document.StoreSnapshot;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -189,6 +190,11 @@ final class LocalReplica implements ShardReplica, ShardStateMachine.Observer {
   @Override
   public CompletableFuture<Void> awaitSearchable(boolean immediate) {
     return callOnLoop(() -> machine.getViews().awaitSearchable(immediate));
+  }
+
+  @Override
+  public Duration getLongestLease() {
+    return context.getState().findLongestLease();
   }
 
   @Override

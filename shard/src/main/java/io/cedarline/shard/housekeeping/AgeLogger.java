@@ -26,7 +26,11 @@ public final class AgeLogger implements Job {
     Duration elapsed = Duration.ofNanos(now - loggedNanos);
     if (elapsed.compareTo(INTERVAL) >= 0 && leadership.log().canAppend()) {
       loggedNanos = now;
-      leadership.log().append(List.of(new LogRecord.AdvanceTime(elapsed.toMillis())));
+      // Each step waits for the previous one, so at most two steps begin before any entry commits.
+      return leadership
+          .log()
+          .append(List.of(new LogRecord.AdvanceTime(elapsed.toMillis())))
+          .thenApply(_ -> INTERVAL);
     }
     return CompletableFuture.completedFuture(INTERVAL);
   }

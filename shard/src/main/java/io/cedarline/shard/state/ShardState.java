@@ -8,6 +8,7 @@ import io.cedarline.shard.consumer.FeedState;
 import io.cedarline.shard.log.HistoryReader.Bounds;
 import io.cedarline.shard.log.HistoryReader.Position;
 import io.cedarline.shard.log.ShardEntry;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,7 @@ public record ShardState(
     FeedHistory history,
     Generations generations,
     RetentionClock retention,
+    LeaseBound leaseBound,
     RepairRound repair,
     List<CopyJob> copyJobs) {
 
@@ -30,6 +32,7 @@ public record ShardState(
         FeedHistory.EMPTY,
         Generations.EMPTY,
         RetentionClock.INITIAL,
+        LeaseBound.NONE,
         RepairRound.NONE,
         List.of());
   }
@@ -42,6 +45,7 @@ public record ShardState(
         FeedHistory.read(input),
         generations,
         RetentionClock.read(input),
+        LeaseBound.read(input),
         RepairRound.read(input),
         input.readList(CopyJob::read));
   }
@@ -51,6 +55,7 @@ public record ShardState(
     output.writeVarLong(appliedIndex).writeVarLong(nextSequence);
     history.write(output);
     retention.write(output);
+    leaseBound.write(output);
     repair.write(output);
     output.writeList(copyJobs, CopyJob::write);
   }
@@ -74,6 +79,7 @@ public record ShardState(
         history.narrowTo(range),
         generations,
         retention,
+        leaseBound,
         range.start() == shardId.range().start() ? repair : repair.withoutCounts(),
         copyJobs.stream().filter(job -> job.nextHash() < range.end()).toList());
   }
@@ -99,6 +105,12 @@ public record ShardState(
     return pending != null
         && pending.failure() == null
         && findRemainder(pending.nextHash()) == null;
+  }
+
+  /** See {@code ShardReplica.getLongestLease}. */
+  public Duration findLongestLease() {
+    return leaseBound.findLongestLease(
+        generations.getSettings().getMaxStaleness(), retention.ageMillis());
   }
 
   public Bounds getBounds() {

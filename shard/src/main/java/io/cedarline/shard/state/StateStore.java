@@ -72,11 +72,11 @@ public final class StateStore {
   }
 
   /**
-   * Completes the splits and deletions that a crash interrupted: afterwards, only {@code
-   * hostedShards} have a state. Blocks.
+   * Completes the splits and deletions, and undoes the ingestions, that a crash interrupted:
+   * afterwards, only {@code hostedShards} have a state. Blocks.
    */
   public void recover(List<ShardId> hostedShards) {
-    for (ShardId stored : store.listShardStates().keySet()) {
+    for (ShardId stored : store.listDefinedShards()) {
       if (hostedShards.contains(stored) || stored.equals(ShardId.METADATA)) {
         continue;
       }

@@ -19,6 +19,7 @@ final class StateTransition {
   private FeedHistory history;
   private Generations generations;
   private RetentionClock retention;
+  private LeaseBound leaseBound;
   private RepairRound repair;
 
   StateTransition(ShardState previous) {
@@ -29,6 +30,7 @@ final class StateTransition {
     history = previous.history();
     generations = previous.generations();
     retention = previous.retention();
+    leaseBound = previous.leaseBound();
     repair = previous.repair();
   }
 
@@ -77,7 +79,7 @@ final class StateTransition {
   private void applyCommand(ShardCommand command) {
     switch (command) {
       case ShardCommand.UpdateDefinition update ->
-          generations = generations.update(update.definition(), nextSequence);
+          replaceActiveDefinition(generations.update(update.definition(), nextSequence));
       case ShardCommand.SetConsumers set ->
           history = history.setConsumers(set.version(), set.consumers(), range, nextSequence);
       case ShardCommand.Acknowledge acknowledge ->
@@ -89,7 +91,7 @@ final class StateTransition {
       case ShardCommand.BeginRollover begin -> generations = generations.begin(begin.definition());
       case ShardCommand.FinishRollover finish -> {
         if (generations.isPending(finish.generation())) {
-          generations = generations.finish();
+          replaceActiveDefinition(generations.finish());
           copyJobs.add(new CopyJob(nextSequence, Origin.ROLLOVER, 0));
         }
       }
@@ -100,6 +102,17 @@ final class StateTransition {
     }
   }
 
+  private void replaceActiveDefinition(Generations next) {
+    if (generations.active() != null) {
+      leaseBound =
+          leaseBound.recordChange(
+              generations.getSettings().getMaxStaleness(),
+              next.getSettings().getMaxStaleness(),
+              retention.ageMillis());
+    }
+    generations = next;
+  }
+
   ShardState finish(long index) {
     return new ShardState(
         previous.shardId(),
@@ -108,6 +121,7 @@ final class StateTransition {
         history,
         generations,
         retention,
+        leaseBound,
         repair,
         List.copyOf(copyJobs));
   }

@@ -22,6 +22,7 @@ import io.cedarline.storage.document.Table;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -171,7 +172,8 @@ final class Indexer implements AutoCloseable {
   }
 
   /** Opens a view that owns {@code snapshot}, which shows the store at {@code snapshotLogIndex}. */
-  SharedView.Reference openView(StoreSnapshot snapshot, long snapshotLogIndex) {
+  SharedView.Reference openView(
+      StoreSnapshot snapshot, long snapshotLogIndex, Executor releaseExecutor) {
     try {
       catchUp(snapshotLogIndex);
       if (logIndex != snapshotLogIndex) {
@@ -179,7 +181,8 @@ final class Indexer implements AutoCloseable {
             "the search index is at log index %d, past the snapshot at %d"
                 .formatted(logIndex, snapshotLogIndex));
       }
-      return SharedView.create(group.getShardId(), logIndex, schema, index.refresh(), snapshot);
+      return SharedView.create(
+          group.getShardId(), logIndex, schema, index.refresh(), snapshot, releaseExecutor);
     } catch (RuntimeException e) {
       snapshot.close();
       throw e;

@@ -10,6 +10,7 @@ import io.cedarline.shard.store.StoredValue;
 import io.cedarline.shard.store.TableKey;
 import io.cedarline.storage.document.StoreSnapshot;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -20,6 +21,7 @@ final class SharedView {
   private final IndexSchema schema;
   private final SearchReader reader;
   private final StoreSnapshot snapshot;
+  private final Executor releaseExecutor;
   private final AtomicInteger referenceCount = new AtomicInteger();
 
   private SharedView(
@@ -27,23 +29,35 @@ final class SharedView {
       long logIndex,
       IndexSchema schema,
       SearchReader reader,
-      StoreSnapshot snapshot) {
+      StoreSnapshot snapshot,
+      Executor releaseExecutor) {
     this.shardId = shardId;
     this.logIndex = logIndex;
     this.schema = schema;
     this.reader = reader;
     this.snapshot = snapshot;
+    this.releaseExecutor = releaseExecutor;
   }
 
-  /** Takes ownership of {@code reader} and {@code snapshot}, and returns the first reference. */
+  /**
+   * Takes ownership of {@code reader} and {@code snapshot}, and returns the first reference. They
+   * are freed on {@code releaseExecutor}, because that can delete files and wait for the index
+   * writer.
+   */
   static Reference create(
       ShardId shardId,
       long logIndex,
       IndexSchema schema,
       SearchReader reader,
-      StoreSnapshot snapshot) {
-    return new SharedView(shardId, logIndex, schema, reader, snapshot)
+      StoreSnapshot snapshot,
+      Executor releaseExecutor) {
+    return new SharedView(shardId, logIndex, schema, reader, snapshot, releaseExecutor)
     .new Reference(shardId.range());
+  }
+
+  private void release() {
+    reader.release();
+    snapshot.close();
   }
 
   /** One holder's reference. */
@@ -99,8 +113,7 @@ final class SharedView {
     @Override
     public void close() {
       if (closed.compareAndSet(false, true) && referenceCount.decrementAndGet() == 0) {
-        reader.release();
-        snapshot.close();
+        releaseExecutor.execute(SharedView.this::release);
       }
     }
   }

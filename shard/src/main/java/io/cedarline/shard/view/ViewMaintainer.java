@@ -4,6 +4,7 @@ import io.cedarline.common.codec.CorruptDataException;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.common.runtime.Futures;
+import io.cedarline.common.runtime.WorkerPool;
 import io.cedarline.search.index.SearchIndexId;
 import io.cedarline.shard.ShardUnavailableException;
 import io.cedarline.shard.task.ReplicaContext;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -228,8 +230,9 @@ final class ViewMaintainer {
     viewStarted = true;
     long byteCount = appliedByteCount;
     StoreSnapshot snapshot = context.store().openSnapshot();
+    Executor releaseExecutor = context.runtime().getExecutor(WorkerPool.INDEXING);
     worker
-        .compute(indexer -> indexer.openView(snapshot, appliedIndex))
+        .compute(indexer -> indexer.openView(snapshot, appliedIndex, releaseExecutor))
         .thenAccept(
             view -> {
               indexedByteCount = byteCount;

@@ -40,8 +40,8 @@ public interface DocumentStore extends StoreReader, AutoCloseable {
   /**
    * Replaces the range and records of {@code shard} with the output of {@link
    * StoreSnapshot#exportRange}, and blocks until that is durable. {@code directory} is unchanged,
-   * so the call can be repeated. A crash leaves the old content, the new content, or no state
-   * record.
+   * so the call can be repeated. A crash leaves the old content, the new content, or a definition
+   * record without a state record.
    */
   void ingestRange(ShardId shard, Path directory);
 

@@ -43,10 +43,18 @@ abstract class EncodedReader implements StoreReader {
         StoreFormat.getStateRange(),
         (key, value) -> {
           byte[] state = StoreFormat.decodeValue(key, value);
-          states.put(StoreFormat.decodeStateKey(key), state);
+          states.put(StoreFormat.decodeShardKey(key), state);
           return true;
         });
     return states;
+  }
+
+  @Override
+  public final List<ShardId> listDefinedShards() {
+    List<ShardId> shards = new ArrayList<>();
+    visitRange(
+        StoreFormat.getDefinitionRange(), (key, _) -> shards.add(StoreFormat.decodeShardKey(key)));
+    return shards;
   }
 
   @Override

@@ -65,14 +65,17 @@ record RangeExport(
     return IntStream.range(0, fileCount).mapToObj(i -> getDataFile(directory, i)).toList();
   }
 
-  /** Returns the batch that stores the shard's records, which completes an ingestion. */
-  StoreBatch createRecordBatch() {
+  /** Returns the batch that precedes the rows, by which a start finds them after a crash. */
+  StoreBatch createOpeningBatch() {
+    StoreBatch batch = new StoreBatch().deleteShardState(shard);
+    return definition == null ? batch : batch.putShardDefinition(shard, definition);
+  }
+
+  /** Returns the batch that completes an ingestion. */
+  StoreBatch createClosingBatch() {
     StoreBatch batch = new StoreBatch();
     if (state != null) {
       batch.putShardState(shard, state);
-    }
-    if (definition != null) {
-      batch.putShardDefinition(shard, definition);
     }
     return batch;
   }

@@ -188,7 +188,7 @@ public final class RocksDocumentStore extends EncodedReader implements DocumentS
 
   @Override
   public void deleteRange(ShardId shard) {
-    clearRange(shard);
+    clearRange(shard, new StoreBatch().deleteShardState(shard));
     // A range tombstone frees no space until a compaction passes over it.
     guard.run(
         () -> {
@@ -202,8 +202,8 @@ public final class RocksDocumentStore extends EncodedReader implements DocumentS
         });
   }
 
-  private void clearRange(ShardId shard) {
-    writeAfterDeleting(StoreFormat.getTableRanges(shard), new StoreBatch().deleteShardState(shard));
+  private void clearRange(ShardId shard, StoreBatch records) {
+    writeAfterDeleting(StoreFormat.getTableRanges(shard), records);
     flush();
   }
 
@@ -212,7 +212,7 @@ public final class RocksDocumentStore extends EncodedReader implements DocumentS
     RangeExport export = RangeExport.load(DISK, directory, shard);
     List<String> files = export.listDataFiles(directory).stream().map(Path::toString).toList();
     guard.run(() -> SstFiles.verifyChecksums(configuration.getOptions(), files));
-    clearRange(shard);
+    clearRange(shard, export.createOpeningBatch());
     if (!files.isEmpty()) {
       guard.run(
           () -> {
@@ -221,7 +221,7 @@ public final class RocksDocumentStore extends EncodedReader implements DocumentS
             }
           });
     }
-    write(export.createRecordBatch());
+    write(export.createClosingBatch());
     flush();
   }
 

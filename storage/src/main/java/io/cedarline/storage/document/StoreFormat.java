@@ -71,12 +71,16 @@ final class StoreFormat {
     return output.toByteArray();
   }
 
-  static ShardId decodeStateKey(byte[] key) {
+  static ShardId decodeShardKey(byte[] key) {
     return ShardId.read(new BinaryReader(key, 1, key.length - 1));
   }
 
   static KeyRange getStateRange() {
     return new KeyRange(new byte[] {STATE_PREFIX}, new byte[] {STATE_PREFIX + 1});
+  }
+
+  static KeyRange getDefinitionRange() {
+    return new KeyRange(new byte[] {DEFINITION_PREFIX}, new byte[] {DEFINITION_PREFIX + 1});
   }
 
   static List<KeyRange> getTableRanges(ShardId shard) {

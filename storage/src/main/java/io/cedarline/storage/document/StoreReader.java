@@ -19,6 +19,9 @@ public interface StoreReader {
 
   SortedMap<ShardId, byte[]> listShardStates();
 
+  /** Returns the shards that have a definition record, including those of unfinished ingestions. */
+  List<ShardId> listDefinedShards();
+
   /**
    * Returns the next entries in the index and hash range of {@code shard}, in key order. The result
    * ends with the entry that reaches {@code maxCount} or {@code maxBytes}, and is empty only at the

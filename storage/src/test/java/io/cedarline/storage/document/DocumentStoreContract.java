@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -225,5 +226,30 @@ abstract class DocumentStoreContract {
     assertThatThrownBy(openSnapshot::listShardStates).isInstanceOf(IllegalStateException.class);
     assertThatThrownBy(() -> store.getShardState(LOWER)).isInstanceOf(IllegalStateException.class);
     openSnapshot.close();
+  }
+
+  /** A crash leaves a prefix of the changes, so it can leave whatever a snapshot can see. */
+  @Test
+  void ingestedRowsNeverExistWithoutADefinitionRecord() {
+    Path export = exportUpperHalf();
+    CompletableFuture<Void> ingestions =
+        CompletableFuture.runAsync(
+            () -> {
+              for (int i = 0; i < 20; i++) {
+                store.ingestRange(UPPER, export);
+              }
+            });
+    boolean foundOrphanRows = false;
+    while (!ingestions.isDone()) {
+      try (StoreSnapshot snapshot = store.openSnapshot()) {
+        foundOrphanRows |=
+            snapshot.get(Table.DOCUMENTS, createKey(MIDDLE, "source")) != null
+                && snapshot.getShardDefinition(UPPER) == null;
+      }
+    }
+    ingestions.join();
+
+    assertThat(foundOrphanRows).isFalse();
+    assertThat(store.listDefinedShards()).containsExactly(UPPER);
   }
 }

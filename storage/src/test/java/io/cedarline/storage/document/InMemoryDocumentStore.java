@@ -143,8 +143,10 @@ public final class InMemoryDocumentStore extends EncodedReader implements Docume
     RangeExport export = RangeExport.load(disk, directory, shard);
     var files = export.listDataFiles(directory).stream().map(f -> getFile(f).read()).toList();
     deleteRange(shard);
+    write(export.createOpeningBatch());
     files.forEach(this::putAll);
-    write(export.createRecordBatch());
+    flush();
+    write(export.createClosingBatch());
     flush();
   }
 
