@@ -23,6 +23,7 @@
     <module>cluster</module>
     <module>server</module>
     <module>queue</module>
+    <module>client</module>
     <module>cli</module>
     <module>simulation</module>
     <module>acceptance</module>
@@ -114,6 +115,11 @@
       <dependency>
         <groupId>io.cedarline</groupId>
         <artifactId>cedarline-queue</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.cedarline</groupId>
+        <artifactId>cedarline-client</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

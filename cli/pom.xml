@@ -20,6 +20,10 @@
       <artifactId>cedarline-queue</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.cedarline</groupId>
+      <artifactId>cedarline-client</artifactId>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>

@@ -4,7 +4,7 @@ import static io.cedarline.acceptance.fixture.ApiAssertions.assertStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarline.acceptance.fixture.TestCluster;
-import io.cedarline.cli.support.ApiResponse;
+import io.cedarline.client.http.ApiResponse;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;

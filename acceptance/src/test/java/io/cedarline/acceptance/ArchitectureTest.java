@@ -39,6 +39,7 @@ class ArchitectureTest {
           "cluster",
           "server",
           "queue",
+          "client",
           "cli");
 
   private static final JavaClasses PRODUCTION_CLASSES =
@@ -100,6 +101,11 @@ class ArchitectureTest {
     checkIndependence("search", List.of("raft", "replication"));
     checkIndependence(
         "queue", List.of("raft", "replication", "shard", "feed", "cluster", "server"));
+  }
+
+  @Test
+  void theClientDependsOnNoServerModule() {
+    checkIndependence("client", MODULE_ORDER.subList(0, MODULE_ORDER.indexOf("client")));
   }
 
   private static void checkIndependence(String module, List<String> forbiddenModules) {

@@ -9,7 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.acceptance.fixture.TestCluster;
-import io.cedarline.cli.support.ApiResponse;
+import io.cedarline.client.http.ApiResponse;
 import io.cedarline.common.index.Limits;
 import java.io.IOException;
 import java.nio.charset.Charset;

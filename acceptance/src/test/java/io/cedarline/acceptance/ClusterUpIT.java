@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.acceptance.fixture.Polling;
 import io.cedarline.acceptance.fixture.PortBlock;
-import io.cedarline.cli.support.ApiClient;
+import io.cedarline.client.http.ApiClient;
 import io.cedarline.common.json.Json;
 import java.io.IOException;
 import java.net.URI;

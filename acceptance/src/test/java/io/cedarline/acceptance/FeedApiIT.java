@@ -14,7 +14,7 @@ import io.cedarline.acceptance.fixture.FeedReader;
 import io.cedarline.acceptance.fixture.Polling;
 import io.cedarline.acceptance.fixture.TestCluster;
 import io.cedarline.cli.Main;
-import io.cedarline.cli.support.ApiResponse;
+import io.cedarline.client.http.ApiResponse;
 import io.cedarline.common.index.Limits;
 import java.io.IOException;
 import java.io.PrintWriter;

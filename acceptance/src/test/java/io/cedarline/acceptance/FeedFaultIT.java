@@ -15,8 +15,9 @@ import io.cedarline.acceptance.fixture.FeedReader;
 import io.cedarline.acceptance.fixture.Polling;
 import io.cedarline.acceptance.fixture.TestCluster;
 import io.cedarline.cli.launcher.ManagedProcess;
-import io.cedarline.cli.support.ApiClient;
-import io.cedarline.cli.support.ApiResponse;
+import io.cedarline.client.http.ApiClient;
+import io.cedarline.client.http.ApiResponse;
+import io.cedarline.client.http.ConnectionSettings;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -62,7 +63,7 @@ class FeedFaultIT {
     ApiClient client =
         new ApiClient(
             cluster.getNodes().stream().map(ManagedProcess::getUrl).toList(),
-            Duration.ofSeconds(3));
+            ConnectionSettings.DEFAULT.withTimeout(Duration.ofSeconds(3)));
     while (!stopping) {
       String path = "/" + index + "/_doc/L" + random.nextInt(1 + random.nextInt(200));
       Map<String, String> headers = Map.of("Idempotency-Key", UUID.randomUUID().toString());

@@ -8,7 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.acceptance.fixture.Polling;
 import io.cedarline.acceptance.fixture.TestCluster;
 import io.cedarline.cli.launcher.ManagedProcess;
-import io.cedarline.cli.support.ApiClient;
+import io.cedarline.client.http.ApiClient;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

@@ -10,7 +10,7 @@ import io.cedarline.acceptance.fixture.TestCluster;
 import io.cedarline.acceptance.housekeeping.Catalog;
 import io.cedarline.cli.Main;
 import io.cedarline.cli.launcher.ManagedProcess;
-import io.cedarline.cli.support.ApiClient;
+import io.cedarline.client.http.ApiClient;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

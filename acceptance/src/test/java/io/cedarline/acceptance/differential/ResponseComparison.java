@@ -1,7 +1,7 @@
 package io.cedarline.acceptance.differential;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.cedarline.cli.support.ApiResponse;
+import io.cedarline.client.http.ApiResponse;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;

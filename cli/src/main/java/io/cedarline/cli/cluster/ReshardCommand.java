@@ -1,9 +1,9 @@
 package io.cedarline.cli.cluster;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.cedarline.cli.support.ApiClient;
 import io.cedarline.cli.support.ConnectionOptions;
 import io.cedarline.cli.support.ProgressBar;
+import io.cedarline.client.http.ApiClient;
 import io.cedarline.common.json.Json;
 import java.io.IOException;
 import java.io.PrintWriter;

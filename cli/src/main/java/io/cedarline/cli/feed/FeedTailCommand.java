@@ -1,18 +1,20 @@
 package io.cedarline.cli.feed;
 
 import com.fasterxml.jackson.core.json.JsonWriteFeature;
-import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
-import com.fasterxml.jackson.databind.json.JsonMapper;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.cedarline.cli.support.ApiClient;
-import io.cedarline.cli.support.ApiResponse;
+import com.fasterxml.jackson.databind.ObjectWriter;
 import io.cedarline.cli.support.ConnectionOptions;
+import io.cedarline.client.feed.FeedConsumer;
+import io.cedarline.client.feed.FeedEvent;
+import io.cedarline.client.feed.FeedPage;
+import io.cedarline.client.feed.ReadOptions;
+import io.cedarline.client.http.ApiClient;
+import io.cedarline.client.http.ClientJson;
+import io.cedarline.client.http.RetryPolicy;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
-import java.util.Set;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
@@ -30,20 +32,9 @@ import picocli.CommandLine.Spec;
         "Prints a consumer's events from its committed position, one JSON object per line, and"
             + " waits for more.")
 public final class FeedTailCommand implements Callable<Integer> {
-  private static final int PAGE_EVENT_COUNT = 1000;
-  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
-  private static final Set<Integer> TRANSIENT_STATUSES = Set.of(429, 503, 504);
-
-  /**
-   * A page nests deeper than the shared mapper allows. ASCII output is valid in any locale, and
-   * keeps a document's control characters away from the terminal.
-   */
-  private static final JsonMapper MAPPER =
-      JsonMapper.builder()
-          .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
-          .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
-          .enable(JsonWriteFeature.ESCAPE_NON_ASCII)
-          .build();
+  /** ASCII is valid in any locale, and keeps a document's control characters from the terminal. */
+  private static final ObjectWriter WRITER =
+      ClientJson.MAPPER.writer().with(JsonWriteFeature.ESCAPE_NON_ASCII);
 
   @Spec private CommandSpec command;
   @Mixin private ConnectionOptions connection;
@@ -71,69 +62,49 @@ public final class FeedTailCommand implements Callable<Integer> {
     if (limit < 1) {
       throw new ParameterException(command.commandLine(), "--limit must be at least 1");
     }
-    ApiClient client = connection.createClient();
-    String path = "/_feed/" + ApiClient.encodeComponent(consumer);
-    if (client.get(path).requireSuccess().has("sink") && commits) {
-      throw new IllegalArgumentException(
-          "--commit needs a pull consumer, but [" + consumer + "] has a sink");
-    }
-    ObjectNode request = MAPPER.createObjectNode().put("wait", exitsAtEnd ? "1s" : "10s");
+    FeedConsumer feed = connect();
+    ReadOptions options = ReadOptions.DEFAULT.withMaxWait(Duration.ofSeconds(exitsAtEnd ? 1 : 10));
+    String cursor = null;
     long remainingCount = limit;
     while (remainingCount > 0) {
-      request.put("max_events", Math.min(remainingCount, PAGE_EVENT_COUNT));
-      JsonNode page = postWithRetries(client, path + "/_read", request);
-      printEvents(page.path("events"));
-      remainingCount -= page.path("events").size();
-      String cursor = page.path("cursor").asText();
-      boolean cursorMoved = !cursor.equals(request.path("cursor").asText());
-      request.put("cursor", cursor);
-      if (commits && cursorMoved) {
-        postWithRetries(client, path + "/_commit", MAPPER.createObjectNode().put("cursor", cursor));
+      int maxEventCount = (int) Math.min(remainingCount, options.maxEventCount());
+      FeedPage page = feed.readPage(cursor, options.withMaxEventCount(maxEventCount));
+      printEvents(page.events());
+      remainingCount -= page.events().size();
+      cursor = page.endCursor();
+      if (commits && page.hasAdvanced()) {
+        feed.commit(cursor);
       }
-      if (page.has("unavailable_ranges")) {
-        reportProblem("no answer from the shards of ranges " + page.get("unavailable_ranges"));
-      } else if (exitsAtEnd && !cursorMoved) {
+      if (!page.unavailableRanges().isEmpty()) {
+        reportProblem("no answer from the shards of ranges " + page.unavailableRanges());
+      } else if (exitsAtEnd && !page.hasAdvanced()) {
         break;
       }
     }
     return 0;
   }
 
-  private void printEvents(JsonNode events) throws IOException {
+  /** The first request is not retried, so that a wrong URL is reported at once. */
+  private FeedConsumer connect() throws IOException {
+    ApiClient client = connection.createClient();
+    JsonNode status =
+        new FeedConsumer(client, RetryPolicy.withTimeout(Duration.ZERO), consumer).fetchStatus();
+    if (status.has("sink") && commits) {
+      throw new IllegalArgumentException(
+          "--commit needs a pull consumer, but [" + consumer + "] has a sink");
+    }
+    return new FeedConsumer(client, RetryPolicy.withoutTimeout(this::reportProblem), consumer);
+  }
+
+  private void printEvents(List<FeedEvent> events) throws IOException {
     PrintWriter output = command.commandLine().getOut();
-    for (JsonNode event : events) {
-      output.append(MAPPER.writeValueAsString(event)).append('\n');
+    for (FeedEvent event : events) {
+      output.append(WRITER.writeValueAsString(event.parseJson())).append('\n');
     }
     // The writer wraps System.out, which keeps write errors to itself.
     if (output.checkError() || System.out.checkError()) {
       throw new IOException("standard output is closed");
     }
-  }
-
-  /** Reads and commits are idempotent, so they are repeated until the cluster answers. */
-  private JsonNode postWithRetries(ApiClient client, String path, ObjectNode body)
-      throws IOException, InterruptedException {
-    while (true) {
-      ApiResponse response;
-      try {
-        response = client.send("POST", path, body.toString());
-      } catch (IOException e) {
-        awaitRetry(String.valueOf(e.getMessage()));
-        continue;
-      }
-      if (response.isSuccessful()) {
-        return MAPPER.readTree(response.body());
-      }
-      if (!TRANSIENT_STATUSES.contains(response.status())) {
-        throw new IOException(response.toString());
-      }
-      awaitRetry(response.toString());
-    }
-  }
-
-  private void awaitRetry(String problem) throws InterruptedException {
-    reportProblem(problem);
-    Thread.sleep(RETRY_DELAY);
   }
 
   private void reportProblem(String problem) {

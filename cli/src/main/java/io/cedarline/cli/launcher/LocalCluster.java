@@ -1,8 +1,8 @@
 package io.cedarline.cli.launcher;
 
-import io.cedarline.cli.support.ApiClient;
-import io.cedarline.cli.support.ApiResponse;
 import io.cedarline.cli.support.ProgressBar;
+import io.cedarline.client.http.ApiClient;
+import io.cedarline.client.http.ApiResponse;
 import io.cedarline.storage.disk.Disk;
 import io.cedarline.storage.disk.FileSystemDisk;
 import java.io.IOException;

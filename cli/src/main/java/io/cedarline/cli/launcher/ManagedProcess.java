@@ -2,7 +2,7 @@ package io.cedarline.cli.launcher;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.cedarline.cli.support.ApiClient;
+import io.cedarline.client.http.ApiClient;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;

@@ -1,6 +1,7 @@
 package io.cedarline.cli.load;
 
-import java.util.UUID;
+import io.cedarline.client.IdempotencyKeys;
+import java.time.Instant;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
@@ -53,7 +54,6 @@ record Checkpoint(
 
   /** Returns a UUIDv7, which the server refuses once it may have forgotten the key's outcome. */
   String createKey(long row) {
-    return new UUID(keyMillis << 16 | 0x7000, Long.MIN_VALUE | ((keyNonce + row) & (-1L >>> 2)))
-        .toString();
+    return IdempotencyKeys.deriveKey(Instant.ofEpochMilli(keyMillis), keyNonce + "/" + row);
   }
 }

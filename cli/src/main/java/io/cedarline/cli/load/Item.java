@@ -2,6 +2,7 @@ package io.cedarline.cli.load;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.cli.input.Row;
+import io.cedarline.client.Write;
 import io.cedarline.common.json.Json;
 
 /**
@@ -14,15 +15,11 @@ record Item(long rowNumber, Row.Write write, boolean hasDerivedId) {
     return write.metadata().path(Row.ID).asText();
   }
 
-  /**
-   * Returns the item's lines of a bulk body. A key from the file takes precedence over the batch's.
-   */
-  String formatLines(Checkpoint batch) {
-    ObjectNode actionLine = Json.MAPPER.createObjectNode();
-    actionLine
-        .putObject(hasDerivedId ? "create" : write.action())
-        .put("idempotency_key", batch.createKey(rowNumber))
-        .setAll(write.metadata());
-    return actionLine + "\n" + (write.body() == null ? "" : write.body() + "\n");
+  /** A key from the file takes precedence over the batch's. */
+  Write toWrite(String index, Checkpoint batch) {
+    ObjectNode metadata = Json.MAPPER.createObjectNode();
+    metadata.put("_index", index).put("idempotency_key", batch.createKey(rowNumber));
+    metadata.setAll(write.metadata());
+    return Write.ofBulkItem(hasDerivedId ? "create" : write.action(), metadata, write.body());
   }
 }

@@ -3,7 +3,7 @@ package io.cedarline.cli.load;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.cli.input.FieldMappings;
-import io.cedarline.cli.support.ApiClient;
+import io.cedarline.client.http.ApiClient;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.json.Json;
 import java.io.IOException;

@@ -2,7 +2,7 @@ package io.cedarline.cli.run;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.cli.reconciliation.ShardLayout;
-import io.cedarline.cli.support.ApiClient;
+import io.cedarline.client.http.ApiClient;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.RoutingHash;
 import java.io.IOException;

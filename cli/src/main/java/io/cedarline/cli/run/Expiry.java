@@ -2,9 +2,9 @@ package io.cedarline.cli.run;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.cedarline.cli.support.ApiClient;
 import io.cedarline.cli.workload.Listing;
 import io.cedarline.cli.workload.Workload;
+import io.cedarline.client.http.ApiClient;
 import io.cedarline.common.json.Json;
 import java.io.IOException;
 import java.time.Duration;

@@ -2,7 +2,8 @@ package io.cedarline.cli.run;
 
 import io.cedarline.cli.launcher.LocalCluster;
 import io.cedarline.cli.launcher.ManagedProcess;
-import io.cedarline.cli.support.ApiClient;
+import io.cedarline.client.http.ApiClient;
+import io.cedarline.client.http.ConnectionSettings;
 import java.net.URI;
 import java.util.List;
 import java.util.function.Supplier;
@@ -24,6 +25,6 @@ public record Target(
   }
 
   public ApiClient createClient() {
-    return new ApiClient(urls, Waiting.TIMEOUT);
+    return new ApiClient(urls, ConnectionSettings.DEFAULT.withTimeout(Waiting.TIMEOUT));
   }
 }

@@ -1,5 +1,6 @@
 package io.cedarline.cli.support;
 
+import io.cedarline.client.http.ApiClient;
 import java.net.URI;
 import java.util.List;
 import picocli.CommandLine.Option;

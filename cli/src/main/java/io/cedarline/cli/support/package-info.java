@@ -1,2 +1,2 @@
-/** What the commands share: the {@code --url} option, an HTTP client and a progress bar. */
+/** What the commands share: the {@code --url} option, value converters and a progress bar. */
 package io.cedarline.cli.support;

@@ -1,6 +1,6 @@
 package io.cedarline.cli.traffic;
 
-import io.cedarline.cli.support.ApiResponse;
+import io.cedarline.client.http.ApiResponse;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;

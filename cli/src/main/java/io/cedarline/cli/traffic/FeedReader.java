@@ -3,7 +3,7 @@ package io.cedarline.cli.traffic;
 import io.cedarline.cli.reconciliation.EditLedger;
 import io.cedarline.cli.reconciliation.FeedEvent;
 import io.cedarline.cli.reconciliation.FeedLedger;
-import io.cedarline.cli.support.ApiResponse;
+import io.cedarline.client.http.ApiResponse;
 import io.netty.handler.codec.http.HttpMethod;
 import java.net.URI;
 import java.time.Duration;

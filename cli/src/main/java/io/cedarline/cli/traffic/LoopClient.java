@@ -2,7 +2,7 @@ package io.cedarline.cli.traffic;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.cedarline.cli.support.ApiResponse;
+import io.cedarline.client.http.ApiResponse;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInboundHandlerAdapter;

@@ -2,7 +2,7 @@ package io.cedarline.cli.traffic;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
-import io.cedarline.cli.support.ApiResponse;
+import io.cedarline.client.http.ApiResponse;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 

@@ -1,9 +1,9 @@
 package io.cedarline.cli.traffic;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
-import io.cedarline.cli.support.ApiResponse;
 import io.cedarline.cli.workload.Search;
 import io.cedarline.cli.workload.Workload;
+import io.cedarline.client.http.ApiResponse;
 import io.cedarline.common.json.Json;
 import io.cedarline.common.runtime.Futures;
 import java.util.concurrent.CompletableFuture;

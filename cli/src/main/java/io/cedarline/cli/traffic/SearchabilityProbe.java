@@ -2,7 +2,7 @@ package io.cedarline.cli.traffic;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.cedarline.cli.support.ApiResponse;
+import io.cedarline.client.http.ApiResponse;
 import io.cedarline.common.json.Json;
 import java.time.Duration;
 import java.util.Map;

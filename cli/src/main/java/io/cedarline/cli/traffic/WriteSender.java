@@ -1,7 +1,7 @@
 package io.cedarline.cli.traffic;
 
 import io.cedarline.cli.reconciliation.Outcome;
-import io.cedarline.cli.support.ApiResponse;
+import io.cedarline.client.http.ApiResponse;
 import io.cedarline.common.runtime.Backoff;
 import io.cedarline.common.runtime.Futures;
 import java.time.Duration;

@@ -3,11 +3,11 @@ package io.cedarline.cli.verify.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.MissingNode;
-import io.cedarline.cli.support.ApiClient;
-import io.cedarline.cli.support.ApiResponse;
 import io.cedarline.cli.verify.history.Findings;
 import io.cedarline.cli.verify.history.Promise;
-import java.net.ConnectException;
+import io.cedarline.client.http.ApiClient;
+import io.cedarline.client.http.ApiResponse;
+import io.cedarline.client.http.NoResponseException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
@@ -102,7 +102,10 @@ public final class Session {
       ApiResponse response = task.get(RESPONSE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
       return new Reply(response.status(), response.parseJson(), response.request());
     } catch (ExecutionException | TimeoutException e) {
-      int status = e.getCause() instanceof ConnectException ? Reply.NOT_SENT : Reply.NO_RESPONSE;
+      int status =
+          e.getCause() instanceof NoResponseException failure && !failure.isMaybeReceived()
+              ? Reply.NOT_SENT
+              : Reply.NO_RESPONSE;
       return new Reply(status, MissingNode.getInstance(), e.toString());
     } finally {
       task.cancel(true);

@@ -1,9 +1,9 @@
-package io.cedarline.cli.support;
+package io.cedarline.client.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.cedarline.common.json.Json;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 
@@ -21,35 +21,40 @@ public record ApiResponse(String request, int status, byte[] body) {
 
   public JsonNode parseJson() {
     try {
-      return Json.MAPPER.readTree(body);
-    } catch (IOException e) {
+      return ClientJson.parseTree(body);
+    } catch (UncheckedIOException e) {
       throw new UncheckedIOException(new IOException(this + ", which is not JSON", e));
     }
   }
 
-  /** Returns the body of a 2xx response, and throws for any other. */
+  /** Returns the body of a 2xx response, and throws {@link ApiException} for any other. */
   public JsonNode requireSuccess() throws IOException {
-    if (!isSuccessful()) {
-      throw new IOException(toString());
-    }
+    checkSuccess();
     return parseJson();
   }
 
-  /** Returns the type and reason of an error response, and any other body as it is. */
-  private String describeBody() {
+  public void checkSuccess() throws ApiException {
+    if (!isSuccessful()) {
+      throw new ApiException(this);
+    }
+  }
+
+  /** Returns the body's {@code error} field. A proxy's response, for example, has none. */
+  public JsonNode parseError() {
     try {
-      JsonNode error = Json.MAPPER.readTree(body).path("error");
-      return error.has("reason")
-          ? error.path("type").asText() + ": " + error.path("reason").asText()
-          : getText();
-    } catch (IOException _) {
-      return getText();
+      return ClientJson.parseTree(body).path("error");
+    } catch (UncheckedIOException e) {
+      return MissingNode.getInstance();
     }
   }
 
   @Override
   public String toString() {
-    String text = describeBody();
+    JsonNode error = parseError();
+    String text =
+        error.has("reason")
+            ? error.path("type").asText() + ": " + error.path("reason").asText()
+            : getText();
     return "%s returned %d: %s"
         .formatted(request, status, text.substring(0, Math.min(text.length(), MAX_EXCERPT_LENGTH)));
   }

@@ -1,0 +1,92 @@
+package io.cedarline.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cedarline.client.WriteResult.ErrorDetails;
+import io.cedarline.client.http.RetryPolicy;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Derives the result of one write from the answers to its attempts. One thread owns it. */
+final class PendingWrite {
+  private static final String KEY_EXPIRED = "idempotency_key_expired_exception";
+
+  /** Like a 400, these say that every attempt with this key and content had the same answer. */
+  private static final Set<String> CONCLUSIVE_ERROR_TYPES =
+      Set.of(
+          "version_conflict_engine_exception",
+          "document_missing_exception",
+          "idempotency_key_reused_exception");
+
+  private final Write write;
+  private boolean maybeApplied;
+  private boolean retryable = true;
+  private @Nullable WriteResult result;
+
+  PendingWrite(Write write) {
+    this.write = write;
+  }
+
+  Write getWrite() {
+    return write;
+  }
+
+  boolean isRetryable() {
+    return retryable;
+  }
+
+  WriteResult getResult() {
+    return Objects.requireNonNull(result, "no attempt was recorded");
+  }
+
+  /** Records this write's item of a bulk response. */
+  void recordItem(JsonNode item) {
+    JsonNode error = item.path("error");
+    if (error.isMissingNode()) {
+      result = parseSuccess(item);
+      retryable = false;
+      return;
+    }
+    int status = item.path("status").asInt();
+    String type = error.path("type").asText();
+    ErrorDetails details = new ErrorDetails(status, type, describeError(error));
+    // An expired key may have been used by an earlier call or process.
+    recordFailure(
+        details, RetryPolicy.isRetryable(status), mayCommit(details) || type.equals(KEY_EXPIRED));
+    if (!retryable && (!maybeApplied || status == 400 || CONCLUSIVE_ERROR_TYPES.contains(type))) {
+      result = new WriteResult.Rejected(write, details);
+    }
+  }
+
+  /** Records a failure that says nothing about earlier attempts. */
+  void recordFailure(ErrorDetails error, boolean canRetry, boolean attemptMayCommit) {
+    maybeApplied |= attemptMayCommit;
+    retryable = canRetry;
+    result =
+        maybeApplied
+            ? new WriteResult.Unknown(write, error)
+            : new WriteResult.NotApplied(write, error);
+  }
+
+  /** A 503 without the cluster's error type may come from a proxy that forwarded the request. */
+  static boolean mayCommit(ErrorDetails error) {
+    return error.status() >= 500 && !"no_quorum_exception".equals(error.type());
+  }
+
+  private WriteResult parseSuccess(JsonNode item) {
+    if (!item.has("_event_id")) {
+      return new WriteResult.Unchanged(write);
+    }
+    return new WriteResult.Saved(
+        write,
+        item.path("_id").asText(),
+        item.path("_version").asLong(),
+        item.path("_seq_no").asLong(),
+        item.path("_event_id").asText());
+  }
+
+  private static String describeError(JsonNode error) {
+    String reason = error.path("reason").asText();
+    return error.has("caused_by") ? reason + ": " + describeError(error.path("caused_by")) : reason;
+  }
+}

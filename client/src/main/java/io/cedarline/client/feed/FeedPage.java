@@ -1,0 +1,22 @@
+package io.cedarline.client.feed;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The events between two cursors.
+ *
+ * @param startCursor where the read started; null for the consumer's committed position
+ * @param unavailableRanges the hash ranges whose shards did not answer; a later page has their
+ *     events
+ */
+public record FeedPage(
+    @Nullable String startCursor,
+    String endCursor,
+    List<FeedEvent> events,
+    List<String> unavailableRanges) {
+  /** A page without events can advance too, over records of other origins. */
+  public boolean hasAdvanced() {
+    return !endCursor.equals(startCursor);
+  }
+}

@@ -1,0 +1,193 @@
+package io.cedarline.client.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpConnectTimeoutException;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.security.cert.CertificateException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLHandshakeException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A blocking client for any request of the HTTP API. {@code send} moves on to the next node only if
+ * no connection was made, so it never doubles a write. Thread-safe.
+ */
+public final class ApiClient {
+  private static final RetryPolicy GET_RETRY_POLICY =
+      RetryPolicy.withTimeout(Duration.ofMinutes(2));
+
+  private final List<URI> urls;
+  private final ConnectionSettings settings;
+  private final NodeSelector selector;
+
+  public ApiClient(List<URI> urls) {
+    this(urls, ConnectionSettings.DEFAULT);
+  }
+
+  public ApiClient(List<URI> urls, ConnectionSettings settings) {
+    this(urls, settings, NodeSelection.STICKY);
+  }
+
+  public ApiClient(List<URI> urls, ConnectionSettings settings, NodeSelection selection) {
+    if (urls.isEmpty()) {
+      throw new IllegalArgumentException("the list of node URLs is empty");
+    }
+    for (URI url : urls) {
+      if (url.getUserInfo() != null) {
+        throw new IllegalArgumentException(
+            "the URL of host [" + url.getHost() + "] must not contain credentials");
+      }
+      if (url.getHost() == null || !Set.of("http", "https").contains("" + url.getScheme())) {
+        throw new IllegalArgumentException("URL [" + url + "] is not of the form http://host:port");
+      }
+    }
+    this.urls = urls.stream().distinct().toList();
+    this.settings = settings;
+    selector = new NodeSelector(this.urls, selection, System::nanoTime);
+  }
+
+  /** Encodes user-supplied text, such as an index name or id, for a path or query. */
+  public static String encodeComponent(String text) {
+    return URLEncoder.encode(text, UTF_8).replace("+", "%20");
+  }
+
+  /**
+   * Returns a node's {@code timeout} parameter, at which it answers before this client gives up.
+   */
+  public String formatServerTimeout() {
+    return Math.max(1, Math.min(settings.timeout().toMillis() * 2 / 3, 10_000)) + "ms";
+  }
+
+  public ApiResponse get(String path) throws IOException {
+    return send("GET", path, null);
+  }
+
+  /** Repeats a GET through node failures, to follow work that survives them. */
+  public ApiResponse getWithRetries(String path) throws IOException {
+    return sendWithRetries("GET", path, null, GET_RETRY_POLICY);
+  }
+
+  /**
+   * Repeats a request, which must be idempotent, until its status is not retryable. After the
+   * policy's timeout, it returns the last response or throws the last failure.
+   */
+  public ApiResponse sendWithRetries(
+      String method, String path, @Nullable String json, RetryPolicy policy) throws IOException {
+    Retries retries = new Retries(this, policy);
+    while (true) {
+      try {
+        ApiResponse response = send(method, path, json);
+        if (!RetryPolicy.isRetryable(response.status())
+            || !retries.awaitRetry(response.toString())) {
+          return response;
+        }
+      } catch (NoResponseException e) {
+        if (!retries.awaitRetry(String.valueOf(e.getMessage()))) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  public ApiResponse send(String method, String path, @Nullable String json) throws IOException {
+    return send(method, path, json == null ? new byte[0] : json.getBytes(UTF_8), Map.of());
+  }
+
+  /**
+   * Sends a JSON or NDJSON {@code body}. {@code path} is already encoded and may have a query.
+   *
+   * @throws NoResponseException if no node accepts a connection, or the one that does fails
+   * @throws SSLHandshakeException if a node's certificate is not trusted; nothing was sent
+   */
+  public ApiResponse send(String method, String path, byte[] body, Map<String, String> headers)
+      throws IOException {
+    IOException connectFailure = null;
+    for (URI url : selector.orderNodes()) {
+      URI target = URI.create(url.toString().replaceFirst("/$", "") + path);
+      try {
+        ApiResponse response = exchange(buildRequest(method, target, body, headers));
+        selector.recordResponse(url);
+        return response;
+      } catch (ConnectException | HttpConnectTimeoutException e) {
+        selector.recordFailure(url);
+        connectFailure = e;
+      } catch (NoResponseException | SSLHandshakeException e) {
+        selector.recordFailure(url);
+        throw e;
+      }
+    }
+    throw new NoResponseException("cannot connect to any of " + urls, false, connectFailure);
+  }
+
+  void advanceToNextNode() {
+    selector.advance();
+  }
+
+  private HttpRequest buildRequest(
+      String method, URI target, byte[] body, Map<String, String> headers) {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(target)
+            .header("Content-Type", "application/json")
+            .method(method, HttpRequest.BodyPublishers.ofByteArray(body));
+    Credentials credentials = settings.credentials();
+    if (credentials != null) {
+      request.header("Authorization", credentials.getHeaderValue());
+    }
+    headers.forEach(request::setHeader);
+    return request.build();
+  }
+
+  /** {@link HttpRequest#timeout} ends with the headers, so it misses a node that stalls later. */
+  private ApiResponse exchange(HttpRequest request) throws IOException {
+    String description = request.method() + " " + request.uri();
+    Future<HttpResponse<byte[]>> exchange =
+        settings.httpClient().sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());
+    long timeoutMillis = settings.timeout().toMillis();
+    try {
+      HttpResponse<byte[]> response = exchange.get(timeoutMillis, TimeUnit.MILLISECONDS);
+      return new ApiResponse(description, response.statusCode(), response.body());
+    } catch (ExecutionException e) {
+      throw classifyFailure(description, Objects.requireNonNull(e.getCause()));
+    } catch (TimeoutException e) {
+      exchange.cancel(true);
+      throw new NoResponseException(
+          description + " got no response within " + timeoutMillis + " ms", true, e);
+    } catch (InterruptedException e) {
+      exchange.cancel(true);
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException(description + " was interrupted");
+    }
+  }
+
+  private static IOException classifyFailure(String description, Throwable failure) {
+    if (failure instanceof ConnectException || failure instanceof HttpConnectTimeoutException) {
+      return (IOException) failure;
+    }
+    if (Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+        .anyMatch(CertificateException.class::isInstance)) {
+      IOException untrusted =
+          new SSLHandshakeException(
+              description + " failed to verify the certificate: " + failure.getMessage());
+      untrusted.initCause(failure);
+      return untrusted;
+    }
+    return new NoResponseException(
+        description + " got no response: " + failure.getMessage(), true, failure);
+  }
+}

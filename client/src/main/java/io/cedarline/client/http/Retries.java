@@ -1,0 +1,41 @@
+package io.cedarline.client.http;
+
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** The retries of one operation, with exponential backoff and jitter. One thread owns it. */
+public final class Retries {
+  private static final long FIRST_DELAY_MILLIS = 50;
+  private static final long MAX_DELAY_MILLIS = 2000;
+
+  private final ApiClient client;
+  private final RetryPolicy policy;
+  private final long startNanos = System.nanoTime();
+  private long delayMillis = FIRST_DELAY_MILLIS;
+
+  public Retries(ApiClient client, RetryPolicy policy) {
+    this.client = client;
+    this.policy = policy;
+  }
+
+  /** Sleeps before the next attempt, or returns false if the policy's timeout has elapsed. */
+  public boolean awaitRetry(String problem) throws InterruptedIOException {
+    long sleepMillis = ThreadLocalRandom.current().nextLong(delayMillis / 2, delayMillis + 1);
+    Duration nextStart = Duration.ofNanos(System.nanoTime() - startNanos).plusMillis(sleepMillis);
+    if (nextStart.compareTo(policy.timeout()) > 0) {
+      return false;
+    }
+    policy.listener().accept(problem);
+    // The node may be the cause, for example if it is partitioned from the others.
+    client.advanceToNextNode();
+    delayMillis = Math.min(2 * delayMillis, MAX_DELAY_MILLIS);
+    try {
+      Thread.sleep(sleepMillis);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted before a retry of: " + problem);
+    }
+    return true;
+  }
+}
