@@ -99,7 +99,7 @@ class IndexSchemaTest {
       quoteCharacter = '"',
       textBlock =
           """
-          {'type': 'nested'}                            | nested
+          {'type': 'join'}                              | join
           {'type': 'keyword', 'store': true}            | store
           {'type': 'text', 'fielddata': true}           | fielddata
           {'type': 'text', 'analyzer': 'absent'}        | absent
