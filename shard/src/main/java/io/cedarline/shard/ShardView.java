@@ -30,6 +30,9 @@ public interface ShardView extends AutoCloseable {
   /** Reads a document of this view from the store. It may block on the disk. */
   Optional<Document> findDocument(String documentId);
 
+  /** Returns another reference to this view, which must be open. */
+  ShardView share();
+
   @Override
   void close();
 }

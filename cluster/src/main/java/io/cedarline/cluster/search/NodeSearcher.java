@@ -1,6 +1,7 @@
 package io.cedarline.cluster.search;
 
 import io.cedarline.cluster.metadata.MetadataClient;
+import io.cedarline.cluster.search.SearchMessages.FetchItem;
 import io.cedarline.cluster.search.SearchMessages.FetchRequest;
 import io.cedarline.cluster.search.SearchMessages.QueryRequest;
 import io.cedarline.cluster.search.SearchMessages.QueryResponse;
@@ -8,12 +9,16 @@ import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.runtime.Clock;
+import io.cedarline.search.detail.HitRenderer;
 import io.cedarline.search.execution.Hit;
 import io.cedarline.search.execution.LuceneExecutor;
 import io.cedarline.search.execution.QueryResult;
 import io.cedarline.search.execution.SearchTarget;
 import io.cedarline.search.fetch.SourceFilter;
 import io.cedarline.search.mapping.IndexSchema;
+import io.cedarline.search.request.HitDetails;
+import io.cedarline.search.request.PointInTimeReference;
+import io.cedarline.search.request.SearchRequest;
 import io.cedarline.shard.Document;
 import io.cedarline.shard.DocumentRead;
 import io.cedarline.shard.ShardView;
@@ -29,12 +34,19 @@ final class NodeSearcher {
   private static final byte[] NO_SOURCE = new byte[0];
 
   private final ViewSource shards;
+  private final PinnedViews pinnedViews;
   private final MetadataClient metadata;
   private final ViewLeases leases;
   private final Clock clock;
 
-  NodeSearcher(ViewSource shards, MetadataClient metadata, ViewLeases leases, Clock clock) {
+  NodeSearcher(
+      ViewSource shards,
+      PinnedViews pinnedViews,
+      MetadataClient metadata,
+      ViewLeases leases,
+      Clock clock) {
     this.shards = shards;
+    this.pinnedViews = pinnedViews;
     this.metadata = metadata;
     this.leases = leases;
     this.clock = clock;
@@ -47,8 +59,7 @@ final class NodeSearcher {
       List<SearchTarget> targets = new ArrayList<>();
       List<HashRange> unservedRanges = new ArrayList<>();
       for (HashRange range : request.ranges()) {
-        List<ShardView> acquired =
-            shards.acquireViews(request.indexUuid(), request.generation(), range);
+        List<ShardView> acquired = acquireViews(request, range);
         views.addAll(acquired);
         acquired.forEach(view -> targets.add(createTarget(view, range)));
         if (acquired.isEmpty()) {
@@ -61,16 +72,18 @@ final class NodeSearcher {
       QueryResult result =
           LuceneExecutor.execute(
               request.search(),
-              chooseSchema(request, views),
+              chooseSchema(views),
               targets,
               () -> clock.getNanoTime() - deadlineNanos >= 0);
       List<Hit> hits = request.search().needsDocuments() ? result.hits() : List.of();
       int firstFetchedHit = Math.min(request.firstFetchedHit(), hits.size());
       List<DocumentRead> documents =
-          readDocuments(
-              hits.subList(firstFetchedHit, hits.size()),
-              hit -> requireDocument(views.get(hit.targetIndex()), hit.id()),
-              request.search().source(),
+          readHits(
+              request.search(),
+              views,
+              hits.subList(firstFetchedHit, hits.size()).stream()
+                  .map(hit -> new FetchItem(hit.targetIndex(), hit.id()))
+                  .toList(),
               DocumentRead.estimateByteCount(request.search().size()));
       // If some ranges are unserved, the page may start before firstFetchedHit.
       fetchFollows =
@@ -85,6 +98,13 @@ final class NodeSearcher {
     }
   }
 
+  private List<ShardView> acquireViews(QueryRequest request, HashRange range) {
+    PointInTimeReference pointInTime = request.search().pointInTime();
+    return pointInTime == null
+        ? shards.acquireViews(request.indexUuid(), request.generation(), range)
+        : pinnedViews.acquireViews(pointInTime, request.indexUuid(), range);
+  }
+
   private static SearchTarget createTarget(ShardView view, HashRange requestedRange) {
     HashRange range = view.getRange().intersect(requestedRange).orElseThrow();
     return new SearchTarget(
@@ -95,7 +115,7 @@ final class NodeSearcher {
    * Returns the latest schema of the generation. It suits every view, because fields are only
    * added, and it knows a field whose mapping was acknowledged after the views were taken.
    */
-  private IndexSchema chooseSchema(QueryRequest request, List<ShardView> views) {
+  private IndexSchema chooseSchema(List<ShardView> views) {
     IndexSchema latest =
         views.stream()
             .map(ShardView::getSchema)
@@ -103,14 +123,19 @@ final class NodeSearcher {
             .orElseThrow();
     return metadata
         .getState()
-        .findIndex(request.indexUuid())
-        .flatMap(index -> index.findDefinition(request.generation()))
+        .findIndex(latest.getDefinition().uuid())
+        .flatMap(index -> index.findDefinition(latest.getDefinition().generation()))
         .filter(definition -> definition.version() > latest.getDefinition().version())
         .map(IndexSchema::of)
         .orElse(latest);
   }
 
   List<DocumentRead> fetchDocuments(FetchRequest request) {
+    SearchRequest search = request.detailedSearch();
+    if (search != null) {
+      return leases.readViews(
+          request.views(), views -> readHits(search, views, request.items(), request.maxBytes()));
+    }
     return readDocuments(
         request.items(),
         item ->
@@ -118,6 +143,30 @@ final class NodeSearcher {
                 request.views().get(item.viewIndex()), view -> requireDocument(view, item.id())),
         request.source(),
         request.maxBytes());
+  }
+
+  private List<DocumentRead> readHits(
+      SearchRequest search, List<ShardView> views, List<FetchItem> items, long maxBytes) {
+    Function<FetchItem, Document> reader =
+        item -> requireDocument(views.get(item.viewIndex()), item.id());
+    HitDetails details = search.details();
+    if (details == null || items.isEmpty()) {
+      return readDocuments(items, reader, search.source(), maxBytes);
+    }
+    return HitRenderer.callWith(
+        details,
+        chooseSchema(views),
+        views.stream().map(view -> view.getReader().getLuceneReader()).toList(),
+        search.nowMillis(),
+        renderer ->
+            DocumentRead.readAll(
+                items,
+                item -> {
+                  Document stored = reader.apply(item);
+                  byte[] hit = renderer.renderHit(item.viewIndex(), item.id(), stored.source());
+                  return Optional.of(new Document(stored.version(), stored.sequence(), hit));
+                },
+                maxBytes));
   }
 
   private static <T> List<DocumentRead> readDocuments(

@@ -10,6 +10,7 @@ import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.common.runtime.Futures;
+import io.cedarline.search.request.SearchRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,7 +46,16 @@ final class QueryFanOut {
     /** If one node holds all ranges, because its hits are then the final ones. */
     INLINE_IF_SINGLE_NODE,
     /** Always, and for every hit. It replaces a fetch that failed. */
-    INLINE
+    INLINE;
+
+    int chooseFirstFetchedHit(SearchRequest request, List<HashRange> ranges) {
+      boolean wholeIndex = ranges.stream().mapToLong(HashRange::size).sum() == HashRange.HASH_COUNT;
+      return switch (this) {
+        case LATER -> SearchMessages.FETCH_LATER;
+        case INLINE_IF_SINGLE_NODE -> wholeIndex ? request.from() : SearchMessages.FETCH_LATER;
+        case INLINE -> 0;
+      };
+    }
   }
 
   /**
@@ -162,16 +172,6 @@ final class QueryFanOut {
     return failure.getType().equals(SearchErrors.UNAVAILABLE);
   }
 
-  private int chooseFirstFetchedHit(List<HashRange> ranges) {
-    boolean wholeIndex = ranges.stream().mapToLong(HashRange::size).sum() == HashRange.HASH_COUNT;
-    return switch (fetchMode) {
-      case LATER -> SearchMessages.FETCH_LATER;
-      case INLINE_IF_SINGLE_NODE ->
-          wholeIndex ? context.request().from() : SearchMessages.FETCH_LATER;
-      case INLINE -> 0;
-    };
-  }
-
   /** One request to one node, and its fallback. */
   private final class Attempt {
     private final NodeId node;
@@ -201,7 +201,7 @@ final class QueryFanOut {
               index.generation(),
               ranges,
               context.request(),
-              chooseFirstFetchedHit(ranges),
+              fetchMode.chooseFirstFetchedHit(context.request(), ranges),
               context.getRemainingTime().toNanos());
       context
           .client()
@@ -234,7 +234,7 @@ final class QueryFanOut {
       List<HashRange> unserved = response.unservedRanges();
       List<HashRange> served = ranges.stream().filter(range -> !unserved.contains(range)).toList();
       if (served.isEmpty()) {
-        handleFailure(createStaleError());
+        handleFailure(SearchErrors.createStaleError(node));
         return;
       }
       Coverage own =
@@ -242,18 +242,12 @@ final class QueryFanOut {
       if (unserved.isEmpty()) {
         result.complete(own);
       } else if (!result.isDone()) {
-        failure = createStaleError();
+        failure = SearchErrors.createStaleError(node);
         Futures.forward(
             cover(unserved, history.add(this))
                 .thenApply(rest -> Coverage.combine(List.of(own, rest))),
             result);
       }
-    }
-
-    private CedarlineException createStaleError() {
-      return new CedarlineException(
-          SearchErrors.UNAVAILABLE,
-          "node [" + node + "] has no replica within [index.search.max_staleness]");
     }
 
     private void handleFailure(CedarlineException error) {

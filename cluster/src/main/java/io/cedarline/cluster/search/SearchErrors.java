@@ -17,7 +17,15 @@ final class SearchErrors {
   /** An index was deleted or switched generation during the search, which must start again. */
   static final ErrorType INDEX_CHANGED = new ErrorType(503, "index_changed_exception");
 
+  /** A node does not hold its part of a point in time. */
+  static final ErrorType CONTEXT_MISSING = new ErrorType(404, "search_context_missing_exception");
+
   private SearchErrors() {}
+
+  static CedarlineException createStaleError(NodeId node) {
+    return new CedarlineException(
+        UNAVAILABLE, "node [" + node + "] has no replica within [index.search.max_staleness]");
+  }
 
   static CedarlineException createTimeoutError(Duration timeout) {
     return new CedarlineException(

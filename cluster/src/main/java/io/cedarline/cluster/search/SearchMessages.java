@@ -14,6 +14,7 @@ import io.cedarline.search.request.SearchRequest;
 import io.cedarline.shard.DocumentRead;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The messages between a coordinator and the nodes that it searches. Each is its record's
@@ -44,14 +45,14 @@ final class SearchMessages {
   private SearchMessages() {}
 
   /** Identifies the contents of a view. */
-  record ViewKey(ShardId shardId, long logIndex) {
+  record ViewKey(ShardId shardId, int generation, long logIndex) {
     static ViewKey read(BinaryReader input) {
-      return new ViewKey(ShardId.read(input), input.readVarLong());
+      return new ViewKey(ShardId.read(input), input.readVarInt(), input.readVarLong());
     }
 
     void write(BinaryWriter output) {
       shardId.write(output);
-      output.writeVarLong(logIndex);
+      output.writeVarLong(generation).writeVarLong(logIndex);
     }
   }
 
@@ -122,21 +123,30 @@ final class SearchMessages {
     }
   }
 
-  /** Sources beyond {@code maxBytes} in total are deferred. */
+  /**
+   * Sources beyond {@code maxBytes} in total are deferred.
+   *
+   * @param detailedSearch the search if it has {@link SearchRequest#details}, or else null
+   */
   record FetchRequest(
-      List<ViewKey> views, List<FetchItem> items, SourceFilter source, long maxBytes) {
+      List<ViewKey> views,
+      List<FetchItem> items,
+      SourceFilter source,
+      @Nullable SearchRequest detailedSearch,
+      long maxBytes) {
     static FetchRequest read(BinaryReader input) {
       return new FetchRequest(
           input.readList(ViewKey::read),
           input.readList(FetchItem::read),
           SourceFilter.read(input),
+          input.readNullable(SearchRequest::read),
           input.readVarLong());
     }
 
     void write(BinaryWriter output) {
       output.writeList(views, ViewKey::write).writeList(items, FetchItem::write);
       source.write(output);
-      output.writeVarLong(maxBytes);
+      output.writeNullable(detailedSearch, SearchRequest::write).writeVarLong(maxBytes);
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.cedarline.cluster.search;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.cluster.search.NodeAnswer.Candidate;
 import io.cedarline.cluster.search.QueryFanOut.FetchMode;
 import io.cedarline.cluster.search.SearchMessages.FetchItem;
@@ -10,11 +11,14 @@ import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.common.runtime.Futures;
 import io.cedarline.search.execution.Hit;
 import io.cedarline.search.execution.QueryResult;
+import io.cedarline.search.request.PointInTimeReference;
 import io.cedarline.search.request.SearchRequest;
 import io.cedarline.shard.DocumentRead;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** The phases of one search over resolved indices: query, merge and fetch. Immutable. */
@@ -41,11 +45,18 @@ final class SearchOperation {
     FetchMode mode = indices.size() == 1 ? FetchMode.INLINE_IF_SINGLE_NODE : FetchMode.LATER;
     return Coverage.combineAll(
             indices.stream()
-                .map(
-                    index ->
-                        new QueryFanOut(context, index, mode).coverRanges(List.of(HashRange.ALL)))
+                .map(index -> coverRanges(index, mode, List.of(HashRange.ALL)))
                 .toList())
         .thenCompose(this::fetchPage);
+  }
+
+  private CompletableFuture<Coverage> coverRanges(
+      IndexDefinition index, FetchMode mode, List<HashRange> ranges) {
+    PointInTimeReference pointInTime = request.pointInTime();
+    return pointInTime == null
+        ? new QueryFanOut(context, index, mode).coverRanges(ranges)
+        : PointInTimeFanOut.coverRanges(
+            context, PointInTimeId.decode(pointInTime.id()), index, mode, ranges);
   }
 
   /**
@@ -113,6 +124,10 @@ final class SearchOperation {
     candidates.sort(
         Comparator.comparing(Candidate::getHit, Hit.createComparator(request.sort()))
             .thenComparing(candidate -> candidate.answer().getIndex().name()));
+    if (request.collapse() != null) {
+      Set<JsonNode> groups = new HashSet<>();
+      candidates.removeIf(candidate -> !groups.add(candidate.getHit().collapseKey()));
+    }
     int end = Math.min(request.getTopHitCount(), candidates.size());
     return candidates.subList(Math.min(request.from(), end), end);
   }
@@ -135,8 +150,7 @@ final class SearchOperation {
             failure ->
                 SearchErrors.isClientError(SearchErrors.convertFailure(answer.getNode(), failure))
                     ? CompletableFuture.failedFuture(failure)
-                    : new QueryFanOut(context, answer.getIndex(), FetchMode.INLINE)
-                        .coverRanges(answer.getRanges()));
+                    : coverRanges(answer.getIndex(), FetchMode.INLINE, answer.getRanges()));
   }
 
   /**
@@ -160,7 +174,11 @@ final class SearchOperation {
                 answer.getNode(),
                 SearchMessages.FETCH,
                 new FetchRequest(
-                    answer.getViews(), items, request.source(), computeFetchBytes(candidates)),
+                    answer.getViews(),
+                    items,
+                    request.source(),
+                    request.details() == null ? null : request,
+                    computeFetchBytes(candidates)),
                 context.getResponseTimeout(),
                 () -> {
                   if (!isLarge) {

@@ -18,6 +18,7 @@ import io.cedarline.common.runtime.NodeRuntime;
 import io.cedarline.common.runtime.WorkerPool;
 import io.cedarline.common.transport.Transport;
 import io.cedarline.search.mapping.IndexSchema;
+import io.cedarline.search.request.PointInTimeReference;
 import io.cedarline.search.request.SearchRequest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -37,6 +38,8 @@ public final class SearchService {
   private final SearchQueue queue;
   private final ViewLeases leases;
   private final NodeSearcher searcher;
+  private final PinnedViews pinnedViews;
+  private final PointInTimeService pointsInTime;
   private final Semaphore searchPermits = new Semaphore(MAX_CONCURRENT_SEARCHES);
 
   /** Registers the search handlers with {@code transport}. */
@@ -49,7 +52,10 @@ public final class SearchService {
     client = new SearchClient(transport, clock, loop);
     queue = new SearchQueue(runtime.getExecutor(WorkerPool.SEARCH), clock);
     leases = new ViewLeases(clock, loop);
-    searcher = new NodeSearcher(shards, metadata, leases, clock);
+    pinnedViews = new PinnedViews(localNode, shards, clock, loop);
+    pointsInTime =
+        new PointInTimeService(transport, metadata, pinnedViews, client::isAvoided, clock, loop);
+    searcher = new NodeSearcher(shards, pinnedViews, metadata, leases, clock);
     transport.register(SearchMessages.QUERY, (_, request) -> handleQuery(request));
     transport.register(
         SearchMessages.FETCH,
@@ -58,14 +64,18 @@ public final class SearchService {
         SearchMessages.PING, (_, _) -> CompletableFuture.completedFuture(Empty.INSTANCE));
   }
 
+  public PointInTimeService getPointsInTime() {
+    return pointsInTime;
+  }
+
   private CompletableFuture<QueryResponse> handleQuery(QueryRequest request) {
     long deadlineNanos = clock.getNanoTime() + request.timeoutNanos();
     return queue.submitQuery(() -> searcher.executeQuery(request, deadlineNanos));
   }
 
   /**
-   * Searches the indices that {@code resolver} selects, and counts the results in {@code memory}.
-   * The future may complete on an I/O thread.
+   * Searches the indices that {@code resolver} selects, or those of the request's point in time,
+   * and counts the results in {@code memory}. The future may complete on an I/O thread.
    */
   public CompletableFuture<SearchResponse> search(
       Function<ClusterState, List<IndexMetadata>> resolver,
@@ -99,8 +109,10 @@ public final class SearchService {
   /** Starts again after a rollover or deletion, so that one search reads one generation. */
   private CompletableFuture<SearchResponse> resolveAndSearch(
       Function<ClusterState, List<IndexMetadata>> resolver, SearchContext context) {
+    PointInTimeReference pointInTime = context.request().pointInTime();
     return metadata
-        .resolve(resolver)
+        .resolve(
+            pointInTime == null ? resolver : PointInTimeId.decode(pointInTime.id())::resolveIndices)
         .thenCompose(
             indices -> {
               List<IndexDefinition> definitions =
@@ -145,6 +157,7 @@ public final class SearchService {
 
   /** Releases the views that are held for fetches. Call it before the shards close. */
   public void close() {
+    pinnedViews.close();
     leases.close();
   }
 }

@@ -47,7 +47,8 @@ final class ViewLeases {
   }
 
   static ViewKey createKey(ShardView view) {
-    return new ViewKey(view.getShardId(), view.getLogIndex());
+    return new ViewKey(
+        view.getShardId(), view.getSchema().getDefinition().generation(), view.getLogIndex());
   }
 
   /** Takes over the caller's reference to {@code view}, and starts or extends its lease. */
@@ -92,6 +93,17 @@ final class ViewLeases {
       synchronized (this) {
         lease.readerCount--;
       }
+    }
+  }
+
+  /** Behaves as {@link #readView} for several views at once. */
+  <T> T readViews(List<ViewKey> keys, Function<List<ShardView>, T> reader) {
+    List<ShardView> views = new ArrayList<>();
+    try {
+      keys.forEach(key -> views.add(readView(key, ShardView::share)));
+      return reader.apply(views);
+    } finally {
+      views.forEach(ShardView::close);
     }
   }
 

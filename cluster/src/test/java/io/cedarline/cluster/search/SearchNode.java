@@ -113,6 +113,12 @@ final class SearchNode {
     }
 
     @Override
+    public ShardView share() {
+      checkOpen();
+      return new View(snapshot);
+    }
+
+    @Override
     public void close() {
       checkOpen();
       closed = true;

@@ -63,6 +63,10 @@ public record CompileContext(
     return new CedarlineException(QUERY_SHARD, reason);
   }
 
+  public static CedarlineException createComplexityError(RuntimeException cause) {
+    return createError("a pattern or fuzzy term is too complex: " + cause.getMessage());
+  }
+
   /** Returns the error for a {@code feature} that the type of {@code field} does not have. */
   public static CedarlineException createTypeError(FieldType field, String feature) {
     return createError(

@@ -7,6 +7,7 @@ import io.cedarline.search.sort.SortClause;
 import io.cedarline.search.sort.SortValues;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A matching document.
@@ -14,9 +15,15 @@ import java.util.List;
  * @param score NaN if the request neither sorts by nor tracks scores
  * @param sortValues one value for each sort clause
  * @param targetIndex the index of the {@link SearchTarget} that holds the document
+ * @param collapseKey null unless the request collapses; JSON null for a document without the field
  */
 public record Hit(
-    String id, long routingHash, float score, List<JsonNode> sortValues, int targetIndex) {
+    String id,
+    long routingHash,
+    float score,
+    List<JsonNode> sortValues,
+    int targetIndex,
+    @Nullable JsonNode collapseKey) {
 
   /** Returns the order in which a node returns its hits for {@code sort}. */
   public static Comparator<Hit> createComparator(List<SortClause> sort) {
@@ -46,11 +53,13 @@ public record Hit(
         Integer.toUnsignedLong(input.readInt()),
         Float.intBitsToFloat(input.readInt()),
         input.readList(SortValues::read),
-        input.readVarInt());
+        input.readVarInt(),
+        input.readNullable(SortValues::read));
   }
 
   void write(BinaryWriter output) {
     output.writeString(id).writeInt((int) routingHash).writeInt(Float.floatToIntBits(score));
     output.writeList(sortValues, SortValues::write).writeVarLong(targetIndex);
+    output.writeNullable(collapseKey, SortValues::write);
   }
 }

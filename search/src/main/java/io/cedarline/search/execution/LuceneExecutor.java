@@ -12,6 +12,7 @@ import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.search.query.QueryLimits;
 import io.cedarline.search.query.QueryNode;
 import io.cedarline.search.query.QueryParser;
+import io.cedarline.search.request.Collapse;
 import io.cedarline.search.request.SearchRequest;
 import io.cedarline.search.sort.LuceneSort;
 import io.cedarline.search.sort.SortClause;
@@ -35,12 +36,13 @@ import org.apache.lucene.search.MultiCollector;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.ScoreDoc;
 import org.apache.lucene.search.Sort;
+import org.apache.lucene.search.TopDocs;
 import org.apache.lucene.search.TopFieldCollector;
 import org.apache.lucene.search.TopFieldCollectorManager;
-import org.apache.lucene.search.TopFieldDocs;
 import org.apache.lucene.search.TopScoreDocCollectorManager;
 import org.apache.lucene.search.TotalHitCountCollector;
 import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a search with Lucene's own scorers and collectors, on the calling thread. All targets form
@@ -87,7 +89,7 @@ public final class LuceneExecutor {
     } catch (IndexSearcher.TooManyClauses _) {
       throw QueryLimits.createTooManyClausesError();
     } catch (TooComplexToDeterminizeException | FuzzyTermsEnum.FuzzyTermsException e) {
-      throw CompileContext.createError("a pattern or fuzzy term is too complex: " + e.getMessage());
+      throw CompileContext.createComplexityError(e);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -117,9 +119,7 @@ public final class LuceneExecutor {
       matchCount = knownCount != null ? knownCount : countMatches(hitQuery, countLimit);
     } else {
       int hitCount = Math.clamp(searcher.getIndexReader().maxDoc(), 1, request.getTopHitCount());
-      TopFieldDocs top =
-          searcher.search(
-              hitQuery, new TopFieldCollectorManager(sort.getSort(), hitCount, after, countLimit));
+      TopDocs top = findTopDocuments(hitQuery, sort.getSort(), hitCount, after, countLimit);
       matchCount = knownCount != null ? knownCount : top.totalHits.value();
       hits = createHits(top.scoreDocs, sort, hitQuery);
     }
@@ -130,6 +130,21 @@ public final class LuceneExecutor {
         hits,
         aggregated == null ? null : aggregated.partialResult(),
         searcher.timedOut());
+  }
+
+  private TopDocs findTopDocuments(
+      Query query, Sort sort, int hitCount, @Nullable FieldDoc after, int countLimit)
+      throws IOException {
+    Collapse collapse = request.collapse();
+    if (collapse == null) {
+      return searcher.search(
+          query, new TopFieldCollectorManager(sort, hitCount, after, countLimit));
+    }
+    CollapsingCollector collector =
+        new CollapsingCollector(
+            CollapseKeys.compile(context, collapse.field()), sort, hitCount, after, countLimit);
+    collect(query, collector);
+    return collector.getTopGroups();
   }
 
   private Query compileMainQuery() {
@@ -166,18 +181,23 @@ public final class LuceneExecutor {
         aggregations.createCollector(
             context.schema(), json -> compile(() -> compiler.compile(QueryParser.parse(json))));
     TotalHitCountCollector counter = new TotalHitCountCollector();
-    // A searcher without an executor has one slice, so it asks for one collector.
-    return searcher.search(
+    collect(query, MultiCollector.wrap(collector, counter));
+    return new Aggregated(collector.finish(), counter.getTotalHits());
+  }
+
+  /** A searcher without an executor has one slice, so it asks for one collector. */
+  private void collect(Query query, Collector collector) throws IOException {
+    searcher.search(
         query,
-        new CollectorManager<Collector, Aggregated>() {
+        new CollectorManager<Collector, Collector>() {
           @Override
           public Collector newCollector() {
-            return MultiCollector.wrap(collector, counter);
+            return collector;
           }
 
           @Override
-          public Aggregated reduce(Collection<Collector> collectors) throws IOException {
-            return new Aggregated(collector.finish(), counter.getTotalHits());
+          public Collector reduce(Collection<Collector> collectors) {
+            return collector;
           }
         });
   }
@@ -210,7 +230,8 @@ public final class LuceneExecutor {
               sort.getRoutingHash(sorted),
               scoreClause < 0 ? document.score : sortValues.get(scoreClause).floatValue(),
               sortValues,
-              findTargetIndex(document.doc)));
+              findTargetIndex(document.doc),
+              document instanceof CollapsingCollector.GroupDoc group ? group.key : null));
     }
     return hits;
   }

@@ -13,9 +13,13 @@ import io.cedarline.common.index.IndexSettings;
 import io.cedarline.common.json.Json;
 import io.cedarline.common.text.Wildcards;
 import io.cedarline.search.analysis.IndexAnalyzers;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -218,6 +222,20 @@ public final class IndexSchema {
           }
         });
     return dates.build().min();
+  }
+
+  /** Returns the values that {@code source} gives each of the text or keyword {@code fields}. */
+  public Map<String, List<String>> readStrings(ObjectNode source, Set<String> fields) {
+    Map<String, List<String>> values = new HashMap<>();
+    walkLeniently(
+        source,
+        (type, value) -> {
+          if (fields.contains(type.getName())) {
+            String text = FieldType.getScalarText(value);
+            values.computeIfAbsent(type.getName(), _ -> new ArrayList<>()).add(text);
+          }
+        });
+    return values;
   }
 
   private void walkLeniently(ObjectNode source, SourceWalker.Visitor visitor) {

@@ -128,7 +128,7 @@ public final class QueryParser {
         parseQuery(options.require("query")),
         options.getEnum("score_mode", QueryNode.NestedScoreMode.AVG),
         options.getBoolean("ignore_unmapped", false),
-        null);
+        options.find("inner_hits"));
   }
 
   private QueryNode parseBoosting(JsonOptions options) {

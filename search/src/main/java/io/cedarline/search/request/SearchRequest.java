@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param queryHash equal for requests whose {@code query} is equal, on every node
  * @param searchAfter empty, or one value for each element of {@code sort}
  * @param totalHitsLimit up to how many matches are counted exactly, or {@link #NO_TOTAL_HITS}
+ * @param details null unless a hit needs more than its source. A node then returns a JSON object of
+ *     the hit's {@code _source}, {@code highlight} and {@code inner_hits} in place of its source.
  */
 public record SearchRequest(
     byte[] json,
@@ -42,7 +44,10 @@ public record SearchRequest(
     SourceFilter source,
     boolean includeVersion,
     boolean includeSequence,
-    Duration timeout) {
+    Duration timeout,
+    @Nullable Collapse collapse,
+    @Nullable HitDetails details,
+    @Nullable PointInTimeReference pointInTime) {
   public static final int NO_TOTAL_HITS = -1;
   public static final int EXACT_TOTAL_HITS = Integer.MAX_VALUE;
   public static final int MAX_BODY_BYTES = 8 << 20;
@@ -87,6 +92,6 @@ public record SearchRequest(
 
   /** Returns whether the response needs more of a hit than the search index holds. */
   public boolean needsDocuments() {
-    return source.enabled() || includeVersion || includeSequence;
+    return source.enabled() || includeVersion || includeSequence || details != null;
   }
 }

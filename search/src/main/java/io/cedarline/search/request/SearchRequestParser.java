@@ -6,7 +6,6 @@ import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.runtime.TimeValues;
 import io.cedarline.search.aggregation.Aggregations;
-import io.cedarline.search.fetch.SourceFilter;
 import io.cedarline.search.parse.JsonOptions;
 import io.cedarline.search.query.QueryLimits;
 import io.cedarline.search.query.QueryNode;
@@ -33,26 +32,25 @@ final class SearchRequestParser {
     QueryLimits.checkLimit(
         "the size of the search in bytes", json.length, SearchRequest.MAX_BODY_BYTES);
     JsonOptions options = new JsonOptions("search", body);
-    for (String flag : DISABLED_FLAGS) {
-      if (options.getBoolean(flag, false)) {
-        throw options.createError("does not support [" + flag + "]");
-      }
-    }
+    rejectEnabledFlags(options, DISABLED_FLAGS);
     int from = options.getInt("from", 0, 0);
     int size = options.getInt("size", DEFAULT_SIZE, 0);
     QueryLimits.checkLimit("[from] + [size]", (long) from + size, Integer.MAX_VALUE);
-    List<SortClause> parsedSort = options.find("sort", SortParser::parse);
-    List<SortClause> sort =
-        parsedSort == null || parsedSort.isEmpty() ? SortClause.BY_RELEVANCE : parsedSort;
+    List<SortClause> sort = parseSort(options);
+    QueryNode query =
+        Objects.requireNonNullElse(
+            options.find("query", QueryParser::parse), new QueryNode.MatchAll());
+    QueryNode postFilter = options.find("post_filter", QueryParser::parse);
+    HitDetails details = HitDetails.parse(options, query, postFilter);
+    Collapse collapse = options.find("collapse", value -> Collapse.parse(value, size, nowMillis));
     Double minScore = options.findDouble("min_score");
     SearchRequest request =
         new SearchRequest(
             json,
             nowMillis,
-            Objects.requireNonNullElse(
-                options.find("query", QueryParser::parse), new QueryNode.MatchAll()),
+            query,
             body.path("query").hashCode(),
-            options.find("post_filter", QueryParser::parse),
+            postFilter,
             minScore == null ? null : minScore.floatValue(),
             parseAggregations(options, nowMillis),
             sort,
@@ -61,13 +59,33 @@ final class SearchRequestParser {
             size,
             parseTotalHitsLimit(options),
             options.getBoolean("track_scores", false),
-            Objects.requireNonNullElse(
-                options.find("_source", SourceFilter::parse), SourceFilter.ALL),
+            details.source(),
             options.getBoolean("version", false),
             options.getBoolean("seq_no_primary_term", false),
-            parseTimeout(options));
+            parseTimeout(options),
+            collapse,
+            details.isSourceOnly() && (collapse == null || collapse.innerHits().isEmpty())
+                ? null
+                : details,
+            options.find("pit", PointInTimeReference::parse));
     options.rejectUnreadKeys();
+    if (collapse != null && !request.searchAfter().isEmpty()) {
+      collapse.checkSearchAfter(sort);
+    }
     return request;
+  }
+
+  static void rejectEnabledFlags(JsonOptions options, List<String> flags) {
+    for (String flag : flags) {
+      if (options.getBoolean(flag, false)) {
+        throw options.createError("does not support [" + flag + "]");
+      }
+    }
+  }
+
+  static List<SortClause> parseSort(JsonOptions options) {
+    List<SortClause> sort = options.find("sort", SortParser::parse);
+    return sort == null || sort.isEmpty() ? SortClause.BY_RELEVANCE : sort;
   }
 
   private static @Nullable Aggregations parseAggregations(JsonOptions options, long nowMillis) {

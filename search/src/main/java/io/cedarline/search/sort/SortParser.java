@@ -56,9 +56,9 @@ public final class SortParser {
         switch (name) {
           case "_score" -> new SortClause.Score(descending);
           case "_id" -> new SortClause.Id(descending);
-          case "_doc" -> new SortClause.DocumentOrder(descending);
+          case "_doc", "_shard_doc" -> new SortClause.DocumentOrder(descending);
           case "_geo_distance" -> parseDistance(options, descending);
-          case "_script", "_shard_doc" -> throw options.createError("is not supported");
+          case "_script" -> throw options.createError("is not supported");
           default -> parseField(name, options, descending);
         };
     options.rejectUnreadKeys();

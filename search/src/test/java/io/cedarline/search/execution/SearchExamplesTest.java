@@ -179,7 +179,7 @@ class SearchExamplesTest {
       quoteCharacter = '`',
       textBlock =
           """
-          {'highlight':{}}                                              | parsing_exception          | [highlight]
+          {'suggest':{}}                                                | parsing_exception          | [suggest]
           {'explain':true}                                              | parsing_exception          | [explain]
           {'query':{'nested':{}}}                                       | parsing_exception          | [nested]
           {'query':{'match':{'title':{'query':'a','slop':1}}}}          | parsing_exception          | [slop]

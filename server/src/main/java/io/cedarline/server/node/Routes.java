@@ -19,6 +19,7 @@ import io.cedarline.server.operations.AliasRoutes;
 import io.cedarline.server.operations.BootstrapRoutes;
 import io.cedarline.server.operations.TaskRoutes;
 import io.cedarline.server.placement.NodeRoutes;
+import io.cedarline.server.search.PointInTimeRoutes;
 import io.cedarline.server.search.SearchRoutes;
 
 /** Lists every group of endpoints that a node serves. */
@@ -39,6 +40,7 @@ final class Routes {
     new CatRoutes(config.clusterName(), node.getHealth()).register(router);
     new CatAliasRoutes(node.getMetadata()).register(router);
     new SearchRoutes(node.getSearch(), clock).register(router);
+    new PointInTimeRoutes(node.getSearch().getPointsInTime()).register(router);
     new FeedRoutes(node.getFeed()).register(router);
     new AliasRoutes(node.getIndices(), node.getMetadata()).register(router);
     new TaskRoutes(node.getTasks()).register(router);

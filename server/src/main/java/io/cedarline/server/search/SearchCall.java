@@ -1,8 +1,18 @@
 package io.cedarline.server.search;
 
 import io.cedarline.cluster.search.SearchOptions;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
 import io.cedarline.search.request.SearchRequest;
 import io.cedarline.server.index.IndexSelection;
 
 /** One parsed search: where, what and how. */
-record SearchCall(IndexSelection indices, SearchRequest request, SearchOptions options) {}
+record SearchCall(IndexSelection indices, SearchRequest request, SearchOptions options) {
+  SearchCall {
+    if (request.pointInTime() != null
+        && (!indices.expression().equals("_all") || options.preference() != null)) {
+      throw new CedarlineException(
+          ErrorType.VALIDATION, "a search with [pit] cannot name indices or a [preference]");
+    }
+  }
+}

@@ -3,13 +3,18 @@ package io.cedarline.server.search;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.cluster.search.SearchResponse;
 import io.cedarline.http.ErrorResponses;
 import io.cedarline.search.aggregation.Aggregations;
+import io.cedarline.search.request.Collapse;
+import io.cedarline.search.request.PointInTimeReference;
 import io.cedarline.search.request.SearchRequest;
 import io.cedarline.shard.Document;
 import io.cedarline.shard.mutation.Precondition;
 import java.io.IOException;
+import java.util.List;
+import java.util.Map;
 
 /** Writes search responses in the shape of the OpenSearch API. */
 final class SearchJson {
@@ -19,23 +24,33 @@ final class SearchJson {
   static void writeSearchFields(
       JsonGenerator json, SearchRequest request, SearchResponse response, ResponseFormat format)
       throws IOException {
+    PointInTimeReference pointInTime = request.pointInTime();
+    if (pointInTime != null) {
+      json.writeStringField("pit_id", pointInTime.id());
+    }
     json.writeNumberField("took", response.tookMillis());
     json.writeBooleanField("timed_out", response.timedOut());
     writeShards(json, response);
-    json.writeObjectFieldStart("hits");
-    writeTotal(json, request.totalHitsLimit(), response.matchCount(), format);
-    writeScore(json, "max_score", response.maxScore());
-    json.writeArrayFieldStart("hits");
-    for (SearchResponse.FetchedHit hit : response.hits()) {
-      writeHit(json, request, hit);
-    }
-    json.writeEndArray();
-    json.writeEndObject();
+    writeHits(json, request, response, format);
     Aggregations aggregations = request.aggregations();
     if (aggregations != null && !response.aggregations().isEmpty()) {
       json.writeObjectField(
           "aggregations", aggregations.render(response.aggregations(), format.typedKeys()));
     }
+  }
+
+  static void writeHits(
+      JsonGenerator json, SearchRequest request, SearchResponse response, ResponseFormat format)
+      throws IOException {
+    json.writeObjectFieldStart("hits");
+    writeTotal(json, request.totalHitsLimit(), response.matchCount(), format);
+    writeScore(json, "max_score", response.maxScore());
+    json.writeArrayFieldStart("hits");
+    for (SearchResponse.FetchedHit hit : response.hits()) {
+      writeHit(json, request, hit, format);
+    }
+    json.writeEndArray();
+    json.writeEndObject();
   }
 
   static void writeCount(JsonGenerator json, SearchResponse response) throws IOException {
@@ -85,7 +100,10 @@ final class SearchJson {
   }
 
   private static void writeHit(
-      JsonGenerator json, SearchRequest request, SearchResponse.FetchedHit fetched)
+      JsonGenerator json,
+      SearchRequest request,
+      SearchResponse.FetchedHit fetched,
+      ResponseFormat format)
       throws IOException {
     Document document = fetched.document();
     json.writeStartObject();
@@ -99,9 +117,16 @@ final class SearchJson {
       json.writeNumberField("_primary_term", Precondition.PRIMARY_TERM);
     }
     writeScore(json, "_score", fetched.hit().score());
-    if (document != null && request.source().enabled()) {
+    if (document != null && request.details() != null) {
+      HitDetailsJson.writeFields(json, document.source(), format);
+    } else if (document != null && request.source().enabled()) {
       json.writeFieldName("_source");
       json.writeRawValue(new String(document.source(), UTF_8));
+    }
+    Collapse collapse = request.collapse();
+    JsonNode collapseKey = fetched.hit().collapseKey();
+    if (collapse != null && collapseKey != null && !collapseKey.isNull()) {
+      json.writeObjectField("fields", Map.of(collapse.field(), List.of(collapseKey)));
     }
     if (!request.isSortedByRelevance()) {
       json.writeObjectField("sort", fetched.hit().sortValues());

@@ -106,7 +106,9 @@ public final class SearchRoutes {
       MemoryReservation memory,
       Function<SearchResponse, RestResponse> renderer) {
     CompletableFuture<SearchResponse> result =
-        searches.search(call.indices()::resolve, call.request(), call.options(), memory);
+        CollapseExpansion.search(
+            call.request(),
+            search -> searches.search(call.indices()::resolve, search, call.options(), memory));
     return call.request().aggregations() == null
         ? result.thenApplyAsync(renderer, request.getExecutor())
         : result.thenCompose(response -> searches.finishSearch(() -> renderer.apply(response)));

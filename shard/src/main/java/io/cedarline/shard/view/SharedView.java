@@ -75,6 +75,11 @@ final class SharedView {
       return new Reference(servedRange);
     }
 
+    @Override
+    public ShardView share() {
+      return share(range);
+    }
+
     StoreSnapshot getSnapshot() {
       return snapshot;
     }

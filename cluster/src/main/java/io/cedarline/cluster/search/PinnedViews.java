@@ -1,0 +1,160 @@
+package io.cedarline.cluster.search;
+
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.id.HashRange;
+import io.cedarline.common.id.NodeId;
+import io.cedarline.common.runtime.Clock;
+import io.cedarline.common.runtime.EventLoop;
+import io.cedarline.search.request.PointInTimeReference;
+import io.cedarline.shard.ShardView;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+
+/**
+ * The views that this node holds for points in time. A view is immutable and outlives its replica,
+ * so a split, a move or a rollover does not affect it. Thread-safe; the monitor guards all state.
+ */
+final class PinnedViews {
+  /** Each one keeps replaced segments and old versions of documents on disk. */
+  static final int MAX_COUNT = 300;
+
+  private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(1);
+
+  private record Pin(UUID indexUuid, HashRange range, ShardView view) {}
+
+  private static final class Entry {
+    private final List<Pin> pins;
+    private final long finalExpiryNanos;
+    private Duration keepAlive;
+    private long expiryNanos;
+
+    Entry(List<Pin> pins, Duration keepAlive, long nowNanos) {
+      this.pins = pins;
+      this.keepAlive = keepAlive;
+      expiryNanos = nowNanos + keepAlive.toNanos();
+      finalExpiryNanos = nowNanos + PointInTimeReference.MAX_LIFETIME.toNanos();
+    }
+
+    boolean isExpired(long nowNanos) {
+      return nowNanos - expiryNanos >= 0 || nowNanos - finalExpiryNanos >= 0;
+    }
+  }
+
+  private final NodeId localNode;
+  private final ViewSource shards;
+  private final Clock clock;
+  private final EventLoop loop;
+  private final Map<String, Entry> entries = new LinkedHashMap<>();
+  private boolean sweepScheduled;
+  private boolean closed;
+
+  PinnedViews(NodeId localNode, ViewSource shards, Clock clock, EventLoop loop) {
+    this.localNode = localNode;
+    this.shards = shards;
+    this.clock = clock;
+    this.loop = loop;
+  }
+
+  /** Pins the current views of all of this node's ranges in {@code reference}, or of none. */
+  synchronized void open(PointInTimeReference reference) {
+    if (entries.containsKey(reference.id())) {
+      return;
+    }
+    if (closed || entries.size() >= MAX_COUNT) {
+      throw new CedarlineException(
+          ErrorType.REJECTED,
+          "node [%s] already holds %d points in time and scrolls; delete those that are finished"
+              .formatted(localNode, MAX_COUNT));
+    }
+    List<Pin> pins = new ArrayList<>();
+    for (PointInTimeId.Part part : PointInTimeId.decode(reference.id()).parts()) {
+      if (part.node().equals(localNode) && !pinRanges(part, pins)) {
+        release(pins);
+        throw SearchErrors.createStaleError(localNode);
+      }
+    }
+    entries.put(reference.id(), new Entry(pins, reference.keepAlive(), clock.getNanoTime()));
+    scheduleSweep();
+  }
+
+  private boolean pinRanges(PointInTimeId.Part part, List<Pin> pins) {
+    for (HashRange range : part.ranges()) {
+      List<ShardView> views = shards.acquireViews(part.indexUuid(), part.generation(), range);
+      if (views.isEmpty()) {
+        return false;
+      }
+      views.forEach(view -> pins.add(new Pin(part.indexUuid(), range, view)));
+    }
+    return true;
+  }
+
+  /** Extends the point in time, and returns new references to its views of one of its ranges. */
+  synchronized List<ShardView> acquireViews(
+      PointInTimeReference reference, UUID indexUuid, HashRange range) {
+    long now = clock.getNanoTime();
+    Entry entry = entries.get(reference.id());
+    if (entry == null || entry.isExpired(now)) {
+      throw new CedarlineException(
+          SearchErrors.CONTEXT_MISSING,
+          "the point in time or scroll has expired or been deleted, or node [%s] has restarted; open a new one"
+              .formatted(localNode));
+    }
+    if (reference.keepAlive().compareTo(entry.keepAlive) > 0) {
+      entry.keepAlive = reference.keepAlive();
+    }
+    entry.expiryNanos = now + entry.keepAlive.toNanos();
+    return entry.pins.stream()
+        .filter(pin -> pin.indexUuid().equals(indexUuid) && pin.range().equals(range))
+        .map(pin -> pin.view().share())
+        .toList();
+  }
+
+  synchronized List<PointInTimeReference> list() {
+    long now = clock.getNanoTime();
+    return entries.entrySet().stream()
+        .filter(entry -> !entry.getValue().isExpired(now))
+        .map(entry -> new PointInTimeReference(entry.getKey(), entry.getValue().keepAlive))
+        .toList();
+  }
+
+  /** Returns whether this node held the point in time. */
+  synchronized boolean delete(String id) {
+    Entry entry = entries.remove(id);
+    if (entry != null) {
+      release(entry.pins);
+    }
+    return entry != null;
+  }
+
+  synchronized void close() {
+    closed = true;
+    List.copyOf(entries.keySet()).forEach(this::delete);
+  }
+
+  private static void release(List<Pin> pins) {
+    pins.forEach(pin -> pin.view().close());
+  }
+
+  private synchronized void scheduleSweep() {
+    if (!sweepScheduled && !entries.isEmpty()) {
+      sweepScheduled = true;
+      loop.schedule(SWEEP_INTERVAL, this::sweep);
+    }
+  }
+
+  private synchronized void sweep() {
+    long now = clock.getNanoTime();
+    entries.entrySet().stream()
+        .filter(entry -> entry.getValue().isExpired(now))
+        .map(Map.Entry::getKey)
+        .toList()
+        .forEach(this::delete);
+    sweepScheduled = false;
+    scheduleSweep();
+  }
+}

@@ -1,0 +1,77 @@
+package io.cedarline.cluster.search;
+
+import io.cedarline.cluster.search.QueryFanOut.FetchMode;
+import io.cedarline.cluster.search.SearchMessages.QueryRequest;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.id.HashRange;
+import io.cedarline.common.id.NodeId;
+import io.cedarline.common.index.IndexDefinition;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Queries the nodes that hold a point in time. No other node has its views, so nothing is retried.
+ */
+final class PointInTimeFanOut {
+  private PointInTimeFanOut() {}
+
+  /** {@code ranges} is the whole index, or the ranges of one of the point in time's parts. */
+  static CompletableFuture<Coverage> coverRanges(
+      SearchContext context,
+      PointInTimeId id,
+      IndexDefinition index,
+      FetchMode fetchMode,
+      List<HashRange> ranges) {
+    return Coverage.combineAll(
+        id.parts().stream()
+            .filter(part -> part.indexUuid().equals(index.uuid()))
+            .filter(part -> ranges.contains(HashRange.ALL) || ranges.equals(part.ranges()))
+            .map(part -> queryPart(context, index, fetchMode, part))
+            .toList());
+  }
+
+  private static CompletableFuture<Coverage> queryPart(
+      SearchContext context, IndexDefinition index, FetchMode fetchMode, PointInTimeId.Part part) {
+    QueryRequest request =
+        new QueryRequest(
+            part.indexUuid(),
+            part.generation(),
+            part.ranges(),
+            context.request(),
+            fetchMode.chooseFirstFetchedHit(context.request(), part.ranges()),
+            context.getRemainingTime().toNanos());
+    return context
+        .client()
+        .send(part.node(), SearchMessages.QUERY, request, context.getResponseTimeout(), () -> {})
+        .thenApply(
+            response ->
+                new Coverage(
+                    List.of(new NodeAnswer(index, part.node(), part.ranges(), response)),
+                    List.of()))
+        .exceptionally(
+            failure -> {
+              CedarlineException error = explainFailure(part.node(), failure);
+              return new Coverage(
+                  List.of(),
+                  part.ranges().stream()
+                      .map(range -> new SearchResponse.Failure(index.name(), range, error))
+                      .toList());
+            });
+  }
+
+  /** Returns the failure of a node's ranges, or throws if the request itself is at fault. */
+  private static CedarlineException explainFailure(NodeId node, Throwable failure) {
+    CedarlineException error = SearchErrors.convertFailure(node, failure);
+    if (error.getType().equals(SearchErrors.UNAVAILABLE)) {
+      return new CedarlineException(
+          SearchErrors.UNAVAILABLE,
+          "only node [%s] holds this part of the point in time; try again, or open a new one: %s"
+              .formatted(node, error.getReason()));
+    }
+    if (SearchErrors.isClientError(error)
+        && !error.getType().equals(SearchErrors.CONTEXT_MISSING)) {
+      throw error;
+    }
+    return error;
+  }
+}

@@ -1,0 +1,122 @@
+package io.cedarline.search.detail;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.json.Json;
+import io.cedarline.search.compile.CompileContext;
+import io.cedarline.search.mapping.IndexSchema;
+import io.cedarline.search.mapping.MetadataFields;
+import io.cedarline.search.query.QueryLimits;
+import io.cedarline.search.request.HitDetails;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.function.Function;
+import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.MultiReader;
+import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.search.FuzzyTermsEnum;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.util.Bits;
+import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
+
+/**
+ * Renders the {@code _source}, {@code highlight} and {@code inner_hits} of the hits of one search
+ * as one JSON object each. One thread owns an instance.
+ */
+public final class HitRenderer {
+  private final List<IndexReader> readers;
+  private final IndexReader combinedReader;
+  private final boolean needsDocumentNumbers;
+  private final DetailWriter writer;
+
+  private HitRenderer(HitDetails details, CompileContext context, List<IndexReader> readers)
+      throws IOException {
+    this.readers = readers;
+    combinedReader = context.searcher().getIndexReader();
+    needsDocumentNumbers = !details.nestedHits().isEmpty();
+    writer = new DetailWriter(context, details);
+  }
+
+  /**
+   * Calls {@code action} with a renderer that is valid during the call.
+   *
+   * @param readers those of all targets of the query, so that inner hits score as they did in it
+   */
+  public static <T> T callWith(
+      HitDetails details,
+      IndexSchema schema,
+      List<IndexReader> readers,
+      long nowMillis,
+      Function<HitRenderer, T> action) {
+    try (MultiReader reader = new MultiReader(readers.toArray(IndexReader[]::new), false)) {
+      IndexSearcher searcher = new IndexSearcher(reader);
+      searcher.setQueryCache(null);
+      CompileContext context = new CompileContext(schema, searcher, nowMillis);
+      return action.apply(new HitRenderer(details, context, readers));
+    } catch (IndexSearcher.TooManyClauses _) {
+      throw QueryLimits.createTooManyClausesError();
+    } catch (TooComplexToDeterminizeException | FuzzyTermsEnum.FuzzyTermsException e) {
+      throw CompileContext.createComplexityError(e);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Renders the document {@code id} of the reader at {@code readerIndex}. */
+  public byte[] renderHit(int readerIndex, String id, byte[] source) {
+    ByteArrayOutputStream output = new BoundedOutput();
+    try (JsonGenerator json = Json.MAPPER.createGenerator(output)) {
+      int document = needsDocumentNumbers ? findRoot(readerIndex, id) : -1;
+      json.writeStartObject();
+      writer.writeRoot(json, id, document, source);
+      json.writeEndObject();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return output.toByteArray();
+  }
+
+  /** Returns the number, in the combined reader, of the last live document with the id. */
+  private int findRoot(int readerIndex, String id) throws IOException {
+    int firstLeaf =
+        readers.subList(0, readerIndex).stream().mapToInt(reader -> reader.leaves().size()).sum();
+    int leafCount = readers.get(readerIndex).leaves().size();
+    Term term = new Term(MetadataFields.ID, id);
+    for (LeafReaderContext leaf :
+        combinedReader.leaves().subList(firstLeaf, firstLeaf + leafCount)) {
+      PostingsEnum documents = leaf.reader().postings(term, PostingsEnum.NONE);
+      Bits liveDocuments = leaf.reader().getLiveDocs();
+      int root = -1;
+      while (documents != null && documents.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {
+        if (liveDocuments == null || liveDocuments.get(documents.docID())) {
+          root = documents.docID();
+        }
+      }
+      if (root >= 0) {
+        return leaf.docBase + root;
+      }
+    }
+    throw new CedarlineException(
+        ErrorType.INTERNAL, "hit [" + id + "] is not in the search index that matched it");
+  }
+
+  /** Inner hits and tags multiply a source, so its size is no bound on that of its hit. */
+  private static final class BoundedOutput extends ByteArrayOutputStream {
+    private static final int MAX_BYTES = 32 << 20;
+
+    @Override
+    public synchronized void write(byte[] bytes, int offset, int length) {
+      QueryLimits.checkLimit(
+          "the size in bytes of a hit with its highlights and inner hits",
+          (long) size() + length,
+          MAX_BYTES);
+      super.write(bytes, offset, length);
+    }
+  }
+}

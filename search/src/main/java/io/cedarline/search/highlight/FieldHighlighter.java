@@ -1,0 +1,120 @@
+package io.cedarline.search.highlight;
+
+import io.cedarline.search.mapping.KeywordFieldType;
+import io.cedarline.search.mapping.StringFieldType;
+import io.cedarline.search.query.QueryLimits;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.highlight.SimpleHTMLEncoder;
+import org.apache.lucene.search.uhighlight.FieldOffsetStrategy;
+import org.apache.lucene.search.uhighlight.OffsetsEnum;
+import org.apache.lucene.search.uhighlight.Passage;
+import org.apache.lucene.search.uhighlight.PassageScorer;
+
+/** Selects and formats the fragments of one field. One thread owns an instance. */
+final class FieldHighlighter {
+  /** OpenSearch's default for {@code index.highlight.max_analyzed_offset}. */
+  private static final int MAX_TEXT_LENGTH = 1_000_000;
+
+  private static final Comparator<Passage> BY_OFFSET =
+      Comparator.comparingInt(Passage::getStartOffset);
+  private static final Comparator<Passage> BEST_FIRST =
+      Comparator.comparingDouble((Passage passage) -> -passage.getScore()).thenComparing(BY_OFFSET);
+  private static final PassageScorer SCORER = new PassageScorer();
+
+  private final String fieldName;
+  private final HighlightOptions options;
+  private final FieldOffsetStrategy matchFinder;
+  private final FragmentBounds bounds;
+
+  FieldHighlighter(StringFieldType field, HighlightOptions options, Query query) {
+    fieldName = field.getName();
+    this.options = options;
+    matchFinder = MatchFinder.createStrategy(field, query, options.requiresFieldMatch());
+    bounds =
+        new FragmentBounds(
+            options, options.fragmentCount() == 0 || field instanceof KeywordFieldType);
+  }
+
+  List<String> createFragments(List<String> values) throws IOException {
+    String text = String.join(String.valueOf(MatchFinder.VALUE_SEPARATOR), values);
+    QueryLimits.checkLimit(
+        "the length of the highlighted field [" + fieldName + "]", text.length(), MAX_TEXT_LENGTH);
+    bounds.setText(text);
+    List<Passage> passages = selectPassages(findPassages(text), text.length());
+    if (passages.isEmpty() && options.noMatchSize() > 0) {
+      passages = List.of(bounds.createOpening(options.noMatchSize()));
+    }
+    return passages.stream()
+        .map(passage -> formatPassage(passage, text))
+        .filter(fragment -> !fragment.isEmpty())
+        .toList();
+  }
+
+  private List<Passage> findPassages(String text) throws IOException {
+    List<Passage> passages = new ArrayList<>();
+    if (text.isEmpty()) {
+      return passages;
+    }
+    try (OffsetsEnum matches = matchFinder.getOffsetsEnum(null, 0, text)) {
+      while (matches.nextPosition()) {
+        int start = matches.startOffset();
+        if (start >= text.length()) {
+          continue;
+        }
+        if (passages.isEmpty() || start >= passages.getLast().getEndOffset()) {
+          passages.add(bounds.createPassage(start));
+        }
+        passages.getLast().addMatch(start, matches.endOffset(), matches.getTerm(), matches.freq());
+      }
+    }
+    return passages;
+  }
+
+  private List<Passage> selectPassages(List<Passage> passages, int textLength) {
+    if (passages.size() <= 1) {
+      return passages;
+    }
+    passages.forEach(passage -> passage.setScore(SCORER.score(passage, textLength)));
+    return passages.stream()
+        .sorted(BEST_FIRST)
+        .limit(options.fragmentCount() == 0 ? passages.size() : options.fragmentCount())
+        .sorted(options.ordersByScore() ? BEST_FIRST : BY_OFFSET)
+        .toList();
+  }
+
+  /** Matches that overlap share one pair of tags. */
+  private String formatPassage(Passage passage, String text) {
+    StringBuilder fragment = new StringBuilder();
+    int[] starts = passage.getMatchStarts();
+    int[] ends = passage.getMatchEnds();
+    int position = passage.getStartOffset();
+    int match = 0;
+    while (match < passage.getNumMatches()) {
+      int start = Math.max(position, starts[match]);
+      int end = ends[match++];
+      while (match < passage.getNumMatches() && starts[match] < end) {
+        end = Math.max(end, ends[match++]);
+      }
+      end = Math.clamp(end, start, passage.getEndOffset());
+      appendText(fragment, text, position, start);
+      fragment.append(options.preTag());
+      appendText(fragment, text, start, end);
+      fragment.append(options.postTag());
+      position = end;
+    }
+    appendText(fragment, text, position, passage.getEndOffset());
+    return fragment.toString().trim();
+  }
+
+  private void appendText(StringBuilder fragment, String text, int start, int end) {
+    if (options.escapesHtml()) {
+      fragment.append(SimpleHTMLEncoder.htmlEncode(text.substring(start, end)));
+    } else {
+      fragment.append(text, start, end);
+    }
+  }
+}

@@ -1,0 +1,53 @@
+package io.cedarline.search.highlight;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.search.compile.CompileContext;
+import io.cedarline.search.mapping.FieldType;
+import io.cedarline.search.mapping.IndexSchema;
+import io.cedarline.search.mapping.StringFieldType;
+import io.cedarline.search.query.QueryNode;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.apache.lucene.search.Query;
+
+/** Highlights the fields of one hit after another. One thread owns an instance. */
+public final class Highlighter {
+  private final IndexSchema schema;
+  private final Map<String, FieldHighlighter> fields = new LinkedHashMap<>();
+
+  /** A field that several of {@code fieldOptions} name gets the last. */
+  public Highlighter(CompileContext context, List<HighlightOptions> fieldOptions, QueryNode query) {
+    schema = context.schema();
+    Map<QueryNode, Query> compiled = new HashMap<>();
+    for (HighlightOptions options : fieldOptions) {
+      Query terms =
+          compiled.computeIfAbsent(
+              Objects.requireNonNullElse(options.query(), query),
+              node -> HighlightedTerms.compile(context, node));
+      for (FieldType field : schema.findFields(options.fieldPattern())) {
+        if (field instanceof StringFieldType stringField) {
+          fields.put(field.getName(), new FieldHighlighter(stringField, options, terms));
+        }
+      }
+    }
+  }
+
+  /** Returns the fragments of each field of {@code source} that has any. */
+  public Map<String, List<String>> highlightSource(ObjectNode source) throws IOException {
+    Map<String, List<String>> values = schema.readStrings(source, fields.keySet());
+    Map<String, List<String>> result = new LinkedHashMap<>();
+    for (Map.Entry<String, FieldHighlighter> field : fields.entrySet()) {
+      List<String> fieldValues = values.get(field.getKey());
+      List<String> fragments =
+          fieldValues == null ? List.of() : field.getValue().createFragments(fieldValues);
+      if (!fragments.isEmpty()) {
+        result.put(field.getKey(), fragments);
+      }
+    }
+    return result;
+  }
+}

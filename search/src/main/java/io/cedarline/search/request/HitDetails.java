@@ -1,0 +1,42 @@
+package io.cedarline.search.request;
+
+import io.cedarline.search.fetch.SourceFilter;
+import io.cedarline.search.highlight.HighlightOptions;
+import io.cedarline.search.parse.JsonOptions;
+import io.cedarline.search.query.QueryNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a node adds to a hit, or to an inner hit, when it fetches the source.
+ *
+ * @param query the query that the hit matched
+ */
+public record HitDetails(
+    QueryNode query,
+    SourceFilter source,
+    List<HighlightOptions> highlight,
+    List<NestedHits> nestedHits) {
+
+  /** Reads the keys {@code _source} and {@code highlight}, and the queries' {@code inner_hits}. */
+  static HitDetails parse(JsonOptions options, QueryNode query, @Nullable QueryNode postFilter) {
+    List<NestedHits> nestedHits = new ArrayList<>();
+    NestedHits.collect(query, nestedHits);
+    if (postFilter != null) {
+      NestedHits.collect(postFilter, nestedHits);
+    }
+    return new HitDetails(
+        query,
+        Objects.requireNonNullElse(options.find("_source", SourceFilter::parse), SourceFilter.ALL),
+        Objects.requireNonNullElse(
+            options.find("highlight", HighlightOptions::parseAll), List.of()),
+        nestedHits);
+  }
+
+  /** Returns whether a hit needs nothing but its filtered source. */
+  boolean isSourceOnly() {
+    return highlight.isEmpty() && nestedHits.isEmpty();
+  }
+}

@@ -1,0 +1,119 @@
+package io.cedarline.server.search;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.cluster.search.SearchResponse;
+import io.cedarline.cluster.search.SearchResponse.FetchedHit;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.json.Json;
+import io.cedarline.search.request.Collapse;
+import io.cedarline.search.request.SearchRequest;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
+
+/**
+ * Adds the {@code inner_hits} of {@code collapse} to a response, with one search for each group and
+ * definition. Each chain of searches owns the hits whose index it visits.
+ */
+final class CollapseExpansion {
+  private final SearchRequest request;
+  private final Collapse collapse;
+  private final Function<SearchRequest, CompletableFuture<SearchResponse>> searcher;
+  private final ObjectNode body;
+  private final FetchedHit[] hits;
+  private final List<SearchResponse> incompleteResponses = new CopyOnWriteArrayList<>();
+
+  private CollapseExpansion(
+      SearchRequest request,
+      Collapse collapse,
+      List<FetchedHit> hits,
+      Function<SearchRequest, CompletableFuture<SearchResponse>> searcher) {
+    this.request = request;
+    this.collapse = collapse;
+    this.searcher = searcher;
+    this.hits = hits.toArray(FetchedHit[]::new);
+    body = Json.parseObject(request.json(), ErrorType.INTERNAL, "search request");
+  }
+
+  /** Runs {@code request} with {@code searcher}, followed by the searches of its groups, if any. */
+  static CompletableFuture<SearchResponse> search(
+      SearchRequest request, Function<SearchRequest, CompletableFuture<SearchResponse>> searcher) {
+    Collapse collapse = request.collapse();
+    CompletableFuture<SearchResponse> result = searcher.apply(request);
+    return collapse == null || collapse.innerHits().isEmpty()
+        ? result
+        : result.thenCompose(
+            response ->
+                new CollapseExpansion(request, collapse, response.hits(), searcher)
+                    .expand(response));
+  }
+
+  private CompletableFuture<SearchResponse> expand(SearchResponse response) {
+    CompletableFuture<?>[] chains = new CompletableFuture<?>[collapse.concurrency()];
+    Arrays.fill(chains, CompletableFuture.completedFuture(null));
+    for (int i = 0; i < hits.length; i++) {
+      int hitIndex = i;
+      int chain = i % chains.length;
+      for (Collapse.GroupHits definition : collapse.innerHits()) {
+        chains[chain] = chains[chain].thenCompose(_ -> expandHit(hitIndex, definition));
+      }
+    }
+    return CompletableFuture.allOf(chains).thenApply(_ -> createResponse(response));
+  }
+
+  /** With partial results, the response reports the first search that was incomplete. */
+  private SearchResponse createResponse(SearchResponse response) {
+    SearchResponse status =
+        isComplete(response) && !incompleteResponses.isEmpty()
+            ? incompleteResponses.getFirst()
+            : response;
+    return new SearchResponse(
+        response.tookMillis(),
+        status.timedOut(),
+        status.shardCount(),
+        status.failures(),
+        response.matchCount(),
+        response.maxScore(),
+        List.of(hits),
+        response.aggregations());
+  }
+
+  private static boolean isComplete(SearchResponse response) {
+    return !response.timedOut() && response.failures().isEmpty();
+  }
+
+  private CompletableFuture<Void> expandHit(int hitIndex, Collapse.GroupHits definition) {
+    SearchRequest groupSearch =
+        createGroupSearch(definition, Objects.requireNonNull(hits[hitIndex].hit().collapseKey()));
+    return searcher
+        .apply(groupSearch)
+        .thenAccept(
+            response -> {
+              if (!isComplete(response)) {
+                incompleteResponses.add(response);
+              }
+              hits[hitIndex] =
+                  HitDetailsJson.addInnerHits(
+                      hits[hitIndex], definition.name(), groupSearch, response);
+            });
+  }
+
+  private SearchRequest createGroupSearch(Collapse.GroupHits definition, JsonNode key) {
+    ObjectNode search = definition.search().deepCopy();
+    for (String inheritedKey : List.of("post_filter", "pit", "timeout")) {
+      search.set(inheritedKey, body.get(inheritedKey));
+    }
+    ObjectNode bool = search.putObject("query").putObject("bool");
+    bool.set("must", body.get("query"));
+    if (key.isNull()) {
+      bool.putObject("must_not").putObject("exists").put("field", collapse.field());
+    } else {
+      bool.putObject("filter").putObject("term").set(collapse.field(), key);
+    }
+    return SearchRequest.parse(search, request.nowMillis());
+  }
+}

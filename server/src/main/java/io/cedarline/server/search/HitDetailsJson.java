@@ -1,0 +1,77 @@
+package io.cedarline.server.search;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
+import io.cedarline.cluster.search.SearchResponse;
+import io.cedarline.cluster.search.SearchResponse.FetchedHit;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.json.Json;
+import io.cedarline.http.RestResponse;
+import io.cedarline.search.request.SearchRequest;
+import io.cedarline.shard.Document;
+import java.io.IOException;
+import java.util.Objects;
+
+/**
+ * Handles the hits of a request with {@link SearchRequest#details}, whose documents hold a JSON
+ * object of the hit's fields in place of a source.
+ */
+final class HitDetailsJson {
+  private static final String INNER_HITS = "inner_hits";
+
+  private HitDetailsJson() {}
+
+  /** Writes the fields of {@code details} into a hit that already has some field. */
+  static void writeFields(JsonGenerator json, byte[] details, ResponseFormat format)
+      throws IOException {
+    byte[] bytes = details;
+    if (format.totalAsNumber()) {
+      ObjectNode parsed = parse(details);
+      convertTotals(parsed);
+      bytes = Json.toBytes(parsed);
+    }
+    if (bytes.length > "{}".length()) {
+      json.writeRaw(',');
+      json.writeRaw(new String(bytes, 1, bytes.length - 2, UTF_8));
+    }
+  }
+
+  private static void convertTotals(JsonNode hit) {
+    for (JsonNode innerHits : hit.path(INNER_HITS)) {
+      ObjectNode hits = (ObjectNode) innerHits.get("hits");
+      hits.set("total", hits.path("total").get("value"));
+      hits.path("hits").forEach(HitDetailsJson::convertTotals);
+    }
+  }
+
+  /** Returns {@code hit} with the hits of {@code response} as its inner hits {@code name}. */
+  static FetchedHit addInnerHits(
+      FetchedHit hit, String name, SearchRequest request, SearchResponse response) {
+    byte[] innerHits =
+        RestResponse.generateJson(
+                200,
+                json -> {
+                  json.writeStartObject();
+                  SearchJson.writeHits(json, request, response, new ResponseFormat(false, false));
+                  json.writeEndObject();
+                })
+            .body();
+    Document document = Objects.requireNonNull(hit.document());
+    ObjectNode details = parse(document.source());
+    details
+        .withObjectProperty(INNER_HITS)
+        .putRawValue(name, new RawValue(new String(innerHits, UTF_8)));
+    return new FetchedHit(
+        hit.indexName(),
+        hit.hit(),
+        new Document(document.version(), document.sequence(), Json.toBytes(details)));
+  }
+
+  private static ObjectNode parse(byte[] details) {
+    return Json.parseObject(details, ErrorType.INTERNAL, "hit");
+  }
+}
