@@ -205,6 +205,10 @@ public final class ClusterNode {
         .thenRunAsync(shards::writeCheckpoint, ports.runtime().getExecutor(WorkerPool.BACKGROUND));
   }
 
+  public NodePorts getPorts() {
+    return ports;
+  }
+
   public NodeInfo getInfo() {
     return info;
   }

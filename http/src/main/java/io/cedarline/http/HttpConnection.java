@@ -70,6 +70,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private long backlogBytes;
   private @Nullable Upload upload;
+
+  /** The route of the request in progress, once it has one, and when it got it. */
+  private @Nullable Route route;
+
+  private long routedNanos;
   private boolean authenticated;
   private boolean busy;
   private boolean draining;
@@ -242,6 +247,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       RequestTarget target = RequestTarget.parse(request.uri());
       format = ResponseFormat.parse(target.parameters(), request.headers());
       RequestHead head = RequestHead.of(request, target, services.router(), principal);
+      route = head.match().route();
+      routedNanos = System.nanoTime();
       long length = HttpUtil.getContentLength(request, -1L);
       RequestMemory memory = new RequestMemory(services.budget());
       upload =
@@ -341,6 +348,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private void sendResponse(@Nullable HttpRequest request, RestResponse response) {
     busy = true;
+    long elapsedNanos = route == null ? 0 : System.nanoTime() - routedNanos;
+    services.router().getResponseObserver().recordResponse(route, response.status(), elapsedNanos);
+    route = null;
     writer.write(
         request,
         response,

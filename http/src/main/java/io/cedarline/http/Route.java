@@ -19,9 +19,11 @@ import java.util.Set;
  *         .handledBy(this::countDocuments));
  * }
  *
+ * @param name the first method and the first path template, for metrics
  * @param role what a client needs for this route; there is no default
  */
 public record Route(
+    String name,
     Role role,
     boolean isPublic,
     List<Method> methods,
@@ -77,7 +79,9 @@ public record Route(
     }
 
     public Route handledBy(RestHandler handler) {
+      String name = methods.getFirst() + " " + paths.getFirst();
       return new Route(
+          name,
           role,
           isPublic,
           methods,

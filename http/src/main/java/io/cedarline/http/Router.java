@@ -21,6 +21,7 @@ public final class Router {
       new ErrorType(405, "method_not_allowed_exception");
 
   private final Node root = new Node();
+  private ResponseObserver responseObserver = (_, _, _) -> {};
 
   /** A route and the values of its path parameters. */
   record Match(Route route, Map<String, String> pathParameters) {}
@@ -31,6 +32,14 @@ public final class Router {
     final Map<String, Node> literalChildren = new HashMap<>();
     final Map<String, Binding> bindingsByMethod = new HashMap<>();
     @Nullable Node parameterChild;
+  }
+
+  public void setResponseObserver(ResponseObserver observer) {
+    responseObserver = observer;
+  }
+
+  ResponseObserver getResponseObserver() {
+    return responseObserver;
   }
 
   public void add(Route route) {

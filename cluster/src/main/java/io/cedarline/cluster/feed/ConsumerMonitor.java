@@ -15,6 +15,7 @@ import io.cedarline.feed.FeedErrors;
 import io.cedarline.feed.ShardLag;
 import io.cedarline.feed.push.DeliveryProgress;
 import io.cedarline.feed.push.FeedPublisher;
+import io.cedarline.shard.LocalShards;
 import io.cedarline.shard.ShardReplica;
 import io.cedarline.shard.consumer.ConsumerPosition;
 import java.time.Duration;
@@ -28,6 +29,10 @@ final class ConsumerMonitor {
 
   /** One shard's part of a status. {@code lag} is null if it is unknown. */
   record ShardReport(State state, @Nullable ShardLag lag, @Nullable String error) {
+    static ShardReport ofFailure(Throwable failure) {
+      return new ShardReport(State.RETRYING, null, FeedErrors.describeFailure(failure));
+    }
+
     ShardReport combine(ShardReport other) {
       ShardReport worse = other.state.compareTo(state) > 0 ? other : this;
       ShardLag total = lag == null || other.lag == null ? null : lag.combine(other.lag);
@@ -43,11 +48,14 @@ final class ConsumerMonitor {
           Codec.ofJson(ShardReport.class));
 
   private final ShardRouter router;
+  private final LocalShards localShards;
   private final FeedPublisher publisher;
   private final Clock clock;
 
-  ConsumerMonitor(ShardRouter router, FeedPublisher publisher, Clock clock) {
+  ConsumerMonitor(
+      ShardRouter router, LocalShards localShards, FeedPublisher publisher, Clock clock) {
     this.router = router;
+    this.localShards = localShards;
     this.publisher = publisher;
     this.clock = clock;
     router.register(REPORT, this::reportShard);
@@ -58,17 +66,30 @@ final class ConsumerMonitor {
             router.getShards(consumer.indexUuid(), HashRange.ALL).stream()
                 .map(shard -> requestReports(consumer, shard))
                 .toList())
-        .thenApply(
-            reports -> {
-              ShardReport total =
-                  reports.stream()
-                      .flatMap(List::stream)
-                      .reduce(
-                          new ShardReport(State.RUNNING, ShardLag.NONE, null),
-                          ShardReport::combine);
-              State state = consumer.paused() ? State.PAUSED : total.state();
-              return new ConsumerStatus(consumer, state, total.lag(), total.error());
-            });
+        .thenApply(reports -> summarize(consumer, reports.stream().flatMap(List::stream).toList()));
+  }
+
+  /**
+   * Covers only the shards that this node leads. It skips the ReadIndex, so that it answers without
+   * a quorum; a deposed leader may therefore count a shard for one more election timeout.
+   */
+  CompletableFuture<ConsumerStatus> getLocalStatus(ConsumerConfig consumer) {
+    return Futures.collectAll(
+            localShards.findReplicas(consumer.indexUuid(), HashRange.ALL).stream()
+                .filter(ShardReplica::isLeader)
+                .map(
+                    replica ->
+                        reportAppliedState(replica, consumer).exceptionally(ShardReport::ofFailure))
+                .toList())
+        .thenApply(reports -> summarize(consumer, reports));
+  }
+
+  private static ConsumerStatus summarize(ConsumerConfig consumer, List<ShardReport> reports) {
+    ShardReport total =
+        reports.stream()
+            .reduce(new ShardReport(State.RUNNING, ShardLag.NONE, null), ShardReport::combine);
+    State state = consumer.paused() ? State.PAUSED : total.state();
+    return new ConsumerStatus(consumer, state, total.lag(), total.error());
   }
 
   private CompletableFuture<List<ShardReport>> requestReports(
@@ -76,18 +97,19 @@ final class ConsumerMonitor {
     return router
         .callLeaders(shard.indexUuid(), shard.range(), REPORT, _ -> consumer, TIMEOUT)
         .thenApply(results -> results.stream().map(ShardResult::value).toList())
-        .exceptionally(
-            failure ->
-                List.of(
-                    new ShardReport(State.RETRYING, null, FeedErrors.describeFailure(failure))));
+        .exceptionally(failure -> List.of(ShardReport.ofFailure(failure)));
   }
 
   private CompletableFuture<ShardReport> reportShard(
       ShardReplica replica, ConsumerConfig consumer) {
     // A deposed leader would understate the lag, and may see a sink that is ahead of its log.
-    return replica
-        .awaitCommittedState()
-        .thenCompose(_ -> publisher.getProgress(consumer.uuid(), replica.getShardId()))
+    return replica.awaitCommittedState().thenCompose(_ -> reportAppliedState(replica, consumer));
+  }
+
+  private CompletableFuture<ShardReport> reportAppliedState(
+      ShardReplica replica, ConsumerConfig consumer) {
+    return publisher
+        .getProgress(consumer.uuid(), replica.getShardId())
         .thenCompose(progress -> measureLag(replica, consumer, progress));
   }
 

@@ -62,7 +62,7 @@ public final class FeedService {
     RangeReader reader = new RangeReader(waiters, runtime.getExecutor(WorkerPool.READ));
     pullCoordinator =
         new PullCoordinator(loop, new RoutedReadClient(router, reader), readMemoryBytes);
-    monitor = new ConsumerMonitor(router, publisher, runtime.getClock());
+    monitor = new ConsumerMonitor(router, localShards, publisher, runtime.getClock());
     localShards.addListener(publisher);
     localShards.addListener(waiters);
     ConsumerCommands.registerAll(metadata);
@@ -124,6 +124,12 @@ public final class FeedService {
   public CompletableFuture<List<ConsumerStatus>> getAllStatuses() {
     return Futures.collectAll(
         metadata.getState().consumers().values().stream().map(monitor::getStatus).toList());
+  }
+
+  /** Returns the status of every consumer over the shards that this node leads. */
+  public CompletableFuture<List<ConsumerStatus>> getLocalStatuses() {
+    return Futures.collectAll(
+        metadata.getState().consumers().values().stream().map(monitor::getLocalStatus).toList());
   }
 
   public CompletableFuture<PullResult> readEvents(String name, PullRequest request) {

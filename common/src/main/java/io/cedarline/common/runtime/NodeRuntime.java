@@ -19,6 +19,9 @@ public interface NodeRuntime {
   /** Returns the number of processors that this node should size its parallelism for. */
   int getProcessorCount();
 
+  /** Returns the counters that the node exports as metrics. */
+  NodeCounters getCounters();
+
   /** Stops the node, because its state can no longer be trusted. */
   void reportFatalError(String message, Throwable cause);
 }

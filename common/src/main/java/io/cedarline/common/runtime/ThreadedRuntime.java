@@ -39,6 +39,7 @@ public final class ThreadedRuntime implements NodeRuntime, AutoCloseable {
 
   private final int processorCount;
   private final BiConsumer<String, Throwable> fatalErrorHandler;
+  private final NodeCounters counters = new NodeCounters();
   private final SecureRandom seedSource = new SecureRandom();
   private final List<ExecutorService> services = new CopyOnWriteArrayList<>();
   private final Map<WorkerPool, Executor> pools = new EnumMap<>(WorkerPool.class);
@@ -116,6 +117,11 @@ public final class ThreadedRuntime implements NodeRuntime, AutoCloseable {
   @Override
   public Executor getExecutor(WorkerPool pool) {
     return Objects.requireNonNull(pools.get(pool));
+  }
+
+  @Override
+  public NodeCounters getCounters() {
+    return counters;
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.cedarline.common.simulation;
 
 import io.cedarline.common.runtime.Clock;
 import io.cedarline.common.runtime.EventLoop;
+import io.cedarline.common.runtime.NodeCounters;
 import io.cedarline.common.runtime.NodeRuntime;
 import io.cedarline.common.runtime.WorkerPool;
 import java.time.Duration;
@@ -31,6 +32,7 @@ public final class SimulatedRuntime implements NodeRuntime {
   private final RandomGenerator random;
   private final long nanoTimeOffset;
   private final Map<WorkerPool, Long> maxPoolDelayNanos = new EnumMap<>(WorkerPool.class);
+  private final NodeCounters counters = new NodeCounters();
   private final List<Runnable> deferredTasks = new ArrayList<>();
   private BiConsumer<String, Throwable> fatalErrorHandler;
   private long wallClockOffsetMillis;
@@ -143,6 +145,11 @@ public final class SimulatedRuntime implements NodeRuntime {
       long timeNanos = scheduler.getNanoTime() + random.nextLong(maxDelayNanos + 1);
       scheduler.scheduleAt(timeNanos, () -> runTask(task));
     };
+  }
+
+  @Override
+  public NodeCounters getCounters() {
+    return counters;
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.cedarline.feed.push;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.runtime.Backoff;
 import io.cedarline.common.runtime.EventLoop;
+import io.cedarline.common.runtime.NodeCounter;
 import io.cedarline.common.runtime.NodeRuntime;
 import io.cedarline.common.runtime.WorkerPool;
 import io.cedarline.common.sink.AppendRequest;
@@ -177,6 +178,7 @@ final class ConsumerPublisher {
 
   private void handleFailure(List<ShardDelivery> senders, Throwable failure) {
     senders.forEach(ShardDelivery::handleUnknownOutcome);
+    runtime.getCounters().add(NodeCounter.SINK_FAILURES, 1);
     String description = FeedErrors.describeFailure(failure);
     if (sinkError == null) {
       logger.warn("the sink of consumer [{}] failed: {}", consumer.name(), description);

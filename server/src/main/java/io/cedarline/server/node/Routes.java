@@ -11,6 +11,7 @@ import io.cedarline.server.index.AnalyzeRoutes;
 import io.cedarline.server.index.IndexChangeRoutes;
 import io.cedarline.server.index.IndexInfoRoutes;
 import io.cedarline.server.index.RefreshRoutes;
+import io.cedarline.server.metrics.MetricsRoutes;
 import io.cedarline.server.monitoring.CatAliasRoutes;
 import io.cedarline.server.monitoring.CatRoutes;
 import io.cedarline.server.monitoring.HealthRoutes;
@@ -46,6 +47,7 @@ final class Routes {
     new TaskRoutes(node.getTasks()).register(router);
     new NodeRoutes(node.getPlacement()).register(router);
     new BootstrapRoutes(node).register(router);
+    new MetricsRoutes(node).register(router);
     return router;
   }
 }

@@ -1,6 +1,7 @@
 package io.cedarline.shard.host;
 
 import io.cedarline.common.id.ReplicaId;
+import io.cedarline.common.runtime.NodeCounter;
 import io.cedarline.raft.LogEntry;
 import io.cedarline.replication.NotLeaderException;
 import io.cedarline.replication.ReplicatedGroup;
@@ -199,6 +200,7 @@ final class ShardStateMachine implements StateMachine {
 
   @Override
   public void onLeaderStart(long term) {
+    services.runtime().getCounters().add(NodeCounter.LEADER_TERMS, 1);
     Leadership started =
         Leadership.start(context, term, services.mappingRegistry(), views::isIndexingLagging);
     leadership = started;

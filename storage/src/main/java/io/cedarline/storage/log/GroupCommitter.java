@@ -139,13 +139,17 @@ final class GroupCommitter {
   private void writeBatches() {
     for (Batch batch = closeNextBatch(); batch != null; batch = closeNextBatch()) {
       long coveredSequence = getCheckpointSequence();
-      if (batch.sequence <= coveredSequence
-          || wal.tryAppend(batch.sequence, batch.records, coveredSequence)) {
+      if (batch.sequence <= coveredSequence || tryAppend(batch, coveredSequence)) {
         completeBatch(batch);
       } else if (tryWaitForCheckpoint(coveredSequence)) {
         return;
       }
     }
+  }
+
+  private boolean tryAppend(Batch batch, long coveredSequence) {
+    return executors.measureSync(
+        () -> wal.tryAppend(batch.sequence, batch.records, coveredSequence));
   }
 
   private synchronized @Nullable Batch closeNextBatch() {

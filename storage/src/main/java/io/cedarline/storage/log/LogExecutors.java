@@ -1,6 +1,7 @@
 package io.cedarline.storage.log;
 
 import io.cedarline.common.runtime.EventLoop;
+import io.cedarline.common.runtime.NodeCounter;
 import io.cedarline.common.runtime.NodeRuntime;
 import io.cedarline.common.runtime.SerialExecutor;
 import io.cedarline.common.runtime.WorkerPool;
@@ -8,6 +9,7 @@ import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.BooleanSupplier;
 
 /**
  * Runs the tasks of a log store until it is stopped or a task fails. A failure is fatal, because a
@@ -54,6 +56,18 @@ final class LogExecutors {
     } finally {
       taskLock.readLock().unlock();
     }
+  }
+
+  /** Runs {@code append}, and counts it with its duration if it returns true. */
+  boolean measureSync(BooleanSupplier append) {
+    long startNanos = runtime.getClock().getNanoTime();
+    boolean synced = append.getAsBoolean();
+    if (synced) {
+      long elapsedNanos = runtime.getClock().getNanoTime() - startNanos;
+      runtime.getCounters().add(NodeCounter.LOG_SYNCS, 1);
+      runtime.getCounters().add(NodeCounter.LOG_SYNC_NANOS, elapsedNanos);
+    }
+    return synced;
   }
 
   void reportFailure(RuntimeException failure) {

@@ -1,0 +1,22 @@
+package io.cedarline.common.runtime;
+
+/**
+ * A count that only rises while a node runs. Each constant is exported as the metric {@code
+ * cedarline_<name in lower case>_total}; a name that ends in {@code _NANOS} is exported in seconds.
+ */
+public enum NodeCounter {
+  LEADER_TERMS("Terms in which a shard replica of this node became the leader."),
+  LOG_SYNCS("Batches that the write-ahead log wrote and synced."),
+  LOG_SYNC_NANOS("Time spent writing and syncing those batches."),
+  SINK_FAILURES("Append requests to sinks that failed or timed out.");
+
+  private final String description;
+
+  NodeCounter(String description) {
+    this.description = description;
+  }
+
+  public String getDescription() {
+    return description;
+  }
+}
