@@ -6,6 +6,7 @@ import io.cedarline.common.simulation.NetworkConditions;
 import io.cedarline.raft.RaftInvariants.Invariant;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -288,16 +289,18 @@ final class RaftSimulation {
   private boolean isStalledOnDestroyedVoter() {
     List<TestReplica> running =
         group.replicas.values().stream().filter(TestReplica::isRunning).toList();
-    return hasDestroyedMember()
+    Membership latest =
+        running.stream()
+            .map(replica -> replica.log)
+            .max(
+                Comparator.<MemoryLog>comparingLong(log -> log.getTerm(log.getLastIndex()))
+                    .thenComparingLong(MemoryLog::getLastIndex))
+            .orElseThrow()
+            .getMembership();
+    return latest.voters().size() <= 4
+        && destroyed.stream().anyMatch(latest::isVoter)
         && running.stream()
-            .map(replica -> replica.log.getMembership())
-            .filter(membership -> membership.voters().size() <= 4)
-            .filter(membership -> destroyed.stream().anyMatch(membership::isVoter))
-            .anyMatch(
-                membership ->
-                    running.stream()
-                        .anyMatch(
-                            replica -> replica.node.isSuspect() && membership.isVoter(replica.id)));
+            .anyMatch(replica -> replica.node.isSuspect() && latest.isVoter(replica.id));
   }
 
   private boolean runUntilRecovered(long oldCommitIndex) {

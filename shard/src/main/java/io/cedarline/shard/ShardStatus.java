@@ -2,7 +2,6 @@ package io.cedarline.shard;
 
 import io.cedarline.common.id.ReplicaId;
 import io.cedarline.common.id.ShardId;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param cleanupPending whether this replica still has to drop a sibling's documents from its disk,
  *     or the shard still has to log {@code copy} events for a consumer that opted in
  * @param writeBlockReason why the leader refuses client writes, or null
- * @param comparedLearners on a leader, the learners since whose copy the voters have been compared
+ * @param comparedLearner on a leader, the learner that it has found equal to the voters
  */
 public record ShardStatus(
     ShardId shardId,
@@ -32,7 +31,7 @@ public record ShardStatus(
     @Nullable Repair repair,
     boolean cleanupPending,
     @Nullable String writeBlockReason,
-    List<ReplicaId> comparedLearners) {
+    @Nullable ReplicaId comparedLearner) {
 
   /**
    * Progress of a rollover on this replica.

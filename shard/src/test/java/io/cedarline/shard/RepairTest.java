@@ -13,10 +13,12 @@ import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.id.ReplicaId;
 import io.cedarline.common.id.RoutingHash;
+import io.cedarline.common.index.IndexSettings;
 import io.cedarline.replication.testing.TestNode;
 import io.cedarline.search.index.SearchIndex;
 import io.cedarline.search.index.SearchIndexId;
 import io.cedarline.search.mapping.IndexSchema;
+import io.cedarline.search.mapping.TestSchemas;
 import io.cedarline.shard.command.ShardCommand;
 import io.cedarline.shard.event.Event;
 import io.cedarline.shard.event.EventType;
@@ -116,9 +118,10 @@ class RepairTest {
   }
 
   @Test
-  void withoutAMajorityValueRepairOnlyReports() {
-    overwrite(cluster.nodes.getNode(0), "d1", "{'price':2}");
-    overwrite(cluster.nodes.getNode(1), "d1", "{'price':3}");
+  void withoutAKnownValueRepairOnlyReports() {
+    for (int i = 0; i < 3; i++) {
+      overwrite(cluster.nodes.getNode(i), "d1", "{'price':%d}".formatted(2 + i));
+    }
     assertThat(runRound(1)).isEqualTo(new ShardStatus.Repair(1, 1, true, 0, 1));
     assertThat(cluster.readEvents(ROOT, 50)).isEmpty();
   }
@@ -167,5 +170,50 @@ class RepairTest {
     assertThat(cluster.getSource(cluster.getLeader(ROOT), "d1")).hasValue(SOURCE);
     cluster.awaitSearchableIds(1, ids);
     assertThat(runRound(2)).isEqualTo(new ShardStatus.Repair(2, 1, true, 0, 0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void storesThatContradictTheirSearchIndexDoNotOutvoteAConsistentReplica(int secondPrice) {
+    overwrite(cluster.nodes.getNode(0), "d1", "{'price':2}");
+    overwrite(cluster.nodes.getNode(1), "d1", "{'price':%d}".formatted(secondPrice));
+
+    assertThat(runRound(1)).isEqualTo(new ShardStatus.Repair(1, 1, true, 1, 0));
+    assertThat(cluster.getSource(cluster.getLeader(ROOT), "d1")).hasValue(SOURCE);
+  }
+
+  @Test
+  void wrongValuesInACatchUpCopyAreRepairedWithoutARound() {
+    cluster.execute(
+        ROOT,
+        new ShardCommand.UpdateDefinition(
+            cluster
+                .getDefinition(1)
+                .withSettings(
+                    IndexSettings.parse(TestSchemas.parseJson("{'feed.retention_bytes':'0b'}"))
+                        .toJson())));
+    TestNode<ShardHost> leader = cluster.nodes.awaitLeader(ROOT);
+    TestNode<ShardHost> lagging = cluster.getFollowerNode(ROOT);
+    lagging.kill();
+    cluster.write(index("late", "late", SOURCE));
+    cluster.nodes.runFor(Duration.ofMinutes(1));
+    TableKey outcomeKey =
+        TableKey.ofDocument(INDEX_UUID, "d3").toOutcomeKey(new IdempotencyKey("load", 0, false));
+    overwrite(leader, "d1", "{'price':666}");
+    overwrite(leader, "d2", null);
+    overwrite(leader, "extra", SOURCE);
+    overwrite(leader, outcomeKey, null);
+
+    cluster.nodes.startAll();
+    cluster.waitUntil(() -> cluster.getLeader(ROOT).getStatus().nextSequence() == 51 + 3);
+    cluster.nodes.runFor(Duration.ofSeconds(30));
+
+    for (TestNode<ShardHost> node : cluster.nodes.getNodes()) {
+      ShardReplica replica = node.getFactory().getReplicas().getFirst();
+      assertThat(cluster.getSource(replica, "d1")).hasValue(SOURCE);
+      assertThat(cluster.getSource(replica, "d2")).hasValue(SOURCE);
+      assertThat(cluster.getSource(replica, "extra")).isEmpty();
+      assertThat(outcomeKey.readValue(cluster.getStore(node))).isNotNull();
+    }
   }
 }

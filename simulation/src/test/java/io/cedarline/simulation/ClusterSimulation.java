@@ -10,6 +10,7 @@ import io.cedarline.simulation.cluster.ClusterInspector;
 import io.cedarline.simulation.cluster.Environment;
 import io.cedarline.simulation.cluster.Machine;
 import io.cedarline.simulation.fault.DiskFaults;
+import io.cedarline.simulation.fault.DiskOverride;
 import io.cedarline.simulation.fault.FaultTimer;
 import io.cedarline.simulation.fault.NetworkFaults;
 import io.cedarline.simulation.fault.ProcessFaults;
@@ -28,6 +29,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** One run: form a cluster, apply load and faults, let it heal, and check the history. */
 final class ClusterSimulation {
@@ -47,6 +49,7 @@ final class ClusterSimulation {
   private final ClusterInspector inspector;
   private final ActionSchedule schedule;
   private final FaultTimer faultTimer;
+  private final DiskOverride override;
   private final DiskFaults diskFaults;
   private final Operator operator;
   private final Clients clients;
@@ -62,7 +65,8 @@ final class ClusterSimulation {
     inspector = new ClusterInspector(environment);
     schedule = new ActionSchedule(environment, excludedActions);
     faultTimer = new FaultTimer(environment);
-    diskFaults = new DiskFaults(environment, faultTimer, inspector);
+    override = new DiskOverride(environment);
+    diskFaults = new DiskFaults(environment, faultTimer, inspector, override);
     operator = new Operator(environment, history);
     forgetsOutcomes = random.nextInt(4) == 0;
     clients = new Clients(environment, history, forgetsOutcomes || random.nextBoolean());
@@ -193,7 +197,7 @@ final class ClusterSimulation {
     environment.trace("all faults have ended");
     environment.getMachines().forEach(Machine::start);
     if (!poll(() -> inspector.findReplicationProblem().isEmpty(), OVERRIDE_DELAY)) {
-      diskFaults.trustIntactDisks();
+      override.releasePermanentStalls(PROGRESS_TIMEOUT);
     }
     clients.updateAllDocuments(/* upserts= */ false);
     await("a write does not finish", () -> !clients.hasOpenWrites());
@@ -201,15 +205,32 @@ final class ClusterSimulation {
     awaitRest();
   }
 
-  /** No client writes meanwhile, because a write on an altered leader would spread the damage. */
+  /**
+   * No client writes meanwhile, because an update would merge onto an altered leader's value. In
+   * half of the runs a replica is rebuilt first, which may copy an alteration.
+   */
   private void repairAlteredDocuments() {
-    clients.getDocumentIds().stream()
-        .filter(_ -> random.nextInt(3) == 0)
+    Set<String> expected = inspector.readDocuments(getIndexUuid());
+    Stream.concat(
+            clients.getDocumentIds().stream().filter(_ -> random.nextInt(3) == 0),
+            Stream.of("never-written"))
         .forEach(id -> diskFaults.alterDocument(getIndexUuid(), id));
+    if (random.nextBoolean()) {
+      diskFaults.wipeDisk(environment.pickFrom(environment.getReadyMachines()));
+      await("a fault does not end", () -> !faultTimer.hasActiveFaults());
+      awaitRest();
+    }
     awaitSuccess(
         "the repair does not start",
         node -> node.getTasks().startRepair(INDEX, Environment.REQUEST_TIMEOUT));
     awaitRest();
+    Set<String> actual = inspector.readDocuments(getIndexUuid());
+    InvariantViolation.check(
+        actual.equals(expected),
+        Invariant.REPLICAS_CONVERGE,
+        "the repair left {}, expected {}",
+        actual,
+        expected);
   }
 
   /** Waits until nothing is left to do and no event has been logged for the quiet period. */

@@ -7,16 +7,19 @@ import io.cedarline.raft.Membership;
 import io.cedarline.replication.ReplicaStatus;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A group as its leader reports it.
  *
  * @param movable whether its replicas may move for the sake of balance
- * @param isCompared whether the voters have been compared since a learner was copied from one
+ * @param comparedLearner the learner that the leader has found equal to the voters
  */
 record LedGroup(
-    ReplicaStatus status, int targetVoterCount, boolean movable, Predicate<ReplicaId> isCompared) {
+    ReplicaStatus status,
+    int targetVoterCount,
+    boolean movable,
+    @Nullable ReplicaId comparedLearner) {
   ShardId getShardId() {
     return status.shardId();
   }

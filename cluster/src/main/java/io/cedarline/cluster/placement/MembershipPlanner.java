@@ -2,7 +2,6 @@ package io.cedarline.cluster.placement;
 
 import io.cedarline.common.id.ReplicaId;
 import io.cedarline.common.id.ShardId;
-import io.cedarline.shard.repair.Repairer;
 import java.util.Comparator;
 import java.util.Optional;
 import java.util.function.BiPredicate;
@@ -14,6 +13,8 @@ import java.util.function.BiPredicate;
  * @param lostMembers tells whether a member's data is corrupt or missing on its live node
  */
 record MembershipPlanner(PlacementPlan plan, BiPredicate<ShardId, ReplicaId> lostMembers) {
+
+  private static final int MIN_COMPARABLE_VOTER_COUNT = 3;
 
   void planNextStep(LedGroup group) {
     Optional<ReplicaId> useless =
@@ -88,10 +89,12 @@ record MembershipPlanner(PlacementPlan plan, BiPredicate<ShardId, ReplicaId> los
         || !plan.getNode(learner.node()).hasApplied(group.getShardId())) {
       return;
     }
-    boolean canOutvote =
-        group.getVoters().size() >= Repairer.MIN_COMPARABLE_VOTER_COUNT
+    // A group that lacks a voter regains it first, and is compared afterwards.
+    boolean awaitsComparison =
+        !group.getShardId().equals(ShardId.METADATA)
+            && group.getVoters().size() >= MIN_COMPARABLE_VOTER_COUNT
             && group.getVoters().stream().allMatch(voter -> plan.getNode(voter.node()).isLive());
-    if (canOutvote && !group.isCompared().test(learner)) {
+    if (awaitsComparison && !learner.equals(group.comparedLearner())) {
       return;
     }
     long survivorCount =

@@ -133,9 +133,7 @@ final class PlacementController implements ClusterController {
                             leader.replica(),
                             voterCount,
                             movable,
-                            learner ->
-                                leader.shard() != null
-                                    && leader.shard().comparedLearners().contains(learner))));
+                            leader.shard() == null ? null : leader.shard().comparedLearner())));
       }
     }
     reports
@@ -148,7 +146,7 @@ final class PlacementController implements ClusterController {
                         leader.replica(),
                         computeMetadataVoterCount(state, leader.replica()),
                         true,
-                        _ -> true)));
+                        null)));
     return groups;
   }
 

@@ -2,7 +2,6 @@ package io.cedarline.cluster.placement;
 
 import static io.cedarline.cluster.placement.PlacementFixture.INDEX;
 import static io.cedarline.cluster.simulation.SimulatedCluster.TIMEOUT;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,12 +12,7 @@ import io.cedarline.common.id.NodeId;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.simulation.SeedRange;
 import io.cedarline.feed.simulation.SimulatedSink;
-import io.cedarline.shard.Document;
 import io.cedarline.shard.event.Origin;
-import io.cedarline.shard.store.StoreChange;
-import io.cedarline.shard.store.StoredValue;
-import io.cedarline.shard.store.TableKey;
-import io.cedarline.storage.document.StoreBatch;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -29,14 +23,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class PlacementTest {
-  private static void addNodes(SimulatedCluster cluster, int count) {
+  static void addNodes(SimulatedCluster cluster, int count) {
     for (int i = 0; i < count; i++) {
       cluster.addNode(null);
     }
     cluster.awaitAllNodes();
   }
 
-  private static void setReplicaCount(PlacementFixture fixture, int replicaCount) {
+  static void setReplicaCount(PlacementFixture fixture, int replicaCount) {
     String settings = "{\"number_of_replicas\": " + replicaCount + "}";
     fixture.cluster.await(
         fixture
@@ -73,23 +67,6 @@ class PlacementTest {
     }
     assertThat(repairs.getEvents()).isEmpty();
     fixture.checkFeedAndDocuments();
-  }
-
-  @Test
-  void wrongValueOnTheLeaderIsRepairedBeforeItsCopyVotes() {
-    PlacementFixture fixture = new PlacementFixture(1, 3, 1);
-    ShardId shardId = fixture.getRoutes().getFirst().shardId();
-    TableKey key = TableKey.ofDocument(shardId.indexUuid(), "extra");
-    StoreBatch damage = new StoreBatch();
-    new StoreChange(key, new StoredValue.Live(new Document(1, 0, "{}".getBytes(UTF_8))))
-        .addTo(damage);
-    fixture.cluster.awaitLeader(shardId).getDocumentStore().write(damage);
-
-    addNodes(fixture.cluster, 1);
-    setReplicaCount(fixture, 3);
-    fixture.writeUntil(() -> fixture.getRoutes().getFirst().membership().voters().size() == 4);
-    assertThat(fixture.cluster.getNodes())
-        .allSatisfy(node -> assertThat(key.readValue(node.getDocumentStore())).isNull());
   }
 
   @Test

@@ -241,7 +241,7 @@ final class LocalReplica implements ShardReplica, ShardStateMachine.Observer {
   @Override
   public ShardStatus getStatus() {
     return StatusReports.create(
-        context.getState(), machine.getViews(), writeBlockReason, machine.getComparedLearners());
+        context.getState(), machine.getViews(), writeBlockReason, machine.getComparedLearner());
   }
 
   private <T> CompletableFuture<T> callAtReadIndex(Supplier<CompletableFuture<T>> action) {

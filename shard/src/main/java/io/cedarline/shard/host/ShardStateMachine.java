@@ -108,9 +108,9 @@ final class ShardStateMachine implements StateMachine {
     return leadership;
   }
 
-  List<ReplicaId> getComparedLearners() {
+  @Nullable ReplicaId getComparedLearner() {
     Repairer current = repairer;
-    return current == null ? List.of() : current.getComparedLearners();
+    return current == null ? null : current.getComparedLearner();
   }
 
   /** Returns why the replica takes no more requests, or null while it is open. */
@@ -157,6 +157,8 @@ final class ShardStateMachine implements StateMachine {
       batch.add(logEntry, entry);
       if (!ownRecords.isEmpty()
           && ownRecords.getFirst() instanceof LogRecord.CaptureSlice capture) {
+        // The audit needs a view whose store snapshot is no older than the capture.
+        batch.changesDocuments = true;
         commit(batch);
         inspector.capture(capture.slice());
         batch = new ApplyBatch(state);
@@ -233,6 +235,10 @@ final class ShardStateMachine implements StateMachine {
 
   @Override
   public CompletableFuture<Long> exportCopy(Path directory) {
+    Repairer current = repairer;
+    if (current != null) {
+      current.handleExport();
+    }
     return CopyFiles.export(context, views, directory);
   }
 

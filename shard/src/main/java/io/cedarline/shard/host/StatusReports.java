@@ -8,7 +8,6 @@ import io.cedarline.shard.state.Generations;
 import io.cedarline.shard.state.RepairRound;
 import io.cedarline.shard.state.ShardState;
 import io.cedarline.shard.view.ReplicaViews;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Describes a replica's state to the rest of the cluster. */
@@ -24,7 +23,7 @@ final class StatusReports {
       ShardState state,
       ReplicaViews views,
       @Nullable String writeBlockReason,
-      List<ReplicaId> comparedLearners) {
+      @Nullable ReplicaId comparedLearner) {
     IndexDefinition active = state.generations().active();
     ReplicaViews.Summary summary = views.getSummary();
     return new ShardStatus(
@@ -40,7 +39,7 @@ final class StatusReports {
         describeRepair(state),
         summary.cleanupPending() || !state.copyJobs().isEmpty(),
         writeBlockReason,
-        comparedLearners);
+        comparedLearner);
   }
 
   private static ShardStatus.@Nullable Rollover describeRollover(

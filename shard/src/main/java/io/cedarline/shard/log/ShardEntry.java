@@ -21,12 +21,15 @@ import io.cedarline.shard.mutation.WriteOutcome;
 import io.cedarline.shard.store.StoreChange;
 import io.cedarline.shard.store.StoredValue;
 import io.cedarline.shard.store.TableKey;
+import io.cedarline.storage.disk.Checksums;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The payload of one log entry: a format version byte, then the fields in declaration order.
+ * The payload of one log entry: a format version byte, the fields in declaration order, and their
+ * CRC32C. The leader computes the checksum once and every reader verifies it, so it also covers the
+ * time that the entry spends in memory, where no file or frame checksum applies.
  *
  * @param shard the shard that logged the entry; its descendants inherit the entry unchanged
  * @param firstSequence the sequence number of the first event at or after this entry
@@ -42,13 +45,26 @@ public record ShardEntry(
 
   private static final int FORMAT_VERSION = 1;
 
-  public static final Codec<ShardEntry> CODEC = new Codec<>(ShardEntry::write, ShardEntry::read);
+  /** Encodes the payload without its checksum. */
+  static final Codec<ShardEntry> CODEC = new Codec<>(ShardEntry::write, ShardEntry::read);
 
   /** Returns the payload of {@code entry}, or null if it is one of Raft's own entries. */
   public static @Nullable ShardEntry decode(LogEntry entry) {
-    return entry.payload() instanceof LogEntry.Command command
-        ? CODEC.decode(command.bytes())
-        : null;
+    if (!(entry.payload() instanceof LogEntry.Command command)) {
+      return null;
+    }
+    byte[] bytes = command.bytes();
+    BinaryReader input = Checksums.verify(bytes, 0, bytes.length, "a shard log entry");
+    ShardEntry decoded = read(input);
+    input.expectEnd();
+    return decoded;
+  }
+
+  public byte[] encode() {
+    BinaryWriter output = new BinaryWriter();
+    write(output);
+    Checksums.appendChecksum(output);
+    return output.toByteArray();
   }
 
   private static ShardEntry read(BinaryReader input) {

@@ -49,21 +49,22 @@ public final class RepairProtocol {
   }
 
   /** A 64-bit hash of a key and its value. */
-  public record KeyDigest(TableKey key, long digest) {
+  public record KeyDigest(TableKey key, long digest, boolean isLiveDocument) {
     static KeyDigest compute(TableKey key, StoredValue value) {
       BinaryWriter output = new BinaryWriter();
       key.write(output);
       value.write(output);
-      return new KeyDigest(key, MurmurHash3.hash128x64(output.toByteArray())[0]);
+      return new KeyDigest(
+          key, MurmurHash3.hash128x64(output.toByteArray())[0], value instanceof StoredValue.Live);
     }
 
     private static KeyDigest read(BinaryReader input) {
-      return new KeyDigest(TableKey.read(input), input.readLong());
+      return new KeyDigest(TableKey.read(input), input.readLong(), input.readBoolean());
     }
 
     private void write(BinaryWriter output) {
       key.write(output);
-      output.writeLong(digest);
+      output.writeLong(digest).writeBoolean(isLiveDocument);
     }
   }
 

@@ -4,28 +4,24 @@ import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.ReplicaId;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.transport.Transport;
-import io.cedarline.raft.Membership;
-import io.cedarline.replication.ReplicatedGroup;
 import io.cedarline.shard.log.LogRecord;
 import io.cedarline.shard.state.ShardState;
 import io.cedarline.shard.task.Job;
 import io.cedarline.shard.write.Leadership;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Compares the shard's range slice by slice: for a logged repair round, and before a learner is
- * promoted. Owned by the event loop.
+ * Compares the shard's range slice by slice: for a logged repair round, and after a replica copy.
+ * Owned by the event loop.
  */
 public final class Repairer implements Job {
   private static final Logger LOG = LoggerFactory.getLogger(Repairer.class);
-
-  /** With fewer voters, no majority can outvote a wrong value. */
-  public static final int MIN_COMPARABLE_VOTER_COUNT = 3;
 
   private static final int INITIAL_SLICE_COUNT = 256;
   private static final long TARGET_KEY_COUNT = 20_000;
@@ -38,21 +34,20 @@ public final class Repairer implements Job {
   private static final Duration INCOMPLETE_DELAY = Duration.ofSeconds(1);
 
   private interface ProgressRecorder {
-    CompletableFuture<?> record(long nextHash, long unresolvedCount);
+    CompletableFuture<?> record(long nextHash, SliceRepair.Result result);
   }
 
   private final Leadership leadership;
   private final Transport transport;
+  private final CopyComparison copyComparison;
   private long sliceSize;
   private long currentRound;
   private int incompleteAttemptCount;
-  private @Nullable ReplicaId currentLearner;
-  private long learnerNextHash;
-  private volatile List<ReplicaId> comparedLearners = List.of();
 
   public Repairer(Leadership leadership, Transport transport) {
     this.leadership = leadership;
     this.transport = transport;
+    this.copyComparison = new CopyComparison(leadership.context());
     this.sliceSize =
         Math.ceilDiv(leadership.context().getShardId().range().size(), INITIAL_SLICE_COUNT);
   }
@@ -60,9 +55,14 @@ public final class Repairer implements Job {
   @Override
   public CompletableFuture<Duration> runStep() {
     ShardState state = leadership.context().getState();
-    ReplicaId learner = findUncomparedLearner();
-    if (learner != null) {
-      return compareForLearner(state, learner);
+    if (copyComparison.prepareStep()) {
+      return repairNextSlice(
+          Objects.requireNonNull(state.findRemainder(copyComparison.getNextHash())),
+          copyComparison.getLearner(),
+          (nextHash, result) -> {
+            copyComparison.recordSlice(nextHash, result);
+            return CompletableFuture.completedFuture(null);
+          });
     }
     ShardId remainder = state.findRemainder(state.repair().nextHash());
     if (remainder == null || leadership.context().isDiskFull()) {
@@ -75,63 +75,32 @@ public final class Repairer implements Job {
     }
     return repairNextSlice(
         remainder,
-        (nextHash, unresolvedCount) ->
+        null,
+        (nextHash, result) ->
             leadership
                 .queue()
                 .submitBackground(
-                    () -> List.of(new LogRecord.RepairProgress(round, nextHash, unresolvedCount))));
+                    () ->
+                        List.of(
+                            new LogRecord.RepairProgress(
+                                round, nextHash, result.unresolvedCount()))));
   }
 
-  /** Any thread. Returns the learners for which this term has compared the voters. */
-  public List<ReplicaId> getComparedLearners() {
-    return comparedLearners;
+  /** Schedules a comparison, because this replica is the source of a copy. */
+  public void handleExport() {
+    copyComparison.handleExport();
   }
 
-  private @Nullable ReplicaId findUncomparedLearner() {
-    ReplicatedGroup group = leadership.context().group();
-    Membership membership = group.getMembership();
-    if (membership.voters().size() < MIN_COMPARABLE_VOTER_COUNT) {
-      return null;
-    }
-    return membership.learners().stream()
-        .filter(learner -> !comparedLearners.contains(learner))
-        .filter(learner -> learner.equals(currentLearner) || group.getStatus().isCurrent(learner))
-        .findFirst()
-        .orElse(null);
-  }
-
-  /**
-   * A learner is a copy of one voter. Were it promoted with that voter's wrong value, the value
-   * could become the majority's. What this pass restores reaches the learner through the log.
-   */
-  private CompletableFuture<Duration> compareForLearner(ShardState state, ReplicaId learner) {
-    if (!learner.equals(currentLearner)) {
-      currentLearner = learner;
-      learnerNextHash = 0;
-      incompleteAttemptCount = 0;
-    }
-    ShardId remainder = state.findRemainder(learnerNextHash);
-    if (remainder == null) {
-      comparedLearners =
-          leadership.context().group().getMembership().learners().stream()
-              .filter(each -> each.equals(learner) || comparedLearners.contains(each))
-              .toList();
-      incompleteAttemptCount = 0;
-      return Job.skipStep();
-    }
-    return repairNextSlice(
-        remainder,
-        (nextHash, _) -> {
-          learnerNextHash = nextHash;
-          return CompletableFuture.completedFuture(null);
-        });
+  /** Any thread. Returns the learner that this term has found equal to the voters, if any. */
+  public @Nullable ReplicaId getComparedLearner() {
+    return copyComparison.getComparedLearner();
   }
 
   private CompletableFuture<Duration> repairNextSlice(
-      ShardId remainder, ProgressRecorder recorder) {
+      ShardId remainder, @Nullable ReplicaId learner, ProgressRecorder recorder) {
     long start = remainder.range().start();
     HashRange slice = new HashRange(start, Math.min(start + sliceSize, remainder.range().end()));
-    return new SliceRepair(leadership, transport, slice)
+    return new SliceRepair(leadership, transport, slice, learner)
         .run()
         .thenCompose(result -> finishSlice(slice, result, recorder));
   }
@@ -144,7 +113,9 @@ public final class Repairer implements Job {
     if (result.tooLarge() && slice.size() > 1) {
       return CompletableFuture.completedFuture(STEP_DELAY);
     }
-    if (!result.allAnswered() && incompleteAttemptCount++ < MAX_INCOMPLETE_ATTEMPTS) {
+    if (result.allVotersAnswered()) {
+      incompleteAttemptCount = 0;
+    } else if (incompleteAttemptCount++ < MAX_INCOMPLETE_ATTEMPTS) {
       sliceSize = Math.min(sliceSize, slice.size());
       if (incompleteAttemptCount == MAX_INCOMPLETE_ATTEMPTS) {
         LOG.warn(
@@ -153,7 +124,6 @@ public final class Repairer implements Job {
       }
       return CompletableFuture.completedFuture(INCOMPLETE_DELAY);
     }
-    long unresolvedCount = result.tooLarge() ? 1 : result.unresolvedCount();
-    return recorder.record(slice.end(), unresolvedCount).thenApply(_ -> STEP_DELAY);
+    return recorder.record(slice.end(), result).thenApply(_ -> STEP_DELAY);
   }
 }

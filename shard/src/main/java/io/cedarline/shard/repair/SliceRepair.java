@@ -2,6 +2,7 @@ package io.cedarline.shard.repair;
 
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.NodeId;
+import io.cedarline.common.id.ReplicaId;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.runtime.Futures;
 import io.cedarline.common.runtime.WorkerPool;
@@ -27,6 +28,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,16 +42,22 @@ final class SliceRepair {
    * The result of an attempt.
    *
    * @param keyCount the most keys that one replica holds in the slice
-   * @param allAnswered whether every voter took part
+   * @param unresolvedCount the keys without a known value; a slice that is too large counts as one
    * @param tooLarge whether the replicas differ, but the slice holds too many keys to list
    */
-  record Result(long keyCount, long unresolvedCount, boolean allAnswered, boolean tooLarge) {}
+  record Result(
+      long keyCount,
+      long unresolvedCount,
+      boolean allVotersAnswered,
+      boolean learnerAnswered,
+      boolean tooLarge) {}
 
   private final Leadership leadership;
   private final Transport transport;
   private final ShardId shardId;
   private final HashRange slice;
   private final Membership membership;
+  private final @Nullable ReplicaId learner;
 
   /** Keys that an entry after the capture has written, on every replica alike. */
   private final Set<TableKey> changedKeys = new HashSet<>();
@@ -57,7 +65,10 @@ final class SliceRepair {
   private long captureIndex;
   private long unresolvedCount;
 
-  SliceRepair(Leadership leadership, Transport transport, HashRange slice) {
+  /** A {@code learner} is compared and repaired too, but has no vote. */
+  SliceRepair(
+      Leadership leadership, Transport transport, HashRange slice, @Nullable ReplicaId learner) {
+    this.learner = learner;
     this.leadership = leadership;
     this.transport = transport;
     this.shardId = leadership.context().getShardId();
@@ -79,14 +90,22 @@ final class SliceRepair {
                 agree(reports) || isTooLarge(reports)
                     ? CompletableFuture.completedFuture(reports)
                     : collectReports(true).thenCompose(this::repairDifferences))
-        .thenApply(
-            reports ->
-                new Result(
-                    countKeys(reports),
-                    unresolvedCount,
-                    reports.size() == membership.voters().size(),
-                    !agree(reports) && isTooLarge(reports)))
+        .thenApply(this::createResult)
         .whenComplete((_, _) -> leadership.log().observeChanges(_ -> {}));
+  }
+
+  private Result createResult(Map<NodeId, SliceReport> reports) {
+    boolean tooLarge = !agree(reports) && isTooLarge(reports);
+    return new Result(
+        countKeys(reports),
+        tooLarge ? 1 : unresolvedCount,
+        countVoters(reports) == membership.voters().size(),
+        learner != null && reports.containsKey(learner.node()),
+        tooLarge);
+  }
+
+  private long countVoters(Map<NodeId, SliceReport> reports) {
+    return membership.voters().stream().map(ReplicaId::node).filter(reports::containsKey).count();
   }
 
   private List<LogRecord> beginCapture() {
@@ -103,7 +122,10 @@ final class SliceRepair {
 
   private CompletableFuture<Map<NodeId, SliceReport>> collectReports(boolean listsKeys) {
     InspectRequest request = new InspectRequest(shardId, captureIndex, listsKeys);
-    List<NodeId> nodes = membership.voters().stream().map(voter -> voter.node()).toList();
+    List<NodeId> nodes =
+        Stream.concat(membership.voters().stream(), Stream.ofNullable(learner))
+            .map(ReplicaId::node)
+            .toList();
     List<CompletableFuture<Optional<SliceReport>>> answers =
         nodes.stream()
             .map(node -> transport.request(node, RepairProtocol.INSPECT, request, REQUEST_TIMEOUT))
@@ -119,7 +141,7 @@ final class SliceRepair {
                 NodeId node = nodes.get(i);
                 results.get(i).ifPresent(report -> reports.put(node, report));
               }
-              if (reports.size() < membership.getQuorumSize()) {
+              if (countVoters(reports) < membership.getQuorumSize()) {
                 throw new IllegalStateException(
                     "only " + reports.keySet() + " of " + nodes + " reported their digests");
               }
@@ -149,7 +171,7 @@ final class SliceRepair {
     return leadership
         .scope()
         .supplyAsync(
-            WorkerPool.BACKGROUND, () -> Divergence.findAll(reports, membership.getQuorumSize()))
+            WorkerPool.BACKGROUND, () -> new SliceComparison(reports, membership).findDivergences())
         .thenCompose(
             divergences -> {
               repairNext(divergences.iterator(), repaired);
@@ -178,11 +200,14 @@ final class SliceRepair {
 
   private CompletableFuture<?> repair(Divergence divergence) {
     return switch (divergence) {
-      case Divergence.MajorityAbsent absent -> restore(absent.key(), null);
-      case Divergence.MajorityValue majority -> fetchAndRestore(majority);
-      case Divergence.NoMajority unresolved -> {
+      case Divergence.KnownAbsent absent -> restore(absent.key(), null);
+      case Divergence.KnownValue known -> fetchAndRestore(known);
+      case Divergence.Unresolved unresolved -> {
         if (!changedKeys.contains(unresolved.key())) {
-          LOG.warn("no majority of shard [{}] agrees on {}", shardId, unresolved.key());
+          LOG.warn(
+              "the replicas of shard [{}] do not determine the value of {}",
+              shardId,
+              unresolved.key());
           unresolvedCount++;
         }
         yield CompletableFuture.completedFuture(null);
@@ -193,19 +218,17 @@ final class SliceRepair {
   /**
    * A value with another digest was written or forgotten since the capture, and needs no repair.
    */
-  private CompletableFuture<?> fetchAndRestore(Divergence.MajorityValue majority) {
-    ValueRequest request = new ValueRequest(shardId, majority.key());
+  private CompletableFuture<?> fetchAndRestore(Divergence.KnownValue known) {
+    ValueRequest request = new ValueRequest(shardId, known.key());
     return leadership
         .scope()
         .resume(
-            transport.request(
-                majority.holder(), RepairProtocol.READ_VALUE, request, REQUEST_TIMEOUT))
+            transport.request(known.holder(), RepairProtocol.READ_VALUE, request, REQUEST_TIMEOUT))
         .thenCompose(
             value ->
                 value.isPresent()
-                        && KeyDigest.compute(majority.key(), value.get()).digest()
-                            == majority.digest()
-                    ? restore(majority.key(), value.get())
+                        && KeyDigest.compute(known.key(), value.get()).digest() == known.digest()
+                    ? restore(known.key(), value.get())
                     : CompletableFuture.completedFuture(captureIndex));
   }
 

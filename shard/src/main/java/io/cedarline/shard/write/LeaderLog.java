@@ -95,7 +95,7 @@ public final class LeaderLog {
             records);
     // Folding first keeps an entry that no replica could apply out of the log.
     pendingState = pendingState.apply(pendingState.appliedIndex(), entry);
-    byte[] payload = ShardEntry.CODEC.encode(entry);
+    byte[] payload = entry.encode();
     long index = context.group().propose(payload);
     List<StoreChange> changes = entry.getChanges(shardId.range());
     for (StoreChange change : changes) {

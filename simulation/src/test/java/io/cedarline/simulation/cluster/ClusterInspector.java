@@ -24,7 +24,10 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.UUID;
 import java.util.stream.Collectors;
 
 /** Looks inside all nodes at once, which no client can. */
@@ -142,6 +145,22 @@ public final class ClusterInspector {
         checkSearchIndex(getMachine(voter), route.shardId(), index.definition().generation());
       }
     }
+  }
+
+  /** Returns every id and value that any voter holds as a live document. */
+  public Set<String> readDocuments(UUID indexUuid) {
+    Set<String> documents = new TreeSet<>();
+    for (ShardRoute route : environment.getLatestState().getRoutes(indexUuid)) {
+      for (ReplicaId voter : route.membership().voters()) {
+        for (StoreEntry entry : scanTable(getMachine(voter), route.shardId(), Table.DOCUMENTS)) {
+          if (StoredValue.CODEC.decode(entry.value()) instanceof StoredValue.Live) {
+            String id = new TableKey(Table.DOCUMENTS, entry.key()).getDocumentId();
+            documents.add(id + "=" + HexFormat.of().formatHex(entry.value()));
+          }
+        }
+      }
+    }
+    return documents;
   }
 
   private static List<StoreEntry> scanTable(Machine machine, ShardId shard, Table table) {

@@ -10,6 +10,7 @@ import io.cedarline.replication.ReplicaStatus;
 import io.cedarline.simulation.history.Invariant;
 import io.cedarline.storage.disk.DiskFullException;
 import io.cedarline.storage.disk.SimulatedCrashError;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,6 +21,8 @@ import java.util.concurrent.CompletionException;
  * A simulated node with the faults that are armed on it. It fails the run if it stops otherwise.
  */
 public final class Machine {
+  private static final Path RESERVE_FILE = Path.of("/data/log/reserve");
+
   private final Environment environment;
   private final SimulatedNode node;
   private Duration wallClockOffset = Duration.ZERO;
@@ -90,8 +93,9 @@ public final class Machine {
     }
   }
 
+  /** A node may need more space to start, but only after it has released its reserve. */
   private void handleStartFailure(Throwable cause) {
-    if (cause instanceof DiskFullException) {
+    if (cause instanceof DiskFullException && !node.getDisk().exists(RESERVE_FILE)) {
       environment.trace("{} needs free space to start", this);
       kill();
     } else {

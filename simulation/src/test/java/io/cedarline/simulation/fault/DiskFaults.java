@@ -2,12 +2,8 @@ package io.cedarline.simulation.fault;
 
 import io.cedarline.cluster.simulation.SimulatedNode;
 import io.cedarline.common.id.NodeId;
-import io.cedarline.common.id.ReplicaId;
 import io.cedarline.common.id.RoutingHash;
 import io.cedarline.common.id.ShardId;
-import io.cedarline.replication.ReplicaState;
-import io.cedarline.replication.ReplicaStatus;
-import io.cedarline.replication.testing.LatestMembership;
 import io.cedarline.shard.Document;
 import io.cedarline.shard.store.StoreChange;
 import io.cedarline.shard.store.StoredValue;
@@ -41,17 +37,20 @@ public final class DiskFaults {
   private final RandomGenerator random;
   private final FaultTimer timer;
   private final ClusterInspector inspector;
+  private final DiskOverride override;
   private final Map<NodeId, List<SimulatedNode.Backup>> backups = new TreeMap<>();
-
-  /** The machine whose disk last lost synced data. */
-  private Machine damagedMachine;
 
   /** A flipped bit may stay unnoticed, so no other disk may lose data after it. */
   private boolean hasFlippedBit;
 
   private boolean rollbackPending;
 
-  public DiskFaults(Environment environment, FaultTimer timer, ClusterInspector inspector) {
+  public DiskFaults(
+      Environment environment,
+      FaultTimer timer,
+      ClusterInspector inspector,
+      DiskOverride override) {
+    this.override = override;
     this.environment = environment;
     this.timer = timer;
     this.inspector = inspector;
@@ -95,7 +94,7 @@ public final class DiskFaults {
       environment.trace("skipped, because the cluster has no redundancy to spare");
       return false;
     }
-    damagedMachine = machine;
+    override.recordDataLoss(machine);
     return true;
   }
 
@@ -163,6 +162,7 @@ public final class DiskFaults {
 
   private void restoreBackup(Machine machine, SimulatedNode.Backup backup) {
     timer.stopTemporarily(machine, random.nextBoolean() ? Machine::kill : Machine::losePower);
+    override.recordReplicas();
     machine.getSimulatedNode().restoreBackup(backup);
     machine.getSimulatedNode().getDisk().removeCapacityLimit();
   }
@@ -207,44 +207,5 @@ public final class DiskFaults {
     StoreBatch batch = new StoreBatch();
     new StoreChange(TableKey.ofDocument(indexUuid, documentId), value).addTo(batch);
     machine.getSimulatedNode().getDocumentStore().write(batch);
-  }
-
-  /**
-   * The operator's override. It is applied only to an intact disk with a suspect voter whose group
-   * has lost a voter on the damaged disk, because only that stall is permanent by design.
-   */
-  public void trustIntactDisks() {
-    for (Machine machine : environment.getReadyMachines()) {
-      if (!machine.equals(damagedMachine)
-          && machine.getNode().getReplication().getStatuses().stream()
-              .anyMatch(this::isSuspectWithLostPeer)) {
-        environment.trace("trusting the disk of {}", machine);
-        machine.getNode().getReplication().trustDisk();
-      }
-    }
-  }
-
-  private boolean isSuspectWithLostPeer(ReplicaStatus status) {
-    if (!status.suspect() || damagedMachine == null) {
-      return false;
-    }
-    List<ReplicaId> voters =
-        LatestMembership.findVoters(
-            environment.getReadyMachines().stream()
-                .map(machine -> machine.getSimulatedNode().getLogStore()),
-            status.shardId());
-    return voters.contains(status.replicaId())
-        && voters.stream().anyMatch(voter -> isLost(voter, status.shardId()));
-  }
-
-  private boolean isLost(ReplicaId voter, ShardId shardId) {
-    return voter.node().equals(damagedMachine.getId())
-        && (damagedMachine.isRetired()
-            || damagedMachine.getNode().getReplication().getStatuses().stream()
-                .noneMatch(
-                    status ->
-                        status.replicaId().equals(voter)
-                            && status.state() != ReplicaState.FAILED
-                            && LatestMembership.coversFirstHash(status.shardId(), shardId)));
   }
 }

@@ -112,7 +112,10 @@ final class FeedChecker {
         event);
   }
 
-  /** For each document, a feed is a suffix of the audit feed that covers all later writes. */
+  /**
+   * For each document, a feed is a suffix of the audit feed that covers all later writes. From
+   * {@code earliest} it covers the retained history too, and from {@code now} no earlier write.
+   */
   private void compareWithAuditFeed(FeedRecord feed) {
     Map<String, ObservedEvent> unmatched = new HashMap<>();
     feed.getEvents().forEach(event -> unmatched.put(event.eventId(), event));
@@ -120,7 +123,14 @@ final class FeedChecker {
     boolean precedesAllWrites = feed.creationNanos <= history.writes.getFirst().startNanos;
     for (ObservedEvent expected : auditEvents) {
       ObservedEvent actual = unmatched.remove(expected.eventId());
+      WriteRecord write = writeByEventId.get(expected.eventId());
       if (actual != null) {
+        check(
+            feed.spec.startsAtEarliest() || write == null || write.endNanos >= feed.requestNanos,
+            Invariant.P2_EXACTLY_ONCE,
+            "{} starts at now, but got the earlier {}",
+            feed,
+            write);
         check(
             actual.equals(expected),
             Invariant.P2_EXACTLY_ONCE,
@@ -132,9 +142,9 @@ final class FeedChecker {
           startedDocuments.add(expected.documentId());
         }
       } else if (feed.isSubscribedTo(expected)) {
-        WriteRecord write = writeByEventId.get(expected.eventId());
         boolean isRequired =
             startedDocuments.contains(expected.documentId())
+                || (feed.spec.startsAtEarliest() && feed.wasRetainedAtCreation(expected))
                 || (precedesAllWrites && expected.documentId() != null)
                 || (write != null && write.startNanos > feed.creationNanos);
         check(!isRequired, Invariant.P5_NO_SKIPPED_EVENTS, "{} lacks {}", feed, expected);

@@ -2,6 +2,8 @@ package io.cedarline.simulation.history;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.cluster.feed.ConsumerSpec;
+import io.cedarline.common.id.RangePositions;
+import io.cedarline.common.id.RoutingHash;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -10,14 +12,21 @@ import java.util.function.Supplier;
 public final class FeedRecord {
   public final ConsumerSpec spec;
 
+  /** The time at which its creation was first requested. */
+  final long requestNanos;
+
   /** The consumer must get every write that starts after this time. */
   public long creationNanos = Long.MAX_VALUE;
+
+  /** The trim floors of replicas that had logged the consumer at {@link #creationNanos}. */
+  public final List<RangePositions.Entry> trimFloors = new ArrayList<>();
 
   private final Supplier<List<JsonNode>> output;
   private final List<ObservedEvent> events = new ArrayList<>();
 
   /** {@code output} returns all events that the consumer has stored so far. */
-  public FeedRecord(ConsumerSpec spec, Supplier<List<JsonNode>> output) {
+  public FeedRecord(ConsumerSpec spec, long requestNanos, Supplier<List<JsonNode>> output) {
+    this.requestNanos = requestNanos;
     this.spec = spec;
     this.output = output;
   }
@@ -28,6 +37,16 @@ public final class FeedRecord {
 
   boolean isSubscribedTo(ObservedEvent event) {
     return spec.origins().stream().anyMatch(origin -> origin.getApiName().equals(event.origin()));
+  }
+
+  /** Returns whether the event's shard certainly retained it when it logged this consumer. */
+  boolean wasRetainedAtCreation(ObservedEvent event) {
+    return event.documentId() != null
+        && trimFloors.stream()
+            .anyMatch(
+                floor ->
+                    floor.range().contains(RoutingHash.compute(event.documentId()))
+                        && event.sequence() >= floor.position());
   }
 
   List<ObservedEvent> getEvents() {

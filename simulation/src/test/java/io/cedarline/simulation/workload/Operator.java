@@ -12,8 +12,11 @@ import io.cedarline.cluster.state.ClusterState;
 import io.cedarline.cluster.state.NodeMetadata;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.id.NodeId;
+import io.cedarline.common.id.RangePositions;
 import io.cedarline.common.json.Json;
 import io.cedarline.feed.SinkConfig;
+import io.cedarline.shard.ShardReplica;
+import io.cedarline.shard.consumer.FeedState;
 import io.cedarline.shard.event.Origin;
 import io.cedarline.simulation.cluster.Environment;
 import io.cedarline.simulation.cluster.Machine;
@@ -99,6 +102,7 @@ public final class Operator {
     FeedRecord feed =
         new FeedRecord(
             new ConsumerSpec(name, INDEX, origins, startsAtEarliest, true, sink),
+            environment.getScheduler().getNanoTime(),
             pushes ? environment.getSink().getTopic(name)::getEvents : () -> pulled);
     history.feeds.add(feed);
     environment.callUntilSuccess(
@@ -106,10 +110,25 @@ public final class Operator {
         _ -> {
           environment.trace("created consumer {}", feed);
           feed.creationNanos = environment.getScheduler().getNanoTime();
+          recordTrimFloors(feed);
           if (!pushes) {
             new PullConsumer(environment, feed, pulled).readNextPage();
           }
         });
+  }
+
+  /** A floor only rises, so each is at or above the start of an {@code earliest} consumer. */
+  private void recordTrimFloors(FeedRecord feed) {
+    for (Machine machine : environment.getReadyMachines()) {
+      for (ShardReplica replica : machine.getNode().getLocalShards().getReplicas()) {
+        FeedState state = replica.getFeedState();
+        if (state.consumers().stream()
+            .anyMatch(consumer -> consumer.registration().name().equals(feed.spec.name()))) {
+          feed.trimFloors.add(
+              new RangePositions.Entry(replica.getShardId().range(), state.floorSequence()));
+        }
+      }
+    }
   }
 
   public void startReshard() {

@@ -1,0 +1,122 @@
+package io.cedarline.cluster.placement;
+
+import static io.cedarline.cluster.placement.PlacementFixture.INDEX;
+import static io.cedarline.cluster.placement.PlacementTest.addNodes;
+import static io.cedarline.cluster.placement.PlacementTest.setReplicaCount;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cedarline.cluster.simulation.SimulatedCluster;
+import io.cedarline.cluster.simulation.SimulatedNode;
+import io.cedarline.cluster.simulation.TestDocuments;
+import io.cedarline.common.id.ShardId;
+import io.cedarline.raft.LogEntry;
+import io.cedarline.raft.Membership;
+import io.cedarline.shard.Document;
+import io.cedarline.shard.store.StoreChange;
+import io.cedarline.shard.store.StoredValue;
+import io.cedarline.shard.store.TableKey;
+import io.cedarline.storage.document.StoreBatch;
+import io.cedarline.storage.log.GroupLog;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** A wrong value on one replica must not become the value of the others. */
+class WrongValueTest {
+  private final PlacementFixture fixture = new PlacementFixture(1, 3, 1);
+  private final SimulatedCluster cluster = fixture.cluster;
+  private final ShardId shardId = fixture.getRoutes().getFirst().shardId();
+  private final SimulatedNode leader = cluster.awaitLeader(shardId);
+  private final SimulatedNode follower =
+      cluster.getNodes().stream().filter(node -> !node.equals(leader)).findFirst().orElseThrow();
+
+  private void overwrite(SimulatedNode node, String id, StoredValue value) {
+    StoreBatch batch = new StoreBatch();
+    new StoreChange(TableKey.ofDocument(shardId.indexUuid(), id), value).addTo(batch);
+    node.getDocumentStore().write(batch);
+  }
+
+  private static StoredValue createDocument(String source) {
+    return new StoredValue.Live(new Document(1, 0, source.getBytes(UTF_8)));
+  }
+
+  private String readSource(SimulatedNode node, String id) {
+    return StoredValue.findDocument(
+            node.getDocumentStore(), TableKey.ofDocument(shardId.indexUuid(), id))
+        .map(document -> new String(document.source(), UTF_8))
+        .orElse(null);
+  }
+
+  private void assertEveryNodeHolds(String id, String expectedSource) {
+    assertThat(cluster.getNodes()).map(node -> readSource(node, id)).containsOnly(expectedSource);
+  }
+
+  private Membership getMembership() {
+    return fixture.getRoutes().getFirst().membership();
+  }
+
+  @Test
+  void wrongValueOnTheLeaderIsRepairedBeforeItsCopyVotes() {
+    overwrite(leader, "extra", createDocument("{}"));
+    addNodes(cluster, 1);
+    setReplicaCount(fixture, 3);
+    cluster.getScheduler().runUntil(() -> getMembership().voters().size() == 4);
+    assertEveryNodeHolds("extra", null);
+  }
+
+  @Test
+  void learnerIsNotPromotedWhileAKeyIsUnresolved() {
+    overwrite(leader, "deleted", new StoredValue.Tombstone(1, 0));
+    overwrite(follower, "deleted", new StoredValue.Tombstone(2, 0));
+    addNodes(cluster, 1);
+    setReplicaCount(fixture, 3);
+    cluster.runFor(Duration.ofMinutes(1));
+    assertThat(getMembership().learners()).hasSize(1);
+
+    cluster.await(
+        TestDocuments.write(
+            fixture.getProcess(), TestDocuments.createIndexItem(INDEX, "deleted", "{}", "key")));
+    fixture.writeUntil(() -> getMembership().voters().size() == 4);
+    assertEveryNodeHolds("deleted", "{}");
+  }
+
+  @Test
+  void wrongValuesInARebuiltReplicaAreRepairedFromTheThirdVoter() {
+    follower.kill();
+    follower.wipeDisk();
+    overwrite(leader, "d1", createDocument("{\"wrong\":1}"));
+    overwrite(leader, "d2", null);
+    overwrite(leader, "extra", createDocument("{}"));
+    follower.start();
+    cluster.awaitAllNodes();
+    fixture.writeUntil(() -> fixture.isConverged(3, 3));
+    cluster.runFor(Duration.ofSeconds(30));
+
+    assertEveryNodeHolds("d1", "{}");
+    assertEveryNodeHolds("d2", "{}");
+    assertEveryNodeHolds("extra", null);
+  }
+
+  @Test
+  void entryThatChangesInTheLeadersMemoryIsNotApplied() {
+    String source = "{\"price\":1111}";
+    leader.getDocumentStore().setOverloaded(true);
+    cluster.runFor(Duration.ofMillis(10));
+    var response =
+        TestDocuments.write(
+            follower.getProcess(), TestDocuments.createIndexItem(INDEX, "a", source, "key"));
+    cluster.getScheduler().runUntil(() -> readSource(follower, "a") != null);
+    GroupLog log = leader.getLogStore().getGroups().get(shardId);
+    byte[] payload =
+        ((LogEntry.Command)
+                log.readEntries(log.getLastIndex(), log.getLastIndex(), 1).getFirst().payload())
+            .bytes();
+    payload[new String(payload, ISO_8859_1).indexOf("1111")] ^= 2;
+    leader.getDocumentStore().setOverloaded(false);
+
+    assertThat(TestDocuments.getStatus(cluster.await(response))).isEqualTo(200);
+    cluster.runFor(Duration.ofSeconds(30));
+    assertEveryNodeHolds("a", source);
+  }
+}
