@@ -50,7 +50,7 @@ A probe wrote to another index every 10 ms while one request ran. The table has 
 | 99,000 new fields, with the limit raised | All three nodes out of heap | The limit is at most 10,000; 9,900 fields take 0.37 s |
 | 240,000 integers | 0.62 s | 0.23 s, accepted |
 | 5,000 no-op updates of a 700 KB document | Not run | 413 for most; 0.25 s |
-| 5,000 writes to one document, each with a new field | Not run | 1.7 s; still open |
+| 5,000 writes to one document, each with a new field | Not run | 1.7 s; see [the last gaps](overload-gaps.md) |
 
 Validation now has a cost per type, which also ends an entry and a turn of the loop. A time limit would be
 simpler, but a 429 for half of one document's items would shift the keys of a retry. Moving evaluation off the
@@ -58,7 +58,7 @@ loop would remove the last row too; it needs a way to keep the order of writes, 
 
 Patterns count the characters that they read, so that all replicas stop at the same point; with a timeout,
 their search indices would differ. A linear-time engine would refuse lookaround, which common analyzers use.
-Normalizers no longer run in validation at all. Patterns that backtrack without reading are still unlimited.
+Normalizers no longer run in validation at all. Patterns that backtrack without reading were [limited later](overload-gaps.md).
 
 ## Three times capacity
 

@@ -29,7 +29,10 @@ public final class EventScan {
   private final Executor executor;
   private int pageCount;
 
-  /** The scan may exceed {@code maxByteCount} by one event. It renders on {@code executor}. */
+  /**
+   * The scan may exceed {@code maxByteCount} by one event. It renders on the thread that read the
+   * page, or on {@code executor}.
+   */
   public EventScan(
       ShardReplica replica,
       EventFilter filter,
@@ -52,12 +55,15 @@ public final class EventScan {
     // A further page is read only if a whole page was filtered out, so each covers four times more.
     long sequenceCount = (long) maxEventCount << (2 * pageCount);
     pageCount++;
-    return replica
-        .readEvents(
+    CompletableFuture<EventPage> page =
+        replica.readEvents(
             fromSequence,
             (int) Math.min(sequenceCount, MAX_PAGE_EVENT_COUNT),
-            Math.max(maxByteCount, MIN_PAGE_BYTES))
-        .thenComposeAsync(this::consumePage, executor);
+            Math.max(maxByteCount, MIN_PAGE_BYTES));
+    // The reading thread renders too; otherwise the pages of all shards would queue in memory.
+    return page.isDone()
+        ? page.thenComposeAsync(this::consumePage, executor)
+        : page.thenCompose(this::consumePage);
   }
 
   private CompletableFuture<Result> consumePage(EventPage page) {

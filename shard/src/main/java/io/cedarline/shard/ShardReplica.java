@@ -68,7 +68,7 @@ public interface ShardReplica {
    * {@code maxEventCount} sequence numbers and about {@code maxByteCount} bytes, and at least one
    * sequence number if {@code fromSequence} is below this replica's next one; otherwise it is empty
    * and ends at {@code fromSequence}. Fails with {@code HistoryTrimmedException} below the trim
-   * floor.
+   * floor. It never completes later on an event loop.
    */
   CompletableFuture<EventPage> readEvents(long fromSequence, int maxEventCount, int maxByteCount);
 

@@ -178,4 +178,18 @@ class WriteTest {
     cluster.setMetadataAvailable(true);
     assertThat(write(items)).containsExactly("CREATE v1 #1", "UPDATE v2 #2", "CREATE v1 #0");
   }
+
+  @Test
+  void newFieldsOfManyWritesToOneDocumentAreMappedInSeveralTurnsOfTheLoop() {
+    ShardCluster cluster = new ShardCluster();
+    List<ClientMutation> mutations =
+        IntStream.range(0, 500).mapToObj(i -> index("a", "k" + i, "{'field" + i + "':1}")).toList();
+
+    List<WriteOutcome> outcomes = cluster.writeAll(ROOT, mutations);
+
+    assertThat(outcomes).hasSize(500).hasOnlyElementsOfType(WriteOutcome.Saved.class);
+    assertThat(cluster.readEvents(ROOT, 0)).hasSize(500);
+    // Each turn that ends with new fields makes one version of the definition.
+    assertThat(cluster.getDefinition(1).version()).isGreaterThan(10);
+  }
 }

@@ -52,6 +52,8 @@ public final class IndexSettings {
       Setting.ofInteger("index.mapping.depth.limit", 20, 1, 40, DYNAMIC);
   private static final Setting<Duration> MAX_STALENESS =
       Setting.ofDynamic("index.search.max_staleness", "5s", IndexSettings::parseStaleness);
+  private static final Setting<Boolean> REQUEST_CACHE_ENABLED =
+      Setting.ofDynamic("index.requests.cache.enable", "true", Setting::parseBoolean);
   private static final Setting<Duration> IDEMPOTENCY_RETENTION =
       Setting.ofDynamic("index.idempotency.retention", "24h", Setting::parsePositiveDuration);
   private static final Setting<Boolean> IDEMPOTENCY_REQUIRED =
@@ -79,6 +81,7 @@ public final class IndexSettings {
               TOTAL_FIELDS_LIMIT,
               DEPTH_LIMIT,
               MAX_STALENESS,
+              REQUEST_CACHE_ENABLED,
               IDEMPOTENCY_RETENTION,
               IDEMPOTENCY_REQUIRED,
               EXPIRY_FIELD,
@@ -234,6 +237,11 @@ public final class IndexSettings {
 
   public Duration getMaxStaleness() {
     return get(MAX_STALENESS);
+  }
+
+  /** Returns whether searches may use cached results, on coordinators and in segments. */
+  public boolean isRequestCacheEnabled() {
+    return get(REQUEST_CACHE_ENABLED);
   }
 
   public Duration getIdempotencyRetention() {

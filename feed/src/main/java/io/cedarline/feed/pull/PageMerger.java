@@ -1,11 +1,14 @@
 package io.cedarline.feed.pull;
 
+import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.RangePositions;
 import io.cedarline.feed.FeedEvent;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * Builds a response from the pages of several shards. It takes a prefix of each page and moves the
@@ -16,7 +19,7 @@ final class PageMerger {
 
   /** Oldest first, so that a small {@code max_events} starves no shard. Ties break by range. */
   private static final Comparator<PagePrefix> MERGE_ORDER =
-      Comparator.<PagePrefix>comparingLong(prefix -> prefix.peekEvent().timestampMillis())
+      Comparator.comparingLong(PagePrefix::peekTimestamp)
           .thenComparing(prefix -> prefix.page.range());
 
   private static final class PagePrefix {
@@ -29,6 +32,11 @@ final class PageMerger {
 
     boolean hasNextEvent() {
       return eventCount < page.events().size();
+    }
+
+    long peekTimestamp() {
+      RangePage.WithheldEvent withheld = page.withheld();
+      return withheld != null ? withheld.timestampMillis() : peekEvent().timestampMillis();
     }
 
     FeedEvent peekEvent() {
@@ -46,14 +54,29 @@ final class PageMerger {
     remainingEventCount = maxEventCount;
   }
 
-  /** Adds pages of disjoint ranges, each read from the current positions. */
-  void addPages(List<RangePage> pages) {
+  /**
+   * Adds pages of disjoint ranges, each read from the current positions. Returns the ranges whose
+   * withheld event is due, and for which it has left room in the response.
+   */
+  Set<HashRange> addPages(List<RangePage> pages) {
     List<PagePrefix> prefixes =
         pages.stream().sorted(Comparator.comparing(RangePage::range)).map(PagePrefix::new).toList();
     PriorityQueue<PagePrefix> heads = new PriorityQueue<>(MERGE_ORDER);
-    prefixes.stream().filter(PagePrefix::hasNextEvent).forEach(heads::add);
-    while (!heads.isEmpty() && !isFull()) {
+    prefixes.stream()
+        .filter(prefix -> prefix.hasNextEvent() || prefix.page.withheld() != null)
+        .forEach(heads::add);
+    Set<HashRange> dueRanges = new TreeSet<>();
+    long reservedBytes = 0;
+    while (!heads.isEmpty()
+        && remainingEventCount > dueRanges.size()
+        && remainingBytes > reservedBytes) {
       PagePrefix oldest = heads.remove();
+      RangePage.WithheldEvent withheld = oldest.page.withheld();
+      if (withheld != null) {
+        dueRanges.add(oldest.page.range());
+        reservedBytes += withheld.byteCount();
+        continue;
+      }
       events.add(oldest.peekEvent().json());
       remainingEventCount--;
       remainingBytes -= events.getLast().length;
@@ -67,6 +90,7 @@ final class PageMerger {
       reached.addAll(prefix.page.getPositionsAfter(prefix.eventCount).entries());
     }
     positions = positions.mergeByMaximum(new RangePositions(reached));
+    return dueRanges;
   }
 
   boolean isFull() {

@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * have events, and merges their pages once all have answered, so the result does not depend on
  * their order of arrival. If nothing was found, every range is long-polled, and one that reports
  * new records starts a round. Rounds need a slot, which the read keeps until it returns or is idle.
- * Each range has at most one request or unmerged page at a time.
+ * A shard withholds an event beyond its share, until the merge has found room for it. Each range
+ * has at most one request or unmerged page at a time.
  */
 final class PullOperation {
   /** How long a round waits for the other shards after the first has answered. */
@@ -57,6 +58,10 @@ final class PullOperation {
   private final Set<HashRange> caughtUp = new TreeSet<>();
 
   private final Set<HashRange> unavailable = new TreeSet<>();
+
+  /** Ranges whose next read may return one event beyond its share of the response. */
+  private final Set<HashRange> largeEventRanges = new TreeSet<>();
+
   private EventLoop.@Nullable Timer stragglerTimer;
   private int shardCount;
   private boolean holdsSlot;
@@ -158,6 +163,7 @@ final class PullOperation {
             merger.getPositions().restrictTo(range),
             Math.ceilDiv(merger.getRemainingEventCount(), rangeCount),
             Math.ceilDiv(merger.getRemainingBytes(), rangeCount),
+            largeEventRanges.remove(range),
             longPoll);
     client
         .readRange(read)
@@ -253,7 +259,7 @@ final class PullOperation {
     if (result.isDone()) {
       return;
     }
-    merger.addPages(unmergedPages);
+    largeEventRanges.addAll(merger.addPages(unmergedPages));
     Set<HashRange> backlogged = new TreeSet<>();
     unmergedPages.forEach(page -> (page.hasMore() ? backlogged : caughtUp).add(page.range()));
     unmergedPages.clear();

@@ -10,6 +10,7 @@ import java.time.Duration;
  * Asks a shard for the events in its part of {@code range}.
  *
  * @param positions a gap stands for the committed position
+ * @param admitsLargeEvent whether the first event may exceed {@code maxByteCount}
  * @param longPoll whether the shard only reports if it has new records, after waiting up to {@link
  *     #POLL_DURATION} for one
  */
@@ -19,6 +20,7 @@ public record RangeRead(
     RangePositions positions,
     int maxEventCount,
     int maxByteCount,
+    boolean admitsLargeEvent,
     boolean longPoll) {
 
   /** Short, so that a poll whose read has already returned does not stay on an idle shard. */
@@ -31,7 +33,7 @@ public record RangeRead(
             read.range.write(output);
             read.positions.write(output);
             output.writeVarLong(read.maxEventCount).writeVarLong(read.maxByteCount);
-            output.writeBoolean(read.longPoll);
+            output.writeBoolean(read.admitsLargeEvent).writeBoolean(read.longPoll);
           },
           input ->
               new RangeRead(
@@ -40,5 +42,6 @@ public record RangeRead(
                   RangePositions.read(input),
                   input.readVarInt(),
                   input.readVarInt(),
+                  input.readBoolean(),
                   input.readBoolean()));
 }

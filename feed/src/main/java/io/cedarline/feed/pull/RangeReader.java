@@ -8,6 +8,7 @@ import io.cedarline.feed.ConsumerConfig;
 import io.cedarline.feed.EventFilter;
 import io.cedarline.feed.EventScan;
 import io.cedarline.feed.FeedErrors;
+import io.cedarline.feed.FeedEvent;
 import io.cedarline.shard.ShardReplica;
 import io.cedarline.shard.consumer.ConsumerPosition;
 import io.cedarline.shard.consumer.FeedState;
@@ -88,7 +89,8 @@ public final class RangeReader {
         filter.positions(),
         List.of(),
         firstSequence,
-        firstSequence < replica.getFeedState().nextSequence());
+        firstSequence < replica.getFeedState().nextSequence(),
+        null);
   }
 
   private CompletableFuture<RangePage> scanRange(
@@ -96,15 +98,40 @@ public final class RangeReader {
     long endSequence = replica.getFeedState().nextSequence();
     return new EventScan(replica, filter, read.maxEventCount(), read.maxByteCount(), renderer)
         .start()
-        .thenApply(
-            scan ->
-                new RangePage(
-                    range,
-                    filter.positions(),
-                    scan.events(),
-                    scan.nextSequence(),
-                    scan.nextSequence() < endSequence))
+        .thenApply(scan -> createPage(read, range, filter, scan, endSequence))
         .exceptionallyCompose(failure -> CompletableFuture.failedFuture(translateFailure(failure)));
+  }
+
+  /** A scan can exceed its bytes by its last event. On many shards at once, that has no bound. */
+  private static RangePage createPage(
+      RangeRead read,
+      HashRange range,
+      EventFilter filter,
+      EventScan.Result scan,
+      long endSequence) {
+    List<FeedEvent> events = scan.events();
+    long byteCount = events.stream().mapToLong(event -> event.json().length).sum();
+    if (byteCount <= read.maxByteCount() || (events.size() == 1 && read.admitsLargeEvent())) {
+      return new RangePage(
+          range,
+          filter.positions(),
+          events,
+          scan.nextSequence(),
+          scan.nextSequence() < endSequence,
+          null);
+    }
+    FeedEvent last = events.getLast();
+    RangePage.WithheldEvent withheld =
+        events.size() == 1
+            ? new RangePage.WithheldEvent(last.timestampMillis(), last.json().length)
+            : null;
+    return new RangePage(
+        range,
+        filter.positions(),
+        List.copyOf(events.subList(0, events.size() - 1)),
+        last.sequence(),
+        true,
+        withheld);
   }
 
   private static Throwable translateFailure(Throwable failure) {

@@ -32,6 +32,7 @@ final class ModelPullClient implements RangeReadClient {
   final List<JsonNode> events = new ArrayList<>();
   final Set<ShardId> unreachableShards = new TreeSet<>();
   String cursor;
+  long receivedByteCount;
 
   private final ModelCluster cluster;
   private final ConsumerConfig consumer;
@@ -121,6 +122,11 @@ final class ModelPullClient implements RangeReadClient {
         .node
         .createReader()
         .readRange(replica, read)
-        .thenApply(page -> RangePage.CODEC.decode(RangePage.CODEC.encode(page)));
+        .thenApply(
+            page -> {
+              byte[] bytes = RangePage.CODEC.encode(page);
+              receivedByteCount += bytes.length;
+              return RangePage.CODEC.decode(bytes);
+            });
   }
 }

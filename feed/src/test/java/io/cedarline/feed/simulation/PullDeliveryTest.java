@@ -168,4 +168,31 @@ class PullDeliveryTest {
     cluster.scheduler.runFor(Duration.ofSeconds(3));
     assertThat(client.readPage(1).events()).isEmpty();
   }
+
+  @Test
+  void largeEventsOnManyShardsReachTheCoordinatorOnlyAsTheyFit() {
+    ModelCluster wide = new ModelCluster(1, 64);
+    ConsumerConfig audit = wide.addConsumer("audit", false, Origin.CLIENT);
+    ModelPullClient reader = new ModelPullClient(wide, audit, null);
+    for (int i = 0; i < 40; i++) {
+      wide.commitEvent("L" + i, Origin.CLIENT, 1_100_000);
+    }
+
+    assertThat(reader.readPage(1000).events()).hasSize(4);
+
+    assertThat(reader.receivedByteCount).isLessThan(5_000_000);
+    reader.readToEnd(1000);
+    wide.assertFeedIsExact(audit, reader.events);
+  }
+
+  @Test
+  void largeEventIsNotStarvedByLaterSmallEventsOfOtherShards() {
+    cluster.commitEvent("large", Origin.CLIENT, 3_000_000);
+    cluster.scheduler.runFor(Duration.ofMillis(5));
+    cluster.commitWrites(300);
+
+    client.readPage(10);
+
+    assertThat(client.events).anyMatch(event -> event.get("id").asText().equals("large"));
+  }
 }

@@ -4,7 +4,6 @@ import io.cedarline.search.parse.JsonOptions;
 import java.io.Reader;
 import java.util.Set;
 import java.util.function.UnaryOperator;
-import java.util.regex.Pattern;
 import org.apache.lucene.analysis.charfilter.HTMLStripCharFilter;
 import org.apache.lucene.analysis.charfilter.MappingCharFilter;
 import org.apache.lucene.analysis.charfilter.NormalizeCharMap;
@@ -28,12 +27,14 @@ final class CharFilters {
         yield input -> new MappingCharFilter(mappings, input);
       }
       case "pattern_replace" -> {
-        Pattern pattern = Patterns.compile(parameters.requireString("pattern"), parameters);
+        MeteredPattern pattern = Patterns.compile(parameters.requireString("pattern"), parameters);
         String replacement = Patterns.readReplacement(pattern, parameters);
         PatternReplacement rule = new PatternReplacement(pattern, replacement, true);
         yield input ->
             new PatternReplaceCharFilter(
-                pattern, replacement, new CheckedCharFilter(input, rule::replaceMatches));
+                pattern.getUnmetered(),
+                replacement,
+                new CheckedCharFilter(input, rule::replaceMatches));
       }
       default -> throw parameters.createError("unsupported type [" + type + "]");
     };

@@ -2,7 +2,6 @@ package io.cedarline.search.analysis;
 
 import java.io.IOException;
 import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.apache.lucene.analysis.Tokenizer;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
@@ -20,8 +19,8 @@ final class MeteredPatternTokenizer extends Tokenizer {
   private int previousMatchEnd;
   private boolean exhausted;
 
-  MeteredPatternTokenizer(Pattern pattern, int group) {
-    this.matcher = pattern.matcher("");
+  MeteredPatternTokenizer(MeteredPattern pattern, int group) {
+    this.matcher = pattern.createMatcher("");
     this.group = group;
   }
 

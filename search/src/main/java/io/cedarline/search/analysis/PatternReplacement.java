@@ -3,16 +3,15 @@ package io.cedarline.search.analysis;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /** A user's regular expression and its replacement, with bounded work and output. */
-record PatternReplacement(Pattern pattern, String replacement, boolean replacesAll) {
+record PatternReplacement(MeteredPattern pattern, String replacement, boolean replacesAll) {
   /** The length of the largest document. */
   private static final int MAX_RESULT_LENGTH = 4 << 20;
 
   /** Returns the replaced text, or throws a 400 if that takes too many steps or characters. */
   String replaceMatches(CharSequence text) {
-    Matcher matcher = pattern.matcher(new MeteredText(text));
+    Matcher matcher = pattern.createMatcher(text);
     long referenceCount = replacement.chars().filter(character -> character == '$').count();
     StringBuilder result = new StringBuilder(text.length());
     for (boolean found = matcher.find(); found; found = replacesAll && matcher.find()) {

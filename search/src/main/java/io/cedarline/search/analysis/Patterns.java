@@ -20,7 +20,7 @@ final class Patterns {
 
   private Patterns() {}
 
-  static Pattern compile(String expression, JsonOptions parameters) {
+  static MeteredPattern compile(String expression, JsonOptions parameters) {
     int flags = 0;
     for (String name : parameters.getString("flags", "").split("\\|", -1)) {
       Integer flag = FLAGS.get(name.strip());
@@ -29,16 +29,17 @@ final class Patterns {
       }
       flags |= flag;
     }
-    return Pattern.compile(expression, flags);
+    return new MeteredPattern(expression, flags);
   }
 
   /** Returns the replacement, after checking that {@code pattern} has every group that it names. */
-  static String readReplacement(Pattern pattern, JsonOptions parameters) {
+  static String readReplacement(MeteredPattern metered, JsonOptions parameters) {
     String replacement = parameters.getString("replacement", "");
     if (replacement.isEmpty()) {
       return replacement;
     }
     // The empty first alternative always matches, which makes the matcher expand the replacement.
+    Pattern pattern = metered.getUnmetered();
     String expression = (pattern.flags() & Pattern.LITERAL) == 0 ? pattern.pattern() : "";
     try {
       String _ =

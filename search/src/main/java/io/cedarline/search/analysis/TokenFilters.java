@@ -10,7 +10,6 @@ import io.cedarline.search.parse.JsonOptions;
 import java.io.IOException;
 import java.util.Map;
 import java.util.function.UnaryOperator;
-import java.util.regex.Pattern;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.CharArraySet;
 import org.apache.lucene.analysis.LowerCaseFilter;
@@ -138,7 +137,7 @@ final class TokenFilters {
         yield new Filter(REWRITING, input -> new LimitTokenCountFilter(input, count, true));
       }
       case "pattern_replace" -> {
-        Pattern pattern = Patterns.compile(parameters.requireString("pattern"), parameters);
+        MeteredPattern pattern = Patterns.compile(parameters.requireString("pattern"), parameters);
         String replacement = Patterns.readReplacement(pattern, parameters);
         boolean all = parameters.getBoolean("all", true);
         PatternReplacement rule = new PatternReplacement(pattern, replacement, all);

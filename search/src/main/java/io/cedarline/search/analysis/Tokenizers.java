@@ -5,7 +5,6 @@ import io.cedarline.search.parse.JsonOptions;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.Tokenizer;
 import org.apache.lucene.analysis.classic.ClassicTokenizer;
@@ -70,8 +69,8 @@ final class Tokenizers {
   }
 
   static Supplier<Tokenizer> createPattern(JsonOptions parameters) {
-    Pattern pattern = Patterns.compile(parameters.getString("pattern", "\\W+"), parameters);
-    int group = parameters.getInt("group", -1, -1, pattern.matcher("").groupCount());
+    MeteredPattern pattern = Patterns.compile(parameters.getString("pattern", "\\W+"), parameters);
+    int group = parameters.getInt("group", -1, -1, pattern.createMatcher("").groupCount());
     return () -> new MeteredPatternTokenizer(pattern, group);
   }
 

@@ -8,14 +8,12 @@ import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.json.Json;
 import io.cedarline.common.text.Wildcards;
-import io.cedarline.search.analysis.MeteredText;
+import io.cedarline.search.analysis.MeteredPattern;
 import io.cedarline.search.parse.JsonOptions;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
-import java.util.regex.Pattern;
-import java.util.regex.PatternSyntaxException;
 
 /** One entry of {@code dynamic_templates}. */
 record DynamicTemplate(
@@ -67,16 +65,16 @@ record DynamicTemplate(
       return text -> Wildcards.matches(pattern, text);
     }
     try {
-      Pattern expression = Pattern.compile(pattern);
+      MeteredPattern expression = new MeteredPattern(pattern, 0);
       return text -> matchExpression(expression, text);
-    } catch (PatternSyntaxException _) {
-      throw parameters.createValueError(key, "a regular expression");
+    } catch (IllegalArgumentException _) {
+      throw parameters.createValueError(key, "a regular expression without the flag [x]");
     }
   }
 
-  private static boolean matchExpression(Pattern expression, String text) {
+  private static boolean matchExpression(MeteredPattern expression, String text) {
     try {
-      return expression.matcher(new MeteredText(text)).matches();
+      return expression.createMatcher(text).matches();
     } catch (StackOverflowError _) {
       throw new CedarlineException(
           ErrorType.MAPPER_PARSING,

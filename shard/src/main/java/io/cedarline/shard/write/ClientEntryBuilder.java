@@ -112,7 +112,10 @@ final class ClientEntryBuilder {
     return validator.findExtendedDefinition();
   }
 
-  /** Evaluates all {@code mutations} of one document, in order. Call it once per document. */
+  /**
+   * Evaluates all {@code mutations} of one document, in order. Call it once per document. The
+   * result can be incomplete only if {@link #findExtendedDefinition} finds one.
+   */
   List<WriteOutcome> addDocument(TableKey documentKey, List<ClientMutation> mutations) {
     currentValue = log.readValue(documentKey);
     byteCount += getCurrentSourceLength();
@@ -121,6 +124,10 @@ final class ClientEntryBuilder {
     List<WriteOutcome> outcomes = new ArrayList<>(mutations.size());
     WriteOutcome.Refused refusal = null;
     for (ClientMutation mutation : mutations) {
+      if (isFull() && findExtendedDefinition().isPresent()) {
+        // The entry is discarded in any case. The fields so far are logged, and the loop is free.
+        break;
+      }
       if (refusal == null
           && (getByteCount() > byteLimit || outcomes.size() >= MAX_MUTATIONS_PER_DOCUMENT)) {
         refusal = refuseExcessItems(mutation);

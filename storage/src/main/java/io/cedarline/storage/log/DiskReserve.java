@@ -13,6 +13,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>With a reserve of R, and F the free space including the file: the node reports F - 2R as
  * usable, builds the file while that is positive, and deletes it when F falls below 1.5R.
+ *
+ * <p>A second file, of 0.75R, is deleted only by a start that lacks that much space: a running
+ * node, or another program, can use up everything else.
  */
 final class DiskReserve {
   private static final Logger LOGGER = LoggerFactory.getLogger(DiskReserve.class);
@@ -23,6 +26,7 @@ final class DiskReserve {
   private final LogDirectory directory;
   private final Disk disk;
   private final Path path;
+  private final Path startPath;
   private final long reserveBytes;
   private volatile long usableBytes;
 
@@ -31,6 +35,7 @@ final class DiskReserve {
     this.reserveBytes = reserveBytes;
     disk = directory.disk();
     path = directory.getReservePath();
+    startPath = directory.getStartReservePath();
   }
 
   /** Any thread may call this. */
@@ -39,17 +44,42 @@ final class DiskReserve {
   }
 
   void update() {
-    long fileBytes = disk.exists(path) ? disk.getFileSize(path) : 0;
+    long fileBytes = measureFile(path);
     long freeBytes = disk.getUsableBytes(directory.path()) + fileBytes;
     usableBytes = Math.max(0, freeBytes - 2 * reserveBytes);
     if (freeBytes - fileBytes < reserveBytes / 2) {
       release();
     } else if (usableBytes > 0 && fileBytes < reserveBytes) {
-      try (DiskFile file = fileBytes > 0 ? disk.open(path) : disk.create(path)) {
-        file.preallocate(Math.min(reserveBytes, fileBytes + MAX_GROWTH_BYTES));
-      } catch (DiskFullException _) {
-        release();
-      }
+      growFile(path, fileBytes, reserveBytes);
+    } else if (usableBytes > getStartBytes()) {
+      growFile(startPath, measureFile(startPath), getStartBytes());
+    }
+  }
+
+  private long getStartBytes() {
+    return reserveBytes * 3 / 4;
+  }
+
+  private long measureFile(Path file) {
+    return disk.exists(file) ? disk.getFileSize(file) : 0;
+  }
+
+  private void growFile(Path target, long currentBytes, long targetBytes) {
+    if (currentBytes >= targetBytes) {
+      return;
+    }
+    try (DiskFile file = currentBytes > 0 ? disk.open(target) : disk.create(target)) {
+      file.preallocate(Math.min(targetBytes, currentBytes + MAX_GROWTH_BYTES));
+    } catch (DiskFullException _) {
+      release();
+    }
+  }
+
+  /** Makes room for the checkpoint of a start, and for opening the node's other stores. */
+  void prepareStart() {
+    if (disk.getUsableBytes(directory.path()) < getStartBytes() && disk.exists(startPath)) {
+      LOGGER.warn("The disk of [{}] is full; releasing the reserve for a start", directory.path());
+      disk.delete(startPath);
     }
   }
 

@@ -39,6 +39,7 @@ public final class DurableLogStore implements LogStore {
     diskId = incarnation.diskId();
     diskStatus = recovery.status();
     reserve = new DiskReserve(directory, options.reserveBytes());
+    reserve.prepareStart();
     Checkpointer checkpointer = new Checkpointer(directory, incarnation, options, reserve);
     recovery.commit(checkpointer);
     WriteAheadLog wal = WriteAheadLog.open(directory, options.walBytes(), incarnation.id());

@@ -18,6 +18,10 @@ record LogDirectory(Disk disk, Path path) {
     return path.resolve("reserve");
   }
 
+  Path getStartReservePath() {
+    return path.resolve("start-reserve");
+  }
+
   Path getSegmentsPath() {
     return path.resolve("segments");
   }

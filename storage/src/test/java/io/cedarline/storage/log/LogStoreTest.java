@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.cedarline.raft.HardState;
 import io.cedarline.storage.disk.DiskFile;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -146,6 +147,24 @@ final class LogStoreTest {
     fixture.runBackgroundWork();
     assertThat(fixture.store.getUsableBytes()).isPositive();
     assertThat(fixture.disk.exists(reserve)).isTrue();
+  }
+
+  @Test
+  void startSucceedsWithNoFreeByteAndNoReserveLeft() {
+    fixture.disk.setCapacity(400_000);
+    fixture.scheduler.runFor(Duration.ofSeconds(3));
+    fixture.disk.delete(DIRECTORY.resolve("reserve"));
+    fillDisk();
+    while (!fixture.store.isOverloaded()) {
+      fixture.appendEntries(log, 1);
+    }
+    long lastIndex = log.getLastIndex();
+    fixture.disk.setCapacity(fixture.disk.getUsedBytes());
+
+    fixture.restartProcess();
+
+    assertThat(fixture.getGroup(SHARD).getLastIndex()).isEqualTo(lastIndex);
+    assertThat(fixture.store.getUsableBytes()).isZero();
   }
 
   private void fillDisk() {
