@@ -21,7 +21,7 @@ Routes in the metadata looked like a cheaper proof for deleting a replica than t
 
 The first version removed a dead voter before promoting its replacement (3, 2, 3 voters). The other order (3, 4, 3) raises the quorum to three with one voter dead, so a failure of the new node in that moment stalls the shard.
 
-That was the wrong trade. In the change from two voters to three, an entry can commit on the new voter and one old one. If the old one is then rolled back, it and the other form a complete two-voter election, and the entry is lost. The order is now promote first: the window is about one controller step, and it risks a stall instead of a loss. A wiped or corrupt member is still removed first, because its node may be the only place for the replacement.
+That was the wrong trade. In the change from two voters to three, an entry can commit on the new voter and one old one. If the old one is then rolled back, it and the other form a complete two-voter election, and the entry is lost. The order is now promote first: the window is about one controller step, and it risks a stall instead of a loss. A wiped or corrupt member is still removed first, because its node may be the only place for the replacement; [joint consensus](two-voters.md) later made that safe.
 
 ## Measurement
 

@@ -29,7 +29,7 @@ Reads need no queue: an index confirmed for a later read also serves every earli
 
 Plus one suffices because granting a pre-vote durably adopts the pre-candidate's term, so a candidate of term T implies a majority at T−1. The random simulator did not find this bug in 30,000 seeds with the margin removed; `SuspectReplicaTest` scripts it.
 
-**An old disk has an old membership.** Recovery responses carry the responder's membership, and the replica counts against that of the most up-to-date log. Groups of one or two voters remain unprotected: in a change between two and three voters, the only shared witness can be the old disk.
+**An old disk has an old membership.** Recovery responses carry the responder's membership, and the replica counts against that of the most up-to-date log. In a change between two and three voters, the only shared witness can be the old disk; [two-voters.md](two-voters.md) closes that case.
 
 Votes and read responses also echo a nonce. Without it on reads, a response from before a restart answered a new read in the ninth seed.
 

@@ -74,3 +74,7 @@ These gaps remain:
 | `FeedChecker` | It accepts any suffix that covers the later writes. It would miss a `now` consumer that gets older events, or an `earliest` one that skips retained history. This predates a05f90e. | For `now`, reject events of writes acknowledged before the creation was requested. For `earliest`, require the events above the trim floor. |
 | `RaftSimulation` | The bound of four voters is tested against any running replica's log, so a stale log can excuse a stall among five voters. | Use the most up-to-date log, as the other two do. |
 | `ClusterSimulation` | The override follows 10 s in which any group is unhealthy, with no proof that the suspect's group is stalled. And any replica that is absent from the last damaged machine counts as lost, even one that was never created. | Require that the group commits nothing for the progress timeout, and record which replicas each disk fault removes. |
+
+## Previous voters count as voters
+
+With [joint consensus](two-voters.md), a suspect also waits for a lost voter whose removal is logged but not yet final. Seeds 54 and 308 of the first 400 ended so, and the simulated operator did not override, because it looked only at the new voters. The three simulators now look for the lost voter among the previous voters too. Before, the group went on in that state, which is the second losing schedule in that entry. The safety checks are unchanged.

@@ -60,7 +60,7 @@ final class Election {
   }
 
   List<ReplicaId> getAwaitedVoters() {
-    return state.log.getMembership().voters().stream()
+    return state.log.getMembership().getElectorate().stream()
         .filter(voter -> !suspectByGranter.containsKey(voter))
         .toList();
   }

@@ -81,14 +81,24 @@ final class Leader implements Role {
   }
 
   /** Without a commit in this term, an earlier leader's competing change could still win. */
-  boolean canChangeMembership() {
+  private boolean canAppendMembership() {
     return hasCommittedInTerm() && log.isMembershipCommitted() && !isTransferring();
+  }
+
+  boolean canChangeMembership() {
+    return canAppendMembership() && !log.getMembership().hasPreviousVoters();
   }
 
   long changeMembership(Membership next) {
     MembershipRules.checkChange(log.getMembership(), next, state.id);
     updateFollowers(next);
-    return append(new MembershipChange(next));
+    return append(new MembershipChange(MembershipRules.createFirstStep(log.getMembership(), next)));
+  }
+
+  private void leaveJointConsensus() {
+    if (canAppendMembership() && log.getMembership().hasPreviousVoters()) {
+      append(new MembershipChange(log.getMembership().withPreviousVoters(List.of())));
+    }
   }
 
   private void updateFollowers(Membership membership) {
@@ -168,6 +178,7 @@ final class Leader implements Role {
   @Override
   public Role flush() {
     advanceCommitIndex();
+    leaveJointConsensus();
     advanceReads();
     for (FollowerProgress progress : followers.values()) {
       progress.flush(readRounds.getRound());
@@ -213,7 +224,14 @@ final class Leader implements Role {
   private long computeMajorityValue(long ownValue, ToLongFunction<FollowerProgress> getValue) {
     return QuorumRules.computeMajorityValue(
         log.getMembership(),
-        voter -> voter.equals(state.id) ? ownValue : getValue.applyAsLong(getProgress(voter)));
+        voter -> {
+          if (voter.equals(state.id)) {
+            return ownValue;
+          }
+          // A previous voter that has been removed gets no entries.
+          FollowerProgress progress = followers.get(voter);
+          return progress == null ? Long.MIN_VALUE : getValue.applyAsLong(progress);
+        });
   }
 
   private FollowerProgress getProgress(ReplicaId member) {

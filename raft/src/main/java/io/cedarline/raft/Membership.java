@@ -8,11 +8,18 @@ import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** The members of a group. Both lists are sorted, free of duplicates, and disjoint. */
-public record Membership(List<ReplicaId> voters, List<ReplicaId> learners) {
+/**
+ * The members of a group. All lists are sorted and free of duplicates, and no learner is a voter.
+ *
+ * @param previousVoters the voters before a change, while every quorum must also be a quorum of
+ *     those (joint consensus); otherwise empty
+ */
+public record Membership(
+    List<ReplicaId> voters, List<ReplicaId> learners, List<ReplicaId> previousVoters) {
   public Membership {
     voters = voters.stream().distinct().sorted().toList();
     learners = learners.stream().distinct().sorted().toList();
+    previousVoters = previousVoters.stream().distinct().sorted().toList();
     if (voters.isEmpty()) {
       throw new IllegalArgumentException("a membership needs at least one voter");
     }
@@ -22,21 +29,31 @@ public record Membership(List<ReplicaId> voters, List<ReplicaId> learners) {
     }
   }
 
+  public Membership(List<ReplicaId> voters, List<ReplicaId> learners) {
+    this(voters, learners, List.of());
+  }
+
   public static Membership ofVoters(Collection<ReplicaId> voters) {
     return new Membership(List.copyOf(voters), List.of());
   }
 
-  /** Layout: the list of voters, then the list of learners. */
+  /** Layout: the lists of voters, learners and previous voters. */
   public static Membership read(BinaryReader input) {
     try {
-      return new Membership(input.readList(ReplicaId::read), input.readList(ReplicaId::read));
+      return new Membership(
+          input.readList(ReplicaId::read),
+          input.readList(ReplicaId::read),
+          input.readList(ReplicaId::read));
     } catch (IllegalArgumentException e) {
       throw new CorruptDataException("invalid membership", e);
     }
   }
 
   public void write(BinaryWriter output) {
-    output.writeList(voters, ReplicaId::write).writeList(learners, ReplicaId::write);
+    output
+        .writeList(voters, ReplicaId::write)
+        .writeList(learners, ReplicaId::write)
+        .writeList(previousVoters, ReplicaId::write);
   }
 
   public boolean isVoter(ReplicaId replica) {
@@ -56,9 +73,27 @@ public record Membership(List<ReplicaId> voters, List<ReplicaId> learners) {
     return Stream.concat(voters.stream(), learners.stream()).toList();
   }
 
+  public boolean hasPreviousVoters() {
+    return !previousVoters.isEmpty();
+  }
+
+  /** Returns the sets of voters in each of which a quorum is needed. */
+  List<List<ReplicaId>> getVoterSets() {
+    return hasPreviousVoters() ? List.of(voters, previousVoters) : List.of(voters);
+  }
+
+  /** Returns the replicas that count in some quorum: the voters and the previous voters. */
+  public List<ReplicaId> getElectorate() {
+    return Stream.concat(voters.stream(), previousVoters.stream()).distinct().toList();
+  }
+
+  Membership withPreviousVoters(List<ReplicaId> replicas) {
+    return new Membership(voters, learners, replicas);
+  }
+
   /** Returns the number of voters that form a majority. */
   public int getQuorumSize() {
-    return voters.size() / 2 + 1;
+    return QuorumRules.getQuorumSize(voters);
   }
 
   /** Returns this membership with {@code replica} added as, or promoted to, a voter. */

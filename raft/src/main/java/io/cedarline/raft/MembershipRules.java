@@ -7,6 +7,19 @@ final class MembershipRules {
   private MembershipRules() {}
 
   /**
+   * Returns the membership to log first for the change to {@code next}. Between two and three
+   * voters, a majority of the three can share a single replica with the two, and that one may have
+   * an old disk. Such a change therefore passes through joint consensus.
+   */
+  static Membership createFirstStep(Membership current, Membership next) {
+    int currentCount = current.voters().size();
+    int nextCount = next.voters().size();
+    boolean needsJointStep =
+        Math.min(currentCount, nextCount) == 2 && Math.max(currentCount, nextCount) == 3;
+    return needsJointStep ? next.withPreviousVoters(current.voters()) : next;
+  }
+
+  /**
    * Checks that {@code next} adds one learner, promotes one learner, or removes one member other
    * than the leader. Consecutive majorities then intersect, and no replica logs its own removal.
    */

@@ -135,7 +135,9 @@ public final class RaftNode {
   }
 
   /**
-   * Appends a membership and returns its index. Requires {@link #canChangeMembership}.
+   * Appends a membership and returns its index. Requires {@link #canChangeMembership}. A change
+   * between two and three voters is logged with {@link Membership#previousVoters}; once that entry
+   * is committed, the leader logs {@code next} itself.
    *
    * @throws IllegalArgumentException unless {@code next} adds one learner, promotes one learner, or
    *     removes one member other than the leader

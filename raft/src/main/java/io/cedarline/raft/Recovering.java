@@ -25,7 +25,7 @@ final class Recovering implements Role {
 
   Recovering(ReplicaState state) {
     this.state = state;
-    addPeers(state.log.getMembership().getMembers());
+    addMembers(state.log.getMembership());
   }
 
   static RecoveryResponse createResponse(ReplicaState state, long nonce) {
@@ -43,9 +43,14 @@ final class Recovering implements Role {
     addPeers(List.of(sender));
     if (message instanceof RecoveryResponse response && response.nonce() == state.nonce) {
       responses.put(sender, response);
-      addPeers(response.membership().getMembers());
+      addMembers(response.membership());
     }
     return this;
+  }
+
+  private void addMembers(Membership membership) {
+    addPeers(membership.getMembers());
+    addPeers(membership.previousVoters());
   }
 
   private void addPeers(List<ReplicaId> replicas) {
@@ -105,7 +110,7 @@ final class Recovering implements Role {
 
   @Override
   public List<ReplicaId> getAwaitedVoters() {
-    return findLatestMembership().voters().stream()
+    return findLatestMembership().getElectorate().stream()
         .filter(voter -> !voter.equals(state.id) && !responses.containsKey(voter))
         .toList();
   }

@@ -14,11 +14,12 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * One random run of a group. The seed chooses the group's size, its limits, and which faults occur
  * how often. At most one replica at a time has an old or destroyed disk, and only in groups that
- * keep at least three voters; the rules for suspects cover no more.
+ * keep at least two voters; the rules for suspects cover no more.
  */
 final class RaftSimulation {
   private static final Duration FAULT_PHASE = Duration.ofSeconds(20);
@@ -28,15 +29,29 @@ final class RaftSimulation {
   private final TestGroup group;
   private final RandomGenerator random;
   private final int minVoterCount;
+  private final int maxMemberCount;
   private final Map<ReplicaId, List<DiskImage>> diskBackups = new TreeMap<>();
   private final Set<ReplicaId> destroyed = new TreeSet<>();
   private TestReplica rolledBack;
   private boolean healing;
 
-  RaftSimulation(long seed) {
+  /** Returns a run whose group has one to six voters, and keeps three if it starts with three. */
+  static RaftSimulation create(long seed) {
     RandomGenerator setup = new SplittableRandom(~seed);
     int voterCount = List.of(1, 2, 3, 3, 3, 3, 4, 5, 5).get(setup.nextInt(9));
-    minVoterCount = voterCount < 3 ? 1 : 3;
+    return new RaftSimulation(seed, setup, voterCount, voterCount < 3 ? 1 : 3, MAX_MEMBER_COUNT);
+  }
+
+  /** Returns a run whose group often changes between two and three voters, and loses disks. */
+  static RaftSimulation createWithTwoVoters(long seed) {
+    RandomGenerator setup = new SplittableRandom(~seed);
+    return new RaftSimulation(seed, setup, setup.nextInt(2, 4), 2, setup.nextInt(3, 5));
+  }
+
+  private RaftSimulation(
+      long seed, RandomGenerator setup, int voterCount, int minVoterCount, int maxMemberCount) {
+    this.minVoterCount = minVoterCount;
+    this.maxMemberCount = maxMemberCount;
     RaftConfig config =
         new RaftConfig(
             setup.nextBoolean() ? 6 : 2,
@@ -188,12 +203,15 @@ final class RaftSimulation {
   }
 
   private boolean hasDestroyedMember() {
-    return destroyed.stream().anyMatch(group.invariants.getCommittedMembership()::contains);
+    Membership membership = group.invariants.getCommittedMembership();
+    return destroyed.stream()
+        .anyMatch(
+            member -> membership.contains(member) || membership.previousVoters().contains(member));
   }
 
   private boolean canLoseDisk() {
     boolean hasOldDisk = rolledBack != null && rolledBack.getDisk().hardState.suspect();
-    return minVoterCount >= 3 && !hasOldDisk && !hasDestroyedMember();
+    return minVoterCount >= 2 && !hasOldDisk && !hasDestroyedMember();
   }
 
   private void rollBackDisk() {
@@ -209,10 +227,21 @@ final class RaftSimulation {
   private void destroyDisk() {
     if (canLoseDisk()) {
       TestReplica replica = pickReplica();
-      replica.crash();
-      destroyed.add(replica.id);
-      rolledBack = null;
+      if (!isOneOfTwoVoters(replica.id)) {
+        replica.crash();
+        destroyed.add(replica.id);
+        rolledBack = null;
+      }
     }
+  }
+
+  /** Two voters have no minority to lose. Any log's membership may yet take effect. */
+  private boolean isOneOfTwoVoters(ReplicaId member) {
+    return group.replicas.values().stream()
+        .flatMap(
+            replica -> Stream.of(replica.log.getMembership(), replica.getDisk().getMembership()))
+        .flatMap(membership -> membership.getVoterSets().stream())
+        .anyMatch(voters -> voters.size() == 2 && voters.contains(member));
   }
 
   private void changeMembership() {
@@ -224,7 +253,7 @@ final class RaftSimulation {
           && group.replicas.containsKey(member)
           && random.nextInt(4) > 0) {
         next = destroyed.contains(member) ? current.without(member) : current.withVoter(member);
-      } else if (random.nextBoolean() && current.getMembers().size() < MAX_MEMBER_COUNT) {
+      } else if (random.nextBoolean() && current.getMembers().size() < maxMemberCount) {
         next = current.withLearner(group.createReplicaId());
       } else if (!member.equals(leader.id)
           && (current.isLearner(member) || current.voters().size() > minVoterCount)) {
@@ -232,7 +261,9 @@ final class RaftSimulation {
       } else {
         continue;
       }
-      if (leader.node.canChangeMembership()) {
+      boolean lacksMajority =
+          next.voters().size() == 2 && next.voters().stream().anyMatch(destroyed::contains);
+      if (leader.node.canChangeMembership() && !lacksMajority) {
         leader.run(node -> node.proposeMembership(next));
       }
     }
@@ -298,7 +329,7 @@ final class RaftSimulation {
             .orElseThrow()
             .getMembership();
     return latest.voters().size() <= 4
-        && destroyed.stream().anyMatch(latest::isVoter)
+        && destroyed.stream().anyMatch(latest.getElectorate()::contains)
         && running.stream()
             .anyMatch(replica -> replica.node.isSuspect() && latest.isVoter(replica.id));
   }

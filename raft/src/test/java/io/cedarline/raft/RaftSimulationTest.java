@@ -8,15 +8,21 @@ import org.junit.jupiter.api.Test;
 class RaftSimulationTest {
   @Test
   void invariantsHoldUnderRandomFaults() {
-    SeedRange.fromProperty("1..10000").runAll(seed -> new RaftSimulation(seed).run());
+    SeedRange.fromProperty("1..10000").runAll(seed -> RaftSimulation.create(seed).run());
+  }
+
+  @Test
+  void invariantsHoldBetweenTwoAndThreeVoters() {
+    SeedRange.fromProperty("1..15000")
+        .runAll(seed -> RaftSimulation.createWithTwoVoters(seed).run());
   }
 
   @Test
   void seedDeterminesTheExecution() {
     for (long seed = 1; seed <= 10; seed++) {
-      assertThat(new RaftSimulation(seed).run())
-          .isEqualTo(new RaftSimulation(seed).run())
-          .isNotEqualTo(new RaftSimulation(seed + 1).run());
+      assertThat(RaftSimulation.create(seed).run())
+          .isEqualTo(RaftSimulation.create(seed).run())
+          .isNotEqualTo(RaftSimulation.create(seed + 1).run());
     }
   }
 }

@@ -80,10 +80,7 @@ record MembershipPlanner(PlacementPlan plan, BiPredicate<ShardId, ReplicaId> los
     }
   }
 
-  /**
-   * The promotion precedes the removal of a dead voter, because the rules for old disks protect
-   * only groups of at least three voters.
-   */
+  /** The promotion precedes the removal of a dead voter, whose node may still return. */
   private void planPromotion(LedGroup group, ReplicaId learner) {
     if (!group.status().isCurrent(learner)
         || !plan.getNode(learner.node()).hasApplied(group.getShardId())) {

@@ -220,6 +220,7 @@ final class PlacementController implements ClusterController {
                     group != null
                         && !group.getShardId().isAncestorOf(shardId)
                         && group.status().appliedIndex() >= replicaId.number()
-                        && !group.getMembership().contains(replicaId));
+                        && !group.getMembership().contains(replicaId)
+                        && !group.getMembership().previousVoters().contains(replicaId));
   }
 }

@@ -119,7 +119,8 @@ final class LocalGroup implements ReplicatedGroup {
 
   @Override
   public boolean isMembershipChangePending() {
-    return log.getMembershipIndex() > replica.getAppliedIndex();
+    return log.getMembershipIndex() > replica.getAppliedIndex()
+        || log.getMembership().hasPreviousVoters();
   }
 
   @Override

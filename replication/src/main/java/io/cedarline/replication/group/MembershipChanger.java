@@ -85,7 +85,9 @@ final class MembershipChanger {
   /** Call it only while the term in which the change was proposed lasts. */
   void completeIfApplied(long appliedIndex) {
     PendingChange change = pendingChange;
-    if (change != null && change.index() <= appliedIndex) {
+    if (change != null
+        && change.index() <= appliedIndex
+        && !log.getMembershipAt(appliedIndex).hasPreviousVoters()) {
       pendingChange = null;
       change.future().complete(null);
     }

@@ -12,7 +12,10 @@ import java.util.stream.Stream;
 public final class LatestMembership {
   private LatestMembership() {}
 
-  /** Returns the voters in the most up-to-date log that covers {@code shardId}'s first hash. */
+  /**
+   * Returns the voters, previous ones included, in the most up-to-date log that covers {@code
+   * shardId}'s first hash.
+   */
   public static List<ReplicaId> findVoters(Stream<LogStore> logStores, ShardId shardId) {
     return logStores
         .flatMap(logStore -> logStore.getGroups().values().stream())
@@ -21,7 +24,7 @@ public final class LatestMembership {
             Comparator.comparingLong(GroupLog::getLastSplitIndex)
                 .thenComparingLong(log -> log.getTerm(log.getLastIndex()))
                 .thenComparingLong(GroupLog::getLastIndex))
-        .map(log -> log.getMemberships().lastEntry().getValue().voters())
+        .map(log -> log.getMemberships().lastEntry().getValue().getElectorate())
         .orElse(List.of());
   }
 
