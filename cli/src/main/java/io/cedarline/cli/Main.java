@@ -9,6 +9,7 @@ import io.cedarline.cli.feed.FeedCommand;
 import io.cedarline.cli.load.LoadCommand;
 import io.cedarline.cli.node.NodeCommand;
 import io.cedarline.cli.node.QueueCommand;
+import io.cedarline.cli.security.CertificatesCommand;
 import io.cedarline.cli.verify.VerifyCommand;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.server.monitoring.BuildInfo;
@@ -36,6 +37,7 @@ import picocli.CommandLine.ScopeType;
       FeedCommand.class,
       NodeCommand.class,
       QueueCommand.class,
+      CertificatesCommand.class,
       ReshardCommand.class,
       StatusCommand.class,
       LoadCommand.class,

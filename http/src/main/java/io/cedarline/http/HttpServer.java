@@ -95,9 +95,9 @@ public final class HttpServer implements AutoCloseable {
 
   /** With TLS, a rebound DNS name matches no certificate, and the page has no credentials. */
   private static BrowserGuard createBrowserGuard(HttpServerConfig config) {
-    return config.security() == null
-        ? new BrowserGuard("http", config.address().getAddress().isLoopbackAddress())
-        : new BrowserGuard("https", false);
+    return new BrowserGuard(
+        config.getScheme(),
+        config.security() == null && config.address().getAddress().isLoopbackAddress());
   }
 
   private void acceptConnection(Channel channel) {

@@ -41,6 +41,10 @@ public record HttpServerConfig(
     }
   }
 
+  public String getScheme() {
+    return security == null ? "http" : "https";
+  }
+
   /** Returns the default limits. Parsed bodies take several times their size, hence heap / 8. */
   public static HttpServerConfig of(
       InetSocketAddress address,

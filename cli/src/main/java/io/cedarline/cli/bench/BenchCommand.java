@@ -12,6 +12,8 @@ import io.cedarline.cli.run.Target;
 import io.cedarline.cli.run.TemporaryCluster;
 import io.cedarline.cli.run.TemporaryClusterOptions;
 import io.cedarline.cli.run.WorkloadRun;
+import io.cedarline.cli.support.ClusterAccess;
+import io.cedarline.cli.support.ClusterAccessOptions;
 import io.cedarline.cli.workload.Workload;
 import io.cedarline.client.http.ApiClient;
 import java.io.Closeable;
@@ -111,6 +113,8 @@ public final class BenchCommand implements Callable<Integer> {
       description = "With --url: the nodes' processes on this machine, whose CPU time is measured.")
   private List<Long> pids = new ArrayList<>();
 
+  @Mixin private ClusterAccessOptions accessOptions;
+
   @Mixin private TemporaryClusterOptions clusterOptions;
 
   @Mixin private ResourceOptions resources;
@@ -166,14 +170,17 @@ public final class BenchCommand implements Callable<Integer> {
     if (!ProcessUsage.sample(pids).cpuTimeByPid().keySet().containsAll(pids)) {
       throw new IllegalArgumentException("--pid " + pids + " names a process that does not exist");
     }
-    ApiClient client = new ApiClient(urls);
+    ClusterAccess access = accessOptions.createAccess(urls, queueUrl);
+    ApiClient client = new ApiClient(urls, access.nodeSettings());
     Engine engine = Engine.detect(client);
     List<Sink> sinks = List.of();
     if (engine == Engine.CEDARLINE) {
       if (queueUrl == null) {
         throw new IllegalArgumentException("--url for a Cedarline cluster needs --queue-url");
       }
-      new ApiClient(List.of(queueUrl)).get("/topics/" + index).requireSuccess();
+      new ApiClient(List.of(queueUrl), access.getQueueSettings())
+          .get("/topics/" + index)
+          .requireSuccess();
       sinks = Sink.createAll(index + "-", queueUrl, queueUrl);
     } else if (queueUrl != null || options.reshardCount != null) {
       throw new IllegalArgumentException("--queue-url and --reshard-to do not apply to OpenSearch");
@@ -181,7 +188,10 @@ public final class BenchCommand implements Callable<Integer> {
     int nodeCount =
         client.get("/_cluster/health").requireSuccess().path("number_of_data_nodes").asInt();
     return runScenario(
-        new Target(engine, urls, () -> pids, List::of), options.getSizes(nodeCount), sinks, null);
+        new Target(engine, urls, access, () -> pids, List::of),
+        options.getSizes(nodeCount),
+        sinks,
+        null);
   }
 
   private Report runScenario(

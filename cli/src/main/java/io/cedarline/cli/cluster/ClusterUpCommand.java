@@ -49,13 +49,24 @@ final class ClusterUpCommand implements Callable<Integer> {
       description = "Holds the restart markers. Default: a directory in /dev/shm.")
   private @Nullable Path runtimeDirectory;
 
+  @Option(
+      names = "--secure",
+      description = "Turns on TLS and authentication, with certificates and keys in DIR/security.")
+  private boolean secure;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     PrintWriter output = command.commandLine().getOut();
     ResourcePlan plan = resources.createPlan(nodeCount);
     ClusterSpec spec =
         new ClusterSpec(
-            nodeCount, directory, basePort, plan, runtimeDirectory, resources.getJvmOptions());
+            nodeCount,
+            directory,
+            basePort,
+            plan,
+            runtimeDirectory,
+            resources.getJvmOptions(),
+            secure);
     LocalCluster cluster = new LocalCluster(spec);
     Foreground.closeOnExit(cluster);
     output.printf(
@@ -67,6 +78,11 @@ final class ClusterUpCommand implements Callable<Integer> {
       process
           .getExitCode()
           .thenAccept(code -> output.printf("%s exited with code %d%n", process.getName(), code));
+    }
+    if (secure) {
+      output.printf(
+          "Commands need: --ca-certificate %s --api-key-file %s%n",
+          spec.getSecrets().getAuthorityFile(), spec.getSecrets().getAdminKeyFile());
     }
     String status = cluster.getClient().get("/_cluster/health").parseJson().path("status").asText();
     output.printf(

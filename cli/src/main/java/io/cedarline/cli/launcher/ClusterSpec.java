@@ -1,8 +1,17 @@
 package io.cedarline.cli.launcher;
 
+import io.cedarline.cli.security.CertificateSubject;
+import io.cedarline.cli.security.ClusterSecrets;
+import io.cedarline.cli.security.SecretFiles;
+import io.cedarline.cli.support.ClusterAccess;
+import io.cedarline.client.http.ConnectionSettings;
+import io.cedarline.client.http.Credentials;
 import java.io.File;
+import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -16,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param runtimeDirectory holds the restart markers; null selects the nodes' default
  * @param extraJvmOptions come last, and so override the others
+ * @param secure whether the processes use TLS and authentication, with files in {@code security/}
  */
 public record ClusterSpec(
     int nodeCount,
@@ -23,12 +33,14 @@ public record ClusterSpec(
     int basePort,
     ResourcePlan resources,
     @Nullable Path runtimeDirectory,
-    List<String> extraJvmOptions) {
+    List<String> extraJvmOptions,
+    boolean secure) {
   public static final int MAX_NODE_COUNT = 48;
 
   static final String HOST = "127.0.0.1";
 
   private static final int MAX_SEED_COUNT = 5;
+  private static final String QUEUE_NAME = "queue";
 
   public ClusterSpec {
     if (nodeCount < 1 || nodeCount > MAX_NODE_COUNT) {
@@ -41,6 +53,47 @@ public record ClusterSpec(
           "the base port is " + basePort + ", not from 1 to " + maxBasePort);
     }
     directory = directory.toAbsolutePath().normalize();
+  }
+
+  /** Describes a cluster without TLS or authentication. */
+  public ClusterSpec(
+      int nodeCount,
+      Path directory,
+      int basePort,
+      ResourcePlan resources,
+      @Nullable Path runtimeDirectory,
+      List<String> extraJvmOptions) {
+    this(nodeCount, directory, basePort, resources, runtimeDirectory, extraJvmOptions, false);
+  }
+
+  public ClusterSecrets getSecrets() {
+    return new ClusterSecrets(directory.resolve("security"));
+  }
+
+  /** Renews the certificates of a secure cluster, and returns what a client of it needs. */
+  ClusterAccess prepareAccess() throws IOException {
+    ClusterSecrets secrets = getSecrets();
+    if (!secure) {
+      if (Files.exists(secrets.directory())) {
+        throw new IllegalArgumentException(
+            "[%s] belongs to a secured cluster; pass --secure, or delete [%s]"
+                .formatted(directory, secrets.directory()));
+      }
+      return ClusterAccess.UNSECURED;
+    }
+    List<String> hosts = List.of(HOST, "localhost");
+    secrets.issueCertificates(
+        IntStream.range(0, nodeCount)
+            .mapToObj(index -> new CertificateSubject(getNodeName(index), hosts))
+            .toList(),
+        List.of(new CertificateSubject(QUEUE_NAME, hosts)),
+        Duration.ofDays(ClusterSecrets.DEFAULT_VALIDITY_DAYS));
+    return new ClusterAccess(
+        ConnectionSettings.DEFAULT
+            .withTrustedCertificates(secrets.getAuthorityFile())
+            .withCredentials(
+                Credentials.ofApiKey(SecretFiles.readApiKey(secrets.getAdminKeyFile()))),
+        SecretFiles.readApiKey(secrets.getQueueWriterKeyFile()));
   }
 
   /** Returns how many consecutive ports a cluster uses. */
@@ -56,7 +109,7 @@ public record ClusterSpec(
     return basePort + nodeCount + 1 + index;
   }
 
-  ManagedProcess createNode(int index) {
+  ManagedProcess createNode(int index, ClusterAccess access) {
     String seeds =
         IntStream.range(0, Math.min(nodeCount, MAX_SEED_COUNT))
             .mapToObj(seed -> getNodeName(seed) + "=" + HOST + ":" + getTransportPort(seed))
@@ -72,25 +125,39 @@ public record ClusterSpec(
       arguments.addAll(
           List.of("--runtime-directory", runtimeDirectory.toAbsolutePath().toString()));
     }
-    return createProcess(getNodeName(index), basePort + index, resources.heapBytes(), arguments);
+    if (secure) {
+      arguments.addAll(
+          List.of("--security", getSecrets().getNodeDirectory(getNodeName(index)).toString()));
+    }
+    return createProcess(
+        getNodeName(index),
+        basePort + index,
+        resources.heapBytes(),
+        arguments,
+        access.nodeSettings());
   }
 
-  ManagedProcess createQueue() {
-    return createQueue("queue", basePort + nodeCount);
+  ManagedProcess createQueue(ClusterAccess access) {
+    return createQueue(QUEUE_NAME, basePort + nodeCount, access);
   }
 
   /** Returns a queue process that is not started yet, with its data and log under {@code name}. */
-  public ManagedProcess createQueue(String name, int port) {
-    return createProcess(name, port, resources.queueHeapBytes(), List.of("queue"));
+  public ManagedProcess createQueue(String name, int port, ClusterAccess access) {
+    List<String> arguments = new ArrayList<>(List.of("queue"));
+    if (secure) {
+      arguments.addAll(
+          List.of("--security", getSecrets().getQueueDirectory(QUEUE_NAME).toString()));
+    }
+    return createProcess(
+        name, port, resources.queueHeapBytes(), arguments, access.getQueueSettings());
   }
 
   private ManagedProcess createProcess(
-      String name, int port, long heapBytes, List<String> arguments) {
+      String name, int port, long heapBytes, List<String> arguments, ConnectionSettings settings) {
     Path dataDirectory = directory.resolve(name);
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.add("--enable-native-access=ALL-UNNAMED");
-    command.add("-XX:+ExitOnOutOfMemoryError");
+    command.addAll(JvmOptions.readOptions("common"));
     command.addAll(resources.createJvmOptions(heapBytes));
     command.addAll(extraJvmOptions);
     command.addAll(List.of("-cp", getAbsoluteClassPath(), "io.cedarline.cli.Main"));
@@ -99,7 +166,8 @@ public record ClusterSpec(
     command.addAll(List.of("--host", HOST, "--port", Integer.toString(port)));
     return new ManagedProcess(
         name,
-        URI.create("http://" + HOST + ":" + port),
+        URI.create((secure ? "https://" : "http://") + HOST + ":" + port),
+        settings,
         dataDirectory,
         directory.resolve("logs").resolve(name + ".log"),
         command);

@@ -1,5 +1,6 @@
 package io.cedarline.cli.launcher;
 
+import io.cedarline.cli.support.ClusterAccess;
 import io.cedarline.cli.support.ProgressBar;
 import io.cedarline.client.http.ApiClient;
 import io.cedarline.client.http.ApiResponse;
@@ -30,6 +31,7 @@ public final class LocalCluster implements AutoCloseable {
   private final ClusterSpec spec;
   private final List<ManagedProcess> nodes;
   private final ManagedProcess queue;
+  private final ClusterAccess access;
   private final ApiClient client;
   private final ClusterFile clusterFile;
   private final Disk.Lock directoryLock;
@@ -44,12 +46,21 @@ public final class LocalCluster implements AutoCloseable {
           "[%s] has the data of node [%s], so it needs more than %d nodes"
               .formatted(spec.directory(), firstUnusedName, spec.nodeCount()));
     }
-    nodes = IntStream.range(0, spec.nodeCount()).mapToObj(spec::createNode).toList();
-    queue = spec.createQueue();
-    client = new ApiClient(nodes.stream().map(ManagedProcess::getUrl).toList());
-    clusterFile = new ClusterFile(spec.directory().resolve("cluster.json"));
     Files.createDirectories(spec.directory().resolve("logs"));
     directoryLock = new FileSystemDisk().lock(spec.directory().resolve("cluster.lock"));
+    access = spec.prepareAccess();
+    nodes =
+        IntStream.range(0, spec.nodeCount())
+            .mapToObj(index -> spec.createNode(index, access))
+            .toList();
+    queue = spec.createQueue(access);
+    client =
+        new ApiClient(nodes.stream().map(ManagedProcess::getUrl).toList(), access.nodeSettings());
+    clusterFile = new ClusterFile(spec.directory().resolve("cluster.json"));
+  }
+
+  public ClusterAccess getAccess() {
+    return access;
   }
 
   public List<ManagedProcess> getNodes() {

@@ -3,6 +3,7 @@ package io.cedarline.cli.launcher;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cedarline.client.http.ApiClient;
+import io.cedarline.client.http.ConnectionSettings;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -28,13 +29,19 @@ public final class ManagedProcess {
   private volatile @Nullable Process process;
   private volatile boolean paused;
 
-  ManagedProcess(String name, URI url, Path dataDirectory, Path logFile, List<String> command) {
+  ManagedProcess(
+      String name,
+      URI url,
+      ConnectionSettings settings,
+      Path dataDirectory,
+      Path logFile,
+      List<String> command) {
     this.name = name;
     this.url = url;
     this.dataDirectory = dataDirectory;
     this.logFile = logFile;
     this.command = List.copyOf(command);
-    client = new ApiClient(List.of(url));
+    client = new ApiClient(List.of(url), settings);
   }
 
   public String getName() {

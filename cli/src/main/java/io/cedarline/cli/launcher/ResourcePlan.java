@@ -71,12 +71,7 @@ public record ResourcePlan(
     List<String> options = new ArrayList<>();
     options.add("-Xmx" + maxHeapBytes / MIB + "m");
     options.add("-XX:ActiveProcessorCount=" + processorCount);
-    // Optimising compilers and concurrent collectors would take most of an oversubscribed core.
-    options.addAll(
-        oversubscribed
-            ? List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC")
-            : List.of(
-                "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=50", "--add-modules=jdk.incubator.vector"));
+    options.addAll(JvmOptions.readOptions(oversubscribed ? "oversubscribed" : "server"));
     return options;
   }
 }

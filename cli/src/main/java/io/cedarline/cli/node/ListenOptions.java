@@ -1,5 +1,10 @@
 package io.cedarline.cli.node;
 
+import io.cedarline.cli.security.SecurityDirectory;
+import io.cedarline.http.ServerSecurity;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that choose the address of a server, as a picocli mixin. */
@@ -15,4 +20,21 @@ final class ListenOptions {
       names = "--insecure",
       description = "Allows a host other than loopback, without TLS or authentication.")
   boolean insecure;
+
+  @Option(
+      names = "--security",
+      paramLabel = "DIR",
+      description =
+          "Turns on TLS and authentication, with a directory from [cedarline certificates].")
+  @Nullable Path securityDirectory;
+
+  @Nullable ServerSecurity readSecurity() throws IOException {
+    if (securityDirectory == null) {
+      return null;
+    }
+    if (insecure) {
+      throw new IllegalArgumentException("[security] and [insecure] exclude each other");
+    }
+    return new SecurityDirectory(securityDirectory).read();
+  }
 }

@@ -1,11 +1,14 @@
 package io.cedarline.cli.node;
 
+import io.cedarline.cli.security.PemFiles;
 import io.cedarline.cli.support.ByteSizeConverter;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.runtime.TimeValues;
 import io.cedarline.raft.RaftConfig;
 import io.cedarline.server.node.NodeConfig;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -109,7 +112,13 @@ final class NodeOptions {
               + " 50ms.")
   private @Nullable String heartbeatInterval;
 
-  NodeConfig createConfig() {
+  @Option(
+      names = "--sink-ca-certificate",
+      paramLabel = "FILE",
+      description = "More authorities to trust for https sinks, in PEM.")
+  private @Nullable Path sinkAuthorityFile;
+
+  NodeConfig createConfig() throws IOException {
     if (dataDirectory == null) {
       throw new IllegalArgumentException(
           "[data] is not set; give it as --data, as CEDARLINE_NODE_DATA or in the --config file");
@@ -139,6 +148,8 @@ final class NodeOptions {
         heartbeatInterval == null
             ? RaftConfig.TICK_INTERVAL
             : TimeValues.parse("heartbeat-interval", heartbeatInterval),
+        listen.readSecurity(),
+        sinkAuthorityFile == null ? List.of() : PemFiles.readCertificates(sinkAuthorityFile),
         listen.insecure);
   }
 }

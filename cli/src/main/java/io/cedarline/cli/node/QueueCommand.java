@@ -32,12 +32,16 @@ public final class QueueCommand implements Callable<Integer> {
     int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors(), 1, 4);
     HttpServerConfig config =
         HttpServerConfig.of(
-            new HostAndPort(listen.host, port).resolve(), null, listen.insecure, threadCount);
+            new HostAndPort(listen.host, port).resolve(),
+            listen.readSecurity(),
+            listen.insecure,
+            threadCount);
     QueueServer server = new QueueServer(dataDirectory, config);
     Foreground.closeOnExit(server);
     LoggerFactory.getLogger(QueueCommand.class)
         .info(
-            "the queue serves http://{}",
+            "the queue serves {}://{}",
+            config.getScheme(),
             new HostAndPort(listen.host, server.getAddress().getPort()));
     Foreground.awaitExit();
     return 0;

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.cli.reconciliation.EditLedger;
 import io.cedarline.cli.reconciliation.FeedLedger;
 import io.cedarline.cli.reconciliation.Findings;
+import io.cedarline.cli.support.ClusterAccess;
 import io.cedarline.cli.traffic.FeedReader;
 import io.cedarline.client.http.ApiClient;
 import io.cedarline.common.json.Json;
@@ -18,27 +19,31 @@ public final class Feed implements AutoCloseable {
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(60);
 
   private final RunSettings.Sink sink;
+  private final ClusterAccess access;
   private final ApiClient client;
   private final ApiClient queueClient;
   private final EditLedger edits;
   private final FeedLedger ledger;
   private final FeedReader reader;
 
-  Feed(RunSettings.Sink sink, ApiClient client, EditLedger edits, Findings findings) {
+  Feed(
+      RunSettings.Sink sink,
+      ClusterAccess access,
+      ApiClient client,
+      EditLedger edits,
+      Findings findings) {
     this.sink = sink;
+    this.access = access;
     this.client = client;
     this.edits = edits;
-    queueClient = new ApiClient(List.of(sink.queueUrl()));
+    queueClient = new ApiClient(List.of(sink.queueUrl()), access.getQueueSettings());
     ledger = new FeedLedger(sink.name(), edits, findings);
-    reader = new FeedReader(sink.queueUrl(), sink.name(), ledger, edits);
+    reader = new FeedReader(sink.queueUrl(), access.getQueueSettings(), sink.name(), ledger, edits);
   }
 
   void createConsumer(String index) throws IOException {
     ObjectNode body = Json.MAPPER.createObjectNode().put("index", index);
-    body.putObject("sink")
-        .put("type", "queue")
-        .put("url", sink.queueUrl().toString())
-        .put("topic", sink.name());
+    access.putSink(body, sink.queueUrl(), sink.name());
     client.send("PUT", getConsumerPath() + "?timeout=60s", body.toString()).requireSuccess();
   }
 

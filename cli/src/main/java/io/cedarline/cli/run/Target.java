@@ -2,8 +2,8 @@ package io.cedarline.cli.run;
 
 import io.cedarline.cli.launcher.LocalCluster;
 import io.cedarline.cli.launcher.ManagedProcess;
+import io.cedarline.cli.support.ClusterAccess;
 import io.cedarline.client.http.ApiClient;
-import io.cedarline.client.http.ConnectionSettings;
 import java.net.URI;
 import java.util.List;
 import java.util.function.Supplier;
@@ -15,16 +15,21 @@ import java.util.function.Supplier;
  * @param queuePids the same for the queue
  */
 public record Target(
-    Engine engine, List<URI> urls, Supplier<List<Long>> nodePids, Supplier<List<Long>> queuePids) {
+    Engine engine,
+    List<URI> urls,
+    ClusterAccess access,
+    Supplier<List<Long>> nodePids,
+    Supplier<List<Long>> queuePids) {
   public static Target ofLocalCluster(LocalCluster cluster) {
     return new Target(
         Engine.CEDARLINE,
         cluster.getNodes().stream().map(ManagedProcess::getUrl).toList(),
+        cluster.getAccess(),
         () -> cluster.getNodes().stream().map(ManagedProcess::getPid).toList(),
         () -> List.of(cluster.getQueue().getPid()));
   }
 
   public ApiClient createClient() {
-    return new ApiClient(urls, ConnectionSettings.DEFAULT.withTimeout(Waiting.TIMEOUT));
+    return new ApiClient(urls, access.nodeSettings().withTimeout(Waiting.TIMEOUT));
   }
 }

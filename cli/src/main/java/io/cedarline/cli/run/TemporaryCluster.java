@@ -54,7 +54,7 @@ public final class TemporaryCluster implements AutoCloseable {
         new ClusterSpec(
             nodeCount, directory, basePort, resources, directory.resolve("runtime"), jvmOptions);
     cluster = new LocalCluster(spec);
-    secondQueue = spec.createQueue("second-queue", basePort + portCount - 1);
+    secondQueue = spec.createQueue("second-queue", basePort + portCount - 1, cluster.getAccess());
     Foreground.closeOnExit(this);
   }
 

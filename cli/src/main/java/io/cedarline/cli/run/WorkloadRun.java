@@ -60,7 +60,8 @@ public final class WorkloadRun implements AutoCloseable {
     workload = settings.workload();
     client = target.createClient();
     index = new IndexClient(client, settings.index());
-    driver = new Driver(target.urls(), settings.driverThreadCount());
+    driver =
+        new Driver(target.urls(), target.access().nodeSettings(), settings.driverThreadCount());
     endpoint =
         new Endpoint(
             settings.index(), target.engine() == Engine.CEDARLINE, settings.attemptTimeout());
@@ -93,7 +94,7 @@ public final class WorkloadRun implements AutoCloseable {
     index.refreshIndex();
     Duration loadDuration = Duration.ofNanos(System.nanoTime() - startNanos);
     for (RunSettings.Sink sink : settings.sinks()) {
-      Feed feed = new Feed(sink, client, edits, findings);
+      Feed feed = new Feed(sink, target.access(), client, edits, findings);
       feeds.add(feed);
       feed.createConsumer(settings.index());
     }

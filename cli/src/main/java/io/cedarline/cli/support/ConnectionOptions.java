@@ -1,11 +1,13 @@
 package io.cedarline.cli.support;
 
 import io.cedarline.client.http.ApiClient;
+import java.io.IOException;
 import java.net.URI;
 import java.util.List;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** The {@code --url} option, as a picocli mixin. */
+/** The {@code --url} option and the credentials, as a picocli mixin. */
 public final class ConnectionOptions {
   @Option(
       names = "--url",
@@ -15,7 +17,9 @@ public final class ConnectionOptions {
       description = "One or more nodes. A node that refuses the connection is skipped.")
   private List<URI> urls;
 
-  public ApiClient createClient() {
-    return new ApiClient(urls);
+  @Mixin private CredentialOptions credentials;
+
+  public ApiClient createClient() throws IOException {
+    return new ApiClient(urls, credentials.createSettings(urls));
   }
 }

@@ -1,6 +1,7 @@
 package io.cedarline.cli.traffic;
 
 import io.cedarline.client.http.ApiResponse;
+import io.cedarline.client.http.Credentials;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -27,9 +28,11 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
 
   private final Channel channel;
   private final String authority;
+  private final @Nullable Credentials credentials;
   private @Nullable Exchange exchange;
 
-  Connection(Channel channel, String authority) {
+  Connection(Channel channel, String authority, @Nullable Credentials credentials) {
+    this.credentials = credentials;
     this.channel = channel;
     this.authority = authority;
     channel
@@ -53,6 +56,9 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
         .set(HttpHeaderNames.HOST, authority)
         .set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
         .setInt(HttpHeaderNames.CONTENT_LENGTH, request.body().length);
+    if (credentials != null) {
+      message.headers().set(HttpHeaderNames.AUTHORIZATION, credentials.getHeaderValue());
+    }
     if (request.idempotencyKey() != null) {
       message.headers().set("Idempotency-Key", request.idempotencyKey());
     }

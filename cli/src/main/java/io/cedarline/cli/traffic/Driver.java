@@ -2,6 +2,7 @@ package io.cedarline.cli.traffic;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.cedarline.client.http.ConnectionSettings;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
@@ -15,16 +16,14 @@ public final class Driver implements AutoCloseable {
   private final EventLoopGroup group;
   private final List<LoopClient> clients;
 
-  public Driver(List<URI> urls, int threadCount) {
-    for (URI url : urls) {
-      if (!"http".equals(url.getScheme())) {
-        throw new IllegalArgumentException("URL [" + url + "] is not of the form http://host:port");
-      }
-    }
+  public Driver(List<URI> urls, ConnectionSettings settings, int threadCount) {
     group =
         new MultiThreadIoEventLoopGroup(
             threadCount, new DefaultThreadFactory("driver", true), NioIoHandler.newFactory());
-    clients = Stream.generate(() -> new LoopClient(group.next(), urls)).limit(threadCount).toList();
+    clients =
+        Stream.generate(() -> new LoopClient(group.next(), urls, settings))
+            .limit(threadCount)
+            .toList();
   }
 
   /**

@@ -4,6 +4,7 @@ import io.cedarline.cli.reconciliation.EditLedger;
 import io.cedarline.cli.reconciliation.FeedEvent;
 import io.cedarline.cli.reconciliation.FeedLedger;
 import io.cedarline.client.http.ApiResponse;
+import io.cedarline.client.http.ConnectionSettings;
 import io.netty.handler.codec.http.HttpMethod;
 import java.net.URI;
 import java.time.Duration;
@@ -31,8 +32,9 @@ public final class FeedReader implements AutoCloseable {
   private volatile @Nullable Throwable failure;
 
   /** Starts reading. */
-  public FeedReader(URI queueUrl, String topic, FeedLedger feed, EditLedger edits) {
-    driver = new Driver(List.of(queueUrl), 1);
+  public FeedReader(
+      URI queueUrl, ConnectionSettings settings, String topic, FeedLedger feed, EditLedger edits) {
+    driver = new Driver(List.of(queueUrl), settings, 1);
     client = driver.assignClients(1).getFirst();
     this.topic = topic;
     this.feed = feed;

@@ -3,12 +3,15 @@ package io.cedarline.cli.traffic;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.cedarline.client.http.ApiResponse;
+import io.cedarline.client.http.ConnectionSettings;
 import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.net.URI;
@@ -17,6 +20,8 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLParameters;
 
 /**
  * Spreads requests over nodes in turn, and avoids a node for a while after it gave no response. It
@@ -25,7 +30,8 @@ import java.util.concurrent.CompletableFuture;
  */
 final class LoopClient {
   private static final long AVOIDANCE_NANOS = Duration.ofSeconds(2).toNanos();
-  private static final int DEFAULT_PORT = 80;
+  private static final int HTTP_PORT = 80;
+  private static final int HTTPS_PORT = 443;
 
   private static final class Node {
     final URI url;
@@ -35,14 +41,25 @@ final class LoopClient {
     Node(URI url) {
       this.url = url;
     }
+
+    boolean usesTls() {
+      return url.getScheme().equals("https");
+    }
+
+    int getPort() {
+      int defaultPort = usesTls() ? HTTPS_PORT : HTTP_PORT;
+      return url.getPort() < 0 ? defaultPort : url.getPort();
+    }
   }
 
   private final EventLoop loop;
   private final List<Node> nodes;
+  private final ConnectionSettings settings;
   private int nodeIndex;
 
-  LoopClient(EventLoop loop, List<URI> urls) {
+  LoopClient(EventLoop loop, List<URI> urls, ConnectionSettings settings) {
     this.loop = loop;
+    this.settings = settings;
     nodes = urls.stream().map(Node::new).toList();
   }
 
@@ -93,18 +110,30 @@ final class LoopClient {
             .channel(NioSocketChannel.class)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) timeout.toMillis())
             .handler(new ChannelInboundHandlerAdapter())
-            .connect(
-                node.url.getHost(), node.url.getPort() < 0 ? DEFAULT_PORT : node.url.getPort());
+            .connect(node.url.getHost(), node.getPort());
     CompletableFuture<Connection> connected = new CompletableFuture<>();
     attempt.addListener(
         _ -> {
           if (attempt.isSuccess()) {
-            connected.complete(new Connection(attempt.channel(), node.url.getAuthority()));
+            connected.complete(createConnection(node, attempt.channel()));
           } else {
             connected.completeExceptionally(attempt.cause());
           }
         });
     return connected;
+  }
+
+  private Connection createConnection(Node node, Channel channel) {
+    if (node.usesTls()) {
+      SSLEngine engine =
+          settings.httpClient().sslContext().createSSLEngine(node.url.getHost(), node.getPort());
+      engine.setUseClientMode(true);
+      SSLParameters parameters = engine.getSSLParameters();
+      parameters.setEndpointIdentificationAlgorithm("HTTPS");
+      engine.setSSLParameters(parameters);
+      channel.pipeline().addFirst(new SslHandler(engine));
+    }
+    return new Connection(channel, node.url.getAuthority(), settings.credentials());
   }
 
   private CompletableFuture<ApiResponse> sendOnConnection(

@@ -72,7 +72,13 @@ final class Verification {
   }
 
   Client createClient(List<URI> nodeUrls) {
-    return new Client(history, target.index(), nodeUrls, lastWriteId, random.split());
+    return new Client(
+        history,
+        target.index(),
+        nodeUrls,
+        target.access().nodeSettings(),
+        lastWriteId,
+        random.split());
   }
 
   private Operator createOperator() {

@@ -4,6 +4,7 @@ import io.cedarline.cli.cluster.ResourceOptions;
 import io.cedarline.cli.launcher.ClusterSpec;
 import io.cedarline.cli.launcher.LocalCluster;
 import io.cedarline.cli.launcher.ManagedProcess;
+import io.cedarline.cli.support.ClusterAccessOptions;
 import io.cedarline.cli.support.DurationConverter;
 import io.cedarline.cli.support.Foreground;
 import io.cedarline.cli.verify.client.Target;
@@ -74,6 +75,8 @@ public final class VerifyCommand implements Callable<Integer> {
       description = "With --url: a queue that both the nodes and this process can reach.")
   private @Nullable URI queueUrl;
 
+  @Mixin private ClusterAccessOptions accessOptions;
+
   @Option(names = "--nodes", paramLabel = "N", description = "Nodes of the local cluster.")
   private int nodeCount = MIN_NODE_COUNT;
 
@@ -114,7 +117,10 @@ public final class VerifyCommand implements Callable<Integer> {
     RunLog log = new RunLog(directory, output);
     boolean hasPassed =
         (nodeUrls != null && queueUrl != null)
-            ? verifyExistingCluster(new Target(nodeUrls, queueUrl, index), log)
+            ? verifyExistingCluster(
+                new Target(
+                    nodeUrls, queueUrl, accessOptions.createAccess(nodeUrls, queueUrl), index),
+                log)
             : verifyLocalCluster(index, directory.resolve("cluster"), log);
     return hasPassed ? ExitCode.OK : ExitCode.SOFTWARE;
   }
@@ -166,7 +172,7 @@ public final class VerifyCommand implements Callable<Integer> {
     try (cluster) {
       cluster.start(spec.commandLine().getErr());
       List<URI> urls = cluster.getNodes().stream().map(ManagedProcess::getUrl).toList();
-      Target target = new Target(urls, cluster.getQueue().getUrl(), index);
+      Target target = new Target(urls, cluster.getQueue().getUrl(), cluster.getAccess(), index);
       Verification verification =
           new Verification(target, workload, log, spec.commandLine().getErr());
       FaultInjector injector =

@@ -20,6 +20,7 @@ import java.util.UUID;
  * @param version 0 until the metadata group has committed its first state
  * @param routes the shards of all indices, whose ranges cover each index exactly once, and {@link
  *     ShardId#METADATA}
+ * @param credentials the users and API keys, by name
  * @param deletedIndices the version at which each recently deleted index was deleted
  */
 public record ClusterState(
@@ -31,6 +32,7 @@ public record ClusterState(
     NavigableMap<String, Alias> aliases,
     NavigableMap<String, ConsumerConfig> consumers,
     NavigableMap<String, Task> tasks,
+    NavigableMap<String, Credential> credentials,
     NavigableMap<UUID, Long> deletedIndices) {
 
   /** The state of a node that belongs to no cluster. */
@@ -38,6 +40,7 @@ public record ClusterState(
       new ClusterState(
           new UUID(0, 0),
           0,
+          new TreeMap<>(),
           new TreeMap<>(),
           new TreeMap<>(),
           new TreeMap<>(),
@@ -52,6 +55,7 @@ public record ClusterState(
     routes = unmodifiableNavigableMap(new TreeMap<>(routes));
     aliases = unmodifiableNavigableMap(new TreeMap<>(aliases));
     consumers = unmodifiableNavigableMap(new TreeMap<>(consumers));
+    credentials = unmodifiableNavigableMap(new TreeMap<>(credentials));
     tasks = unmodifiableNavigableMap(new TreeMap<>(tasks));
     deletedIndices = unmodifiableNavigableMap(new TreeMap<>(deletedIndices));
   }

@@ -24,6 +24,7 @@ public final class ClusterStateBuilder {
   private final NavigableMap<String, Alias> aliases;
   private final NavigableMap<String, ConsumerConfig> consumers;
   private final NavigableMap<String, Task> tasks;
+  private final NavigableMap<String, Credential> credentials;
   private final NavigableMap<UUID, Long> deletedIndices;
 
   ClusterStateBuilder(ClusterState base) {
@@ -34,6 +35,7 @@ public final class ClusterStateBuilder {
     aliases = new TreeMap<>(base.aliases());
     consumers = new TreeMap<>(base.consumers());
     tasks = new TreeMap<>(base.tasks());
+    credentials = new TreeMap<>(base.credentials());
     deletedIndices = new TreeMap<>(base.deletedIndices());
   }
 
@@ -134,6 +136,16 @@ public final class ClusterStateBuilder {
     return this;
   }
 
+  public ClusterStateBuilder putCredential(Credential credential) {
+    credentials.put(credential.name(), credential);
+    return this;
+  }
+
+  public ClusterStateBuilder removeCredential(String name) {
+    credentials.remove(name);
+    return this;
+  }
+
   public ClusterState build() {
     return build(base.clusterUuid(), base.version());
   }
@@ -141,6 +153,15 @@ public final class ClusterStateBuilder {
   /** Only the metadata group and the bootstrap assign {@code clusterUuid} and {@code version}. */
   public ClusterState build(UUID clusterUuid, long version) {
     return new ClusterState(
-        clusterUuid, version, nodes, indices, routes, aliases, consumers, tasks, deletedIndices);
+        clusterUuid,
+        version,
+        nodes,
+        indices,
+        routes,
+        aliases,
+        consumers,
+        tasks,
+        credentials,
+        deletedIndices);
   }
 }

@@ -26,6 +26,7 @@ public record StateDelta(
     Changes<String, Alias> aliases,
     Changes<String, ConsumerConfig> consumers,
     Changes<String, Task> tasks,
+    Changes<String, Credential> credentials,
     Changes<UUID, Long> deletedIndices) {
 
   /** One new or changed map entry. */
@@ -71,6 +72,7 @@ public record StateDelta(
         Changes.between(base.aliases(), after.aliases()),
         Changes.between(base.consumers(), after.consumers()),
         Changes.between(base.tasks(), after.tasks()),
+        Changes.between(base.credentials(), after.credentials()),
         Changes.between(base.deletedIndices(), after.deletedIndices()));
   }
 
@@ -95,6 +97,7 @@ public record StateDelta(
         aliases.applyTo(base.aliases()),
         consumers.applyTo(base.consumers()),
         tasks.applyTo(base.tasks()),
+        credentials.applyTo(base.credentials()),
         deletedIndices.applyTo(base.deletedIndices()));
   }
 }

@@ -152,6 +152,7 @@ final class SearchCluster implements AutoCloseable {
             new TreeMap<>(),
             new TreeMap<>(),
             new TreeMap<>(),
+            new TreeMap<>(),
             new TreeMap<>());
   }
 

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import javax.net.ssl.SSLContext;
 
 /** Speaks the append protocol over HTTP. It uses no proxy and follows no redirects. Thread-safe. */
 public final class HttpSinkClient implements SinkClient, AutoCloseable {
@@ -32,33 +33,39 @@ public final class HttpSinkClient implements SinkClient, AutoCloseable {
   private static final int MAX_REASON_LENGTH = 300;
 
   private final Duration timeout;
-  private final HttpClient client =
-      HttpClient.newBuilder()
-          .version(HttpClient.Version.HTTP_1_1)
-          .followRedirects(HttpClient.Redirect.NEVER)
-          .proxy(HttpClient.Builder.NO_PROXY)
-          .connectTimeout(CONNECT_TIMEOUT)
-          .build();
+  private final HttpClient client;
 
-  public HttpSinkClient() {
-    this(DEFAULT_TIMEOUT);
+  /** {@code tls} decides which https sinks are trusted. Host names are verified with any. */
+  public HttpSinkClient(SSLContext tls) {
+    this(tls, DEFAULT_TIMEOUT);
   }
 
   /** {@code timeout} covers a whole exchange, including the response body. */
-  public HttpSinkClient(Duration timeout) {
+  public HttpSinkClient(SSLContext tls, Duration timeout) {
     this.timeout = timeout;
+    client =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .followRedirects(HttpClient.Redirect.NEVER)
+            .proxy(HttpClient.Builder.NO_PROXY)
+            .connectTimeout(CONNECT_TIMEOUT)
+            .sslContext(tls)
+            .build();
   }
 
   @Override
   public CompletableFuture<List<BatchResult>> append(SinkConfig sink, AppendRequest request) {
-    HttpRequest httpRequest =
+    HttpRequest.Builder httpRequest =
         HttpRequest.newBuilder(sink.toAppendUri())
             .header("Content-Type", "application/json")
-            .POST(BodyPublishers.ofByteArray(AppendRequestJson.encode(request)))
-            .build();
+            .POST(BodyPublishers.ofByteArray(AppendRequestJson.encode(request)));
+    if (sink.authorization() != null) {
+      httpRequest.header("Authorization", sink.authorization());
+    }
     CompletableFuture<HttpResponse<byte[]>> exchange =
         client.sendAsync(
-            httpRequest, BodyHandlers.limiting(BodyHandlers.ofByteArray(), MAX_RESPONSE_BYTES));
+            httpRequest.build(),
+            BodyHandlers.limiting(BodyHandlers.ofByteArray(), MAX_RESPONSE_BYTES));
     return exchange
         .copy()
         .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS)
@@ -82,6 +89,14 @@ public final class HttpSinkClient implements SinkClient, AutoCloseable {
 
   private static List<BatchResult> parseResponse(
       SinkConfig sink, AppendRequest request, HttpResponse<byte[]> response) {
+    if (response.statusCode() == 401 || response.statusCode() == 403) {
+      // The sink's own reason could quote the credentials.
+      throw createError(
+          sink,
+          "status "
+              + response.statusCode()
+              + ": the credentials are missing, wrong or insufficient");
+    }
     if (response.statusCode() != 200) {
       throw createError(sink, "status " + response.statusCode() + findReason(response.body()));
     }
@@ -103,7 +118,12 @@ public final class HttpSinkClient implements SinkClient, AutoCloseable {
   }
 
   private static CedarlineException createError(SinkConfig sink, String detail) {
-    String excerpt = detail.substring(0, Math.min(detail.length(), MAX_REASON_LENGTH));
+    String authorization = sink.authorization();
+    String redacted =
+        authorization == null
+            ? detail
+            : detail.replace(authorization.substring(authorization.indexOf(' ') + 1), "[redacted]");
+    String excerpt = redacted.substring(0, Math.min(redacted.length(), MAX_REASON_LENGTH));
     return new CedarlineException(
         SINK_FAILED,
         "append to [%s] failed: %s"

@@ -20,6 +20,7 @@ import io.cedarline.feed.SinkConfig;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.http.HttpClient;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -57,7 +58,8 @@ class HttpSinkClientTest {
     server.createContext("/topics/prices/append", handler);
     SinkConfig sink =
         SinkConfig.parse("http://127.0.0.1:" + server.getAddress().getPort(), "prices");
-    try (HttpSinkClient client = new HttpSinkClient(timeout)) {
+    try (HttpSinkClient client =
+        new HttpSinkClient(HttpClient.newHttpClient().sslContext(), timeout)) {
       return client.append(sink, REQUEST).join();
     }
   }

@@ -7,6 +7,7 @@ import io.cedarline.common.sink.SinkProtocol;
 import io.cedarline.feed.SinkConfig;
 import io.cedarline.feed.pull.PullRequest;
 import io.cedarline.search.parse.JsonOptions;
+import io.cedarline.server.security.CredentialParser;
 import io.cedarline.shard.event.Origin;
 import java.time.Duration;
 import java.util.Arrays;
@@ -72,8 +73,17 @@ final class FeedRequestParser {
     }
     SinkConfig sink =
         SinkConfig.parse(options.requireString("url"), options.requireString("topic"));
+    String apiKey = CredentialParser.findSecret(options, "api_key");
+    String userName = options.findString("username");
+    String password = CredentialParser.findSecret(options, "password");
     options.rejectUnreadKeys();
-    return sink;
+    if (userName == null && password == null) {
+      return apiKey == null ? sink : sink.withApiKey(apiKey);
+    }
+    if (userName == null || password == null || apiKey != null) {
+      throw options.createError("takes either [api_key], or both [username] and [password]");
+    }
+    return sink.withPassword(userName, password);
   }
 
   static PullRequest parseRead(JsonNode body) {

@@ -27,7 +27,14 @@ final class FeedResponses {
     body.put("include_before", config.includeBefore());
     SinkConfig sink = config.sink();
     if (sink != null) {
-      body.putObject("sink").put("type", "queue").put("url", sink.url()).put("topic", sink.topic());
+      ObjectNode sinkBody =
+          body.putObject("sink")
+              .put("type", "queue")
+              .put("url", sink.url())
+              .put("topic", sink.topic());
+      if (sink.authorization() != null) {
+        sinkBody.put("has_credentials", true);
+      }
     }
     body.put("state", status.state().name().toLowerCase(Locale.ROOT));
     ShardLag lag = status.lag();

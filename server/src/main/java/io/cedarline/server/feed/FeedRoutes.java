@@ -17,6 +17,7 @@ import io.cedarline.http.RestRequest;
 import io.cedarline.http.RestResponse;
 import io.cedarline.http.Route;
 import io.cedarline.http.Router;
+import io.cedarline.server.security.CredentialParser;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
@@ -85,7 +86,9 @@ public final class FeedRoutes {
   }
 
   private CompletableFuture<RestResponse> createConsumer(RestRequest request) {
-    ConsumerSpec spec = FeedRequestParser.parseConsumer(getName(request), request.parseJsonBody());
+    ConsumerSpec spec =
+        FeedRequestParser.parseConsumer(
+            getName(request), CredentialParser.parseConfidentialBody(request));
     return renderAcknowledgement(feed.createConsumer(spec, getTimeout(request)));
   }
 
@@ -98,7 +101,7 @@ public final class FeedRoutes {
   }
 
   private CompletableFuture<RestResponse> setSink(RestRequest request) {
-    SinkConfig sink = FeedRequestParser.parseSink(request.parseJsonBody());
+    SinkConfig sink = FeedRequestParser.parseSink(CredentialParser.parseConfidentialBody(request));
     return renderAcknowledgement(feed.setSink(getName(request), sink, getTimeout(request)));
   }
 

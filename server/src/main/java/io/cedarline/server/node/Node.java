@@ -7,6 +7,7 @@ import io.cedarline.cluster.placement.PlacementSettings;
 import io.cedarline.cluster.transport.HostAndPort;
 import io.cedarline.cluster.transport.NettyTransport;
 import io.cedarline.cluster.transport.TransportConfig;
+import io.cedarline.cluster.transport.TransportTls;
 import io.cedarline.common.codec.CorruptDataException;
 import io.cedarline.common.runtime.Futures;
 import io.cedarline.common.runtime.ThreadedRuntime;
@@ -17,6 +18,7 @@ import io.cedarline.http.Router;
 import io.cedarline.replication.ReplicationSettings;
 import io.cedarline.search.index.LuceneOptions;
 import io.cedarline.search.index.LuceneSearchIndexStore;
+import io.cedarline.server.security.ClusterCredentials;
 import io.cedarline.shard.ShardOptions;
 import io.cedarline.storage.disk.Disk;
 import io.cedarline.storage.disk.FileSystemDisk;
@@ -65,19 +67,25 @@ public final class Node implements AutoCloseable {
     HttpServerConfig httpConfig =
         HttpServerConfig.of(
             new HostAndPort(config.host(), config.httpPort()).resolve(),
-            null,
+            config.security(),
             config.insecure(),
             Math.ceilDiv(processorCount, 2));
     DataDirectoryOwner.claimDirectory(config.dataDirectory(), config.name());
     ThreadedRuntime runtime = new ThreadedRuntime(processorCount, Node::haltProcess);
+    TransportTls transportTls =
+        config.security() == null ? null : new TransportTls(config.security().tls());
     NettyTransport transport =
         new NettyTransport(
             TransportConfig.of(
-                config.clusterName(), config.name(), null, Math.ceilDiv(processorCount, 4)));
+                config.clusterName(),
+                config.name(),
+                transportTls,
+                Math.ceilDiv(processorCount, 4)));
     ClusterNode clusterNode =
         new ClusterNode(
             createClusterConfig(config, runtime), openPorts(config, runtime, transport));
-    Router router = Routes.createRouter(config, clusterNode, runtime.getClock());
+    ClusterCredentials credentials = new ClusterCredentials(clusterNode.getMetadata());
+    Router router = Routes.createRouter(config, clusterNode, credentials, runtime.getClock());
     try {
       clusterNode.start().get();
     } catch (ExecutionException e) {
@@ -88,10 +96,11 @@ public final class Node implements AutoCloseable {
           "cannot recover [" + config.dataDirectory() + "]", Futures.unwrap(e));
     }
     transport.listen(new HostAndPort(config.host(), config.transportPort()).resolve());
-    Node node = new Node(new HttpServer(httpConfig, router), clusterNode);
+    Node node = new Node(new HttpServer(httpConfig, router, credentials), clusterNode);
     logger.info(
-        "node [{}] serves http://{}, and other nodes on {}",
+        "node [{}] serves {}://{}, and other nodes on {}",
         config.name(),
+        httpConfig.getScheme(),
         config.getPublishedHttpAddress(),
         config.getPublishedTransportAddress());
     return node;
@@ -141,7 +150,7 @@ public final class Node implements AutoCloseable {
         logStore,
         documentStore,
         new LuceneSearchIndexStore(directory.resolve("search"), luceneOptions),
-        new HttpSinkClient());
+        new HttpSinkClient(SinkTrust.createContext(config)));
   }
 
   private static long getHeapBytes() {

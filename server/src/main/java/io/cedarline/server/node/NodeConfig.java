@@ -2,9 +2,13 @@ package io.cedarline.server.node;
 
 import io.cedarline.cluster.transport.HostAndPort;
 import io.cedarline.common.id.NodeId;
+import io.cedarline.common.security.TlsIdentity;
+import io.cedarline.http.ServerSecurity;
 import io.cedarline.replication.ReplicationSettings;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -20,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  *     this node
  * @param runtimeDirectory holds the restart marker; null selects {@link RuntimeDirectory}'s default
  * @param nativeMemoryBytes the memory outside the heap for the document store
+ * @param security null for no TLS and no authentication, on both ports
+ * @param sinkAuthorities issuers that are trusted for sinks only
  */
 public record NodeConfig(
     NodeId name,
@@ -36,6 +42,8 @@ public record NodeConfig(
     Duration deadNodeTimeout,
     long copyBytesPerSecond,
     Duration heartbeatInterval,
+    @Nullable ServerSecurity security,
+    List<X509Certificate> sinkAuthorities,
     boolean insecure) {
   public static final long MIN_NATIVE_MEMORY_BYTES = 32 << 20;
 
@@ -68,6 +76,9 @@ public record NodeConfig(
     if (heartbeatInterval.toMillis() < 10 || heartbeatInterval.toMillis() > 1000) {
       throw new IllegalArgumentException("[heartbeat-interval] must be from 10ms to 1s");
     }
+    if (security != null) {
+      checkCertificate(name, security.tls().chain().getFirst());
+    }
     if (seeds.isEmpty()) {
       seeds = new TreeMap<>(Map.of(name, new HostAndPort(publishHost, transportPort).toString()));
     }
@@ -78,10 +89,20 @@ public record NodeConfig(
     }
   }
 
-  private static void checkName(String option, String value) {
+  /** Throws unless {@code value} is valid as the name of a node or cluster. */
+  public static void checkName(String option, String value) {
     if (!NAME.matcher(value).matches()) {
       throw new IllegalArgumentException(
           "[%s] has the name [%s], which does not match %s".formatted(option, value, NAME));
+    }
+  }
+
+  private static void checkCertificate(NodeId name, X509Certificate certificate) {
+    String commonName = TlsIdentity.getCommonName(certificate);
+    if (!commonName.equals(name.name())) {
+      throw new IllegalArgumentException(
+          "the certificate in [security] has the common name [%s], but [name] is [%s]"
+              .formatted(commonName, name));
     }
   }
 

@@ -22,12 +22,15 @@ import io.cedarline.server.operations.TaskRoutes;
 import io.cedarline.server.placement.NodeRoutes;
 import io.cedarline.server.search.PointInTimeRoutes;
 import io.cedarline.server.search.SearchRoutes;
+import io.cedarline.server.security.ClusterCredentials;
+import io.cedarline.server.security.SecurityRoutes;
 
 /** Lists every group of endpoints that a node serves. */
 final class Routes {
   private Routes() {}
 
-  static Router createRouter(NodeConfig config, ClusterNode node, Clock clock) {
+  static Router createRouter(
+      NodeConfig config, ClusterNode node, ClusterCredentials credentials, Clock clock) {
     Router router = new Router();
     new WriteRoutes(node.getDocuments()).register(router);
     new BulkRoutes(node.getDocuments()).register(router);
@@ -48,6 +51,7 @@ final class Routes {
     new NodeRoutes(node.getPlacement()).register(router);
     new BootstrapRoutes(node).register(router);
     new MetricsRoutes(node).register(router);
+    new SecurityRoutes(node.getMetadata(), credentials, config.security() != null).register(router);
     return router;
   }
 }

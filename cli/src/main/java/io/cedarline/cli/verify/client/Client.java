@@ -5,6 +5,7 @@ import io.cedarline.cli.verify.client.RequestGenerator.Batch;
 import io.cedarline.cli.verify.history.History;
 import io.cedarline.cli.verify.history.Promise;
 import io.cedarline.cli.verify.history.Request;
+import io.cedarline.client.http.ConnectionSettings;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,12 +37,13 @@ public final class Client {
       History history,
       String index,
       List<URI> nodeUrls,
+      ConnectionSettings settings,
       AtomicLong lastWriteId,
       RandomGenerator random) {
     this.history = history;
     this.index = index;
     this.random = random;
-    session = new Session(nodeUrls, random, history.getFindings());
+    session = new Session(nodeUrls, settings, random, history.getFindings());
     generator = new RequestGenerator(history, lastWriteId, random);
     reader = new Reader(history, index, session);
   }

@@ -38,6 +38,7 @@ public final class FeedReader {
     session =
         new Session(
             feed.isPush() ? List.of(target.queueUrl()) : target.nodeUrls(),
+            feed.isPush() ? target.access().getQueueSettings() : target.access().nodeSettings(),
             random,
             history.getFindings());
   }

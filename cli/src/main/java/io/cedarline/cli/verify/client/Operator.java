@@ -37,7 +37,7 @@ public final class Operator {
   public Operator(Target target, Findings findings, RandomGenerator random) {
     this.target = target;
     this.findings = findings;
-    session = new Session(target.nodeUrls(), random, findings);
+    session = new Session(target.nodeUrls(), target.access().nodeSettings(), random, findings);
   }
 
   public void createResources() throws IOException, InterruptedException {
@@ -53,10 +53,7 @@ public final class Operator {
         ALL_ORIGINS.forEach(body.putArray("origins")::add);
       }
       if (feed.isPush()) {
-        body.putObject("sink")
-            .put("type", "queue")
-            .put("url", target.queueUrl().toString())
-            .put("topic", target.getConsumerName(feed));
+        target.access().putSink(body, target.queueUrl(), target.getConsumerName(feed));
       }
       requireSuccess(
           session.sendUntilAnswered("PUT", target.getConsumerPath(feed), body.toString()));

@@ -7,6 +7,7 @@ import io.cedarline.cli.verify.history.Findings;
 import io.cedarline.cli.verify.history.Promise;
 import io.cedarline.client.http.ApiClient;
 import io.cedarline.client.http.ApiResponse;
+import io.cedarline.client.http.ConnectionSettings;
 import io.cedarline.client.http.NoResponseException;
 import java.net.URI;
 import java.time.Duration;
@@ -36,8 +37,9 @@ public final class Session {
   private final Findings findings;
   private int clientIndex;
 
-  public Session(List<URI> urls, RandomGenerator random, Findings findings) {
-    clients = urls.stream().map(url -> new ApiClient(List.of(url))).toList();
+  public Session(
+      List<URI> urls, ConnectionSettings settings, RandomGenerator random, Findings findings) {
+    clients = urls.stream().map(url -> new ApiClient(List.of(url), settings)).toList();
     this.random = random;
     this.findings = findings;
     clientIndex = random.nextInt(urls.size());

@@ -280,6 +280,10 @@ public final class FaultInjector {
 
   /** The session has its own generator, so that the number of polls does not change the faults. */
   private Session createSession(ManagedProcess node) {
-    return new Session(List.of(node.getUrl()), new SplittableRandom(0), history.getFindings());
+    return new Session(
+        List.of(node.getUrl()),
+        cluster.getAccess().nodeSettings(),
+        new SplittableRandom(0),
+        history.getFindings());
   }
 }

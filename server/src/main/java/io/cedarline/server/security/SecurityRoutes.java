@@ -1,0 +1,141 @@
+package io.cedarline.server.security;
+
+import static io.cedarline.http.Method.DELETE;
+import static io.cedarline.http.Method.GET;
+import static io.cedarline.http.Method.PUT;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.cluster.metadata.MetadataClient;
+import io.cedarline.cluster.metadata.MetadataCommand;
+import io.cedarline.cluster.security.CredentialCommands.DeleteCredential;
+import io.cedarline.cluster.security.CredentialCommands.PutCredential;
+import io.cedarline.cluster.security.CredentialCommands.SetUserPermissions;
+import io.cedarline.cluster.state.ClusterState;
+import io.cedarline.cluster.state.Credential;
+import io.cedarline.cluster.state.Credential.Kind;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.json.Json;
+import io.cedarline.common.security.ApiKeys;
+import io.cedarline.common.security.Principal;
+import io.cedarline.common.security.Role;
+import io.cedarline.http.Method;
+import io.cedarline.http.RestRequest;
+import io.cedarline.http.RestResponse;
+import io.cedarline.http.Route;
+import io.cedarline.http.Router;
+import io.cedarline.search.parse.JsonOptions;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Serves the administration of users and API keys. Thread-safe.
+ *
+ * @param isSecured whether this node checks credentials; one that does not refuses to create them
+ */
+public record SecurityRoutes(
+    MetadataClient metadata, ClusterCredentials credentials, boolean isSecured) {
+  private static final Logger logger = LoggerFactory.getLogger(SecurityRoutes.class);
+
+  public void register(Router router) {
+    router.add(
+        Route.of(Role.MONITOR, GET)
+            .at("/_security/whoami")
+            .handledBy(
+                request ->
+                    RestResponse.ofJson(200, renderPrincipal(request.getPrincipal())).toFuture()));
+    router.add(declareChange(PUT, Kind.USER).withBody().handledBy(this::putUser));
+    router.add(declareChange(PUT, Kind.API_KEY).withBody().handledBy(this::createApiKey));
+    for (Kind kind : Kind.values()) {
+      router.add(declareChange(DELETE, kind).handledBy(request -> deleteCredential(request, kind)));
+      router.add(
+          Route.of(Role.ADMIN, GET)
+              .at("/_security/" + getCollectionName(kind))
+              .handledBy(_ -> metadata.resolve(state -> renderCredentials(state, kind))));
+    }
+  }
+
+  private static Route.Builder declareChange(Method method, Kind kind) {
+    return Route.of(Role.ADMIN, method)
+        .at("/_security/" + getCollectionName(kind) + "/{name}")
+        .withParameters("timeout");
+  }
+
+  private static String getCollectionName(Kind kind) {
+    return kind.getApiName() + "s";
+  }
+
+  private CompletableFuture<RestResponse> putUser(RestRequest request) {
+    JsonOptions body = parseDefinition(request, Kind.USER);
+    Principal principal = CredentialParser.parsePrincipal(request.getPathParameter("name"), body);
+    String password = CredentialParser.findPassword(body);
+    body.rejectUnreadKeys();
+    CompletableFuture<MetadataCommand> command =
+        password == null
+            ? CompletableFuture.completedFuture(new SetUserPermissions(principal))
+            : credentials
+                .hashPassword(password)
+                .thenApply(hash -> new PutCredential(new Credential(Kind.USER, principal, hash)));
+    return command
+        .thenCompose(change -> submitChange(request, change))
+        .thenApply(_ -> RestResponse.ofAcknowledged());
+  }
+
+  private CompletableFuture<RestResponse> createApiKey(RestRequest request) {
+    JsonOptions body = parseDefinition(request, Kind.API_KEY);
+    Principal principal = CredentialParser.parsePrincipal(request.getPathParameter("name"), body);
+    body.rejectUnreadKeys();
+    String key = ApiKeys.generateKey();
+    Credential credential = new Credential(Kind.API_KEY, principal, ApiKeys.computeDigest(key));
+    return submitChange(request, new PutCredential(credential))
+        .thenApply(
+            _ ->
+                RestResponse.ofJson(200, renderPrincipal(principal).put("api_key", key))
+                    .withHeader("cache-control", "no-store"));
+  }
+
+  private JsonOptions parseDefinition(RestRequest request, Kind kind) {
+    if (!isSecured) {
+      throw new CedarlineException(
+          ErrorType.ILLEGAL_ARGUMENT,
+          "this node checks no credentials, so it creates none; start it with --security");
+    }
+    return new JsonOptions(
+        kind.getApiName(),
+        CredentialParser.parseConfidentialBody(request),
+        ErrorType.ILLEGAL_ARGUMENT);
+  }
+
+  private CompletableFuture<RestResponse> deleteCredential(RestRequest request, Kind kind) {
+    return submitChange(request, new DeleteCredential(kind, request.getPathParameter("name")))
+        .thenApply(_ -> RestResponse.ofAcknowledged());
+  }
+
+  private CompletableFuture<Void> submitChange(RestRequest request, MetadataCommand command) {
+    return metadata
+        .submit(
+            command, request.getParameters().getDuration("timeout", MetadataClient.DEFAULT_TIMEOUT))
+        .thenRun(
+            () ->
+                logger.info(
+                    "[{}] changed a credential: {}", request.getPrincipal().name(), command));
+  }
+
+  private static RestResponse renderCredentials(ClusterState state, Kind kind) {
+    ObjectNode body = Json.MAPPER.createObjectNode();
+    ArrayNode entries = body.putArray(getCollectionName(kind));
+    state.credentials().values().stream()
+        .filter(each -> each.kind() == kind)
+        .forEach(each -> entries.add(renderPrincipal(each.principal())));
+    return RestResponse.ofJson(200, body);
+  }
+
+  private static ObjectNode renderPrincipal(Principal principal) {
+    ObjectNode body = Json.MAPPER.createObjectNode().put("name", principal.name());
+    principal.roles().stream().map(Role::getApiName).forEach(body.putArray("roles")::add);
+    principal.consumers().forEach(body.putArray("consumers")::add);
+    return body;
+  }
+}
