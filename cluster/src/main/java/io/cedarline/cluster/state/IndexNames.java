@@ -125,6 +125,10 @@ public final class IndexNames {
         names.add(part);
       } else if (state.aliases().containsKey(part)) {
         names.addAll(Objects.requireNonNull(state.aliases().get(part)).getIndexNames());
+      } else if (part.startsWith("<") && part.endsWith(">")) {
+        throw new CedarlineException(
+            ErrorType.ILLEGAL_ARGUMENT,
+            "date math in the index name [" + part + "] is not supported");
       } else if (!ignoreUnavailable) {
         throw createNotFoundError(part);
       }

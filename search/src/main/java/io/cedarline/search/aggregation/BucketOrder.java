@@ -64,7 +64,7 @@ final class BucketOrder {
   }
 
   private static boolean isKeyPath(String path) {
-    return path.equals("_key") || path.equals("_term");
+    return path.equals("_key") || path.equals("_term") || path.equals("_time");
   }
 
   private Comparator<Ranked<?>> createComparator(

@@ -65,7 +65,7 @@ record TermsAggregation(
   @Override
   public String getTypeName(RenderContext context) {
     return switch (context.getFormat(values).getKind()) {
-      case KEYWORD -> "sterms";
+      case KEYWORD, IP -> "sterms";
       case DOUBLE -> "dterms";
       default -> "lterms";
     };
@@ -103,7 +103,7 @@ record TermsAggregation(
 
   private static void putKey(ObjectNode output, BucketKey key, ValueFormat format) {
     switch (key) {
-      case TermKey(BytesRef term) -> output.put("key", term.utf8ToString());
+      case TermKey(BytesRef term) -> output.put("key", format.formatTerm(term));
       case LongKey(long value) ->
           format.putFormattedValue(output.put("key", value), "key", (double) value);
       case DoubleKey(double value) ->

@@ -93,7 +93,7 @@ final class TermsAggregator implements Aggregator {
 
   private BucketKey decodeKey(long code) {
     return switch (source.getFormat().getKind()) {
-      case KEYWORD -> new TermKey(terms.get((int) code, new BytesRef()));
+      case KEYWORD, IP -> new TermKey(terms.get((int) code, new BytesRef()));
       case DOUBLE -> new DoubleKey(NumericUtils.sortableLongToDouble(code));
       default -> new LongKey(code);
     };

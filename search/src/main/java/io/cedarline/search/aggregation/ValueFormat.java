@@ -9,8 +9,9 @@ import io.cedarline.search.aggregation.BucketKey.DoubleKey;
 import io.cedarline.search.aggregation.BucketKey.LongKey;
 import io.cedarline.search.aggregation.BucketKey.TermKey;
 import io.cedarline.search.date.DateFormat;
+import io.cedarline.search.mapping.IpFieldType;
+import io.cedarline.search.parse.DecimalFormats;
 import java.text.DecimalFormat;
-import java.text.DecimalFormatSymbols;
 import java.time.ZoneId;
 import java.util.Locale;
 import org.apache.lucene.util.BytesRef;
@@ -21,6 +22,7 @@ final class ValueFormat {
   private final ValueKind kind;
   private final ZoneId timeZone;
   private final long nowMillis;
+  private final @Nullable BytesRef missingText;
   private final @Nullable DateFormat dateFormat;
   private final @Nullable DecimalFormat decimalFormat;
 
@@ -29,6 +31,7 @@ final class ValueFormat {
     kind = field == null ? options.getUnmappedKind() : field.kind();
     timeZone = options.timeZone();
     this.nowMillis = nowMillis;
+    missingText = options.missing() == null ? null : new BytesRef(options.missing().asText());
     if (!options.accepts(kind)) {
       throw createError(
           "field [%s] of type [%s] is not supported for aggregation [%s]"
@@ -46,24 +49,13 @@ final class ValueFormat {
       throw createError("field [" + options.field() + "] does not support [format]");
     }
     dateFormat = isDate ? createDateFormat(pattern) : null;
-    decimalFormat = isNumber && pattern != null ? createDecimalFormat(pattern) : null;
+    decimalFormat = isNumber && pattern != null ? DecimalFormats.create(pattern) : null;
   }
 
   private static DateFormat createDateFormat(@Nullable String pattern) {
     return pattern == null || pattern.equals(DateFormat.DEFAULT.getPattern())
         ? DateFormat.DEFAULT
         : DateFormat.of(pattern);
-  }
-
-  private static DecimalFormat createDecimalFormat(String pattern) {
-    if (pattern.length() > 255) {
-      throw createError("[format] is longer than 255 characters");
-    }
-    try {
-      return new DecimalFormat(pattern, DecimalFormatSymbols.getInstance(Locale.ROOT));
-    } catch (IllegalArgumentException _) {
-      throw createError("invalid number [format] [" + pattern + "]");
-    }
   }
 
   ValueKind getKind() {
@@ -97,9 +89,19 @@ final class ValueFormat {
         : parseValue(bound);
   }
 
+  BytesRef parseTerm(JsonNode value) {
+    return kind == ValueKind.IP
+        ? IpFieldType.encodeAddress(value.asText())
+        : new BytesRef(value.asText());
+  }
+
+  String formatTerm(BytesRef term) {
+    return kind == ValueKind.IP ? IpFieldType.formatAddress(term) : term.utf8ToString();
+  }
+
   BucketKey parseKey(JsonNode value) {
-    if (kind == ValueKind.KEYWORD) {
-      return new TermKey(new BytesRef(value.asText()));
+    if (kind.hasTerms()) {
+      return new TermKey(parseTerm(value));
     }
     if (kind == ValueKind.DOUBLE) {
       return new DoubleKey(parseValue(value));
@@ -117,11 +119,15 @@ final class ValueFormat {
   /** Converts the key of a node on which the field has another number type, or is unmapped. */
   BucketKey convertKey(BucketKey key) {
     return switch (key) {
-      case TermKey(BytesRef term) when kind != ValueKind.KEYWORD ->
+      case TermKey(BytesRef term) when !kind.hasTerms() || isUnparsedMissingValue(term) ->
           parseKey(TextNode.valueOf(term.utf8ToString()));
       case LongKey(long value) when kind == ValueKind.DOUBLE -> new DoubleKey((double) value);
       default -> key;
     };
+  }
+
+  private boolean isUnparsedMissingValue(BytesRef term) {
+    return missingText != null && term.bytesEquals(missingText);
   }
 
   /** Returns the text of an {@code _as_string} key, or null if a number is not formatted. */

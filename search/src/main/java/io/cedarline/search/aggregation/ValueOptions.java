@@ -42,7 +42,7 @@ record ValueOptions(
 
   boolean accepts(ValueKind kind) {
     return switch (kind) {
-      case KEYWORD -> getUnmappedKind() == ValueKind.KEYWORD;
+      case KEYWORD, IP -> getUnmappedKind() == ValueKind.KEYWORD;
       case GEO_POINT -> aggregationType.equals("value_count") && missing == null;
       case LONG, DOUBLE, BOOLEAN, DATE -> true;
     };

@@ -51,8 +51,7 @@ final class ValueSource {
     FieldSummary summary = field == null ? null : FieldSummary.of(field);
     format = new ValueFormat(options, summary, context.getNowMillis());
     JsonNode missing = options.missing();
-    missingNumber =
-        missing == null || format.getKind() == ValueKind.KEYWORD ? 0 : format.parseValue(missing);
+    missingNumber = missing == null || format.getKind().hasTerms() ? 0 : format.parseValue(missing);
   }
 
   /** Rounds {@code bound} as the field rounded its values, so that 0.1 equals a float's 0.1. */
@@ -66,9 +65,7 @@ final class ValueSource {
 
   /** Opens a segment for {@link Values#nextDouble}, or only to count values. */
   Values openNumbers(LeafReaderContext leaf) throws IOException {
-    return format.getKind() == ValueKind.KEYWORD
-        ? new TermValues(leaf, _ -> 0)
-        : new NumberValues(leaf, 0);
+    return format.getKind().hasTerms() ? new TermValues(leaf, _ -> 0) : new NumberValues(leaf, 0);
   }
 
   /**
@@ -76,7 +73,7 @@ final class ValueSource {
    */
   Values openCodes(LeafReaderContext leaf, ToLongFunction<BytesRef> termEncoder)
       throws IOException {
-    if (format.getKind() == ValueKind.KEYWORD) {
+    if (format.getKind().hasTerms()) {
       return new TermValues(leaf, termEncoder);
     }
     long missingCode = NumericUtils.doubleToSortableLong(missingNumber);
@@ -146,7 +143,7 @@ final class ValueSource {
               : DocValues.getSortedSet(leaf.reader(), field.getName());
       this.termEncoder = termEncoder;
       JsonNode missing = options.missing();
-      missingCode = missing == null ? 0 : termEncoder.applyAsLong(new BytesRef(missing.asText()));
+      missingCode = missing == null ? 0 : termEncoder.applyAsLong(format.parseTerm(missing));
       int cacheSize = (int) Math.min(values.getValueCount(), MAX_CACHED_ORDINALS);
       if (cacheSize > reservedCacheSize) {
         context.reserveBytes(2L * Long.BYTES * (cacheSize - reservedCacheSize));

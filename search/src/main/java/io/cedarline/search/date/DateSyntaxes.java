@@ -13,6 +13,9 @@ import java.util.Map;
 
 /** Resolves the name of a built-in date format, or a {@link DateTimeFormatter} pattern. */
 final class DateSyntaxes {
+  /** English names, with ISO weeks: they start on Monday, and the first has at least four days. */
+  private static final Locale LOCALE = Locale.forLanguageTag("en-u-rg-gbzzzz");
+
   private static final String STRICT_PREFIX = "strict_";
   private static final String FRACTION = ".SSS";
   private static final String OFFSET = "XXX";
@@ -70,7 +73,7 @@ final class DateSyntaxes {
   }
 
   private static DateTimeFormatter build(DateTimeFormatterBuilder builder) {
-    return builder.toFormatter(Locale.ENGLISH).withResolverStyle(ResolverStyle.STRICT);
+    return builder.toFormatter(LOCALE).withResolverStyle(ResolverStyle.STRICT);
   }
 
   /** Named formats accept one to nine fractional digits and any spelling of the zone. */

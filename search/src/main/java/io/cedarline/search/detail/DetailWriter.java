@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.json.Json;
 import io.cedarline.search.compile.CompileContext;
+import io.cedarline.search.fetch.FieldReader;
 import io.cedarline.search.fetch.SourceFilter;
 import io.cedarline.search.highlight.Highlighter;
 import io.cedarline.search.mapping.NestedPaths;
@@ -21,11 +22,13 @@ import org.jspecify.annotations.Nullable;
 /** Writes the details of hits of one nesting level. One thread owns an instance. */
 final class DetailWriter {
   private final SourceFilter sourceFilter;
+  private final FieldReader fieldReader;
   private final @Nullable Highlighter highlighter;
   private final List<NestedHitsWriter> nestedWriters = new ArrayList<>();
 
   DetailWriter(CompileContext context, HitDetails details) throws IOException {
     sourceFilter = details.source();
+    fieldReader = new FieldReader(details.fields(), context.schema(), context.level());
     highlighter =
         details.highlight().isEmpty()
             ? null
@@ -45,6 +48,7 @@ final class DetailWriter {
       json.writeRawValue(new String(filtered, UTF_8));
     }
     ObjectNode value = parseSource(source);
+    fieldReader.writeFields(json, id, value);
     writeHighlight(json, value);
     writeInnerHits(json, new HitObject(id, document, value, NestedPaths.ROOT, 0, null));
   }
@@ -58,9 +62,9 @@ final class DetailWriter {
         json.writeObjectField("_source", object.unwrapFromPath(parseSource(filtered)));
       }
     }
-    if (highlighter != null) {
-      writeHighlight(json, object.wrapInPath());
-    }
+    ObjectNode wrapped = object.wrapInPath();
+    fieldReader.writeFields(json, object.id(), wrapped);
+    writeHighlight(json, wrapped);
     writeInnerHits(json, object);
   }
 

@@ -38,8 +38,12 @@ final class DocumentFields {
   void add(FieldType type, IndexableField field) {
     fields.add(field);
     if (type.needsFieldNameTerm()) {
-      fields.add(new StringField(MetadataFields.FIELD_NAMES, type.getName(), Field.Store.NO));
+      addFieldName(type);
     }
+  }
+
+  void addFieldName(FieldType type) {
+    fields.add(new StringField(MetadataFields.FIELD_NAMES, type.getName(), Field.Store.NO));
   }
 
   /** All values of a text field share one Lucene field, which bounds their positions together. */

@@ -17,16 +17,18 @@ import org.jspecify.annotations.Nullable;
  * that does not fit, or an operation that the field does not support, raises a 400.
  */
 public abstract sealed class FieldType
-    permits StringFieldType, NumericFieldType, GeoPointFieldType {
+    permits StringFieldType, NumericFieldType, GeoPointFieldType, IpFieldType, BinaryFieldType {
   private final String name;
   private final String typeName;
   private final boolean indexed;
   private final boolean hasDocValues;
+  private final boolean stored;
 
   FieldType(String name, JsonOptions parameters, boolean supportsDocValues) {
     this.name = name;
     typeName = parameters.requireString("type");
     indexed = parameters.getBoolean("index", true);
+    stored = parameters.getBoolean("store", false);
     hasDocValues = supportsDocValues && parameters.getBoolean("doc_values", true);
   }
 
@@ -45,6 +47,13 @@ public abstract sealed class FieldType
 
   public final boolean hasDocValues() {
     return hasDocValues;
+  }
+
+  /**
+   * Returns whether {@code stored_fields} can select the field. Its values come from the source.
+   */
+  public final boolean isStored() {
+    return stored;
   }
 
   public abstract Query createTermQuery(JsonNode value, long nowMillis);

@@ -226,13 +226,25 @@ public final class IndexSchema {
 
   /** Returns the values that {@code source} gives each of the text or keyword {@code fields}. */
   public Map<String, List<String>> readStrings(ObjectNode source, Set<String> fields) {
-    Map<String, List<String>> values = new HashMap<>();
-    walkLeniently(
+    Map<String, List<String>> strings = new HashMap<>();
+    readValues(source, fields)
+        .forEach(
+            (name, values) ->
+                strings.put(
+                    name,
+                    values.stream().filter(JsonNode::isValueNode).map(JsonNode::asText).toList()));
+    return strings;
+  }
+
+  /** Returns the values that {@code source} gives each of {@code fields}, without parsing them. */
+  public Map<String, List<JsonNode>> readValues(ObjectNode source, Set<String> fields) {
+    Map<String, List<JsonNode>> values = new HashMap<>();
+    SourceWalker.walk(
+        mappings.root(),
         source,
         (type, value) -> {
           if (fields.contains(type.getName())) {
-            String text = FieldType.getScalarText(value);
-            values.computeIfAbsent(type.getName(), _ -> new ArrayList<>()).add(text);
+            values.computeIfAbsent(type.getName(), _ -> new ArrayList<>()).add(value);
           }
         });
     return values;

@@ -94,8 +94,12 @@ public final class KeywordFieldType extends StringFieldType {
     }
   }
 
+  boolean isWithinLimit(String text) {
+    return text.length() <= ignoreAbove;
+  }
+
   private boolean producesTerm(String text) {
-    return text.length() <= ignoreAbove && (isIndexed() || hasDocValues());
+    return isWithinLimit(text) && (isIndexed() || hasDocValues());
   }
 
   private BytesRef requireIndexable(BytesRef term) {

@@ -184,7 +184,7 @@ final class MappingNormalizer {
   private static @Nullable String findDefault(String type, String key) {
     boolean isText = type.equals("text");
     return switch (key) {
-      case "doc_values" -> Boolean.toString(!isText);
+      case "doc_values" -> Boolean.toString(!isText && !type.equals("binary"));
       case "norms" -> Boolean.toString(isText);
       case "index_options" -> isText ? "positions" : "docs";
       default -> DEFAULTS.get(key);

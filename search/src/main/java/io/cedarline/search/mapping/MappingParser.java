@@ -104,6 +104,8 @@ final class MappingParser {
       case "keyword" -> new KeywordFieldType(path, parameters, analyzers);
       case "boolean" -> new BooleanFieldType(path, parameters);
       case "date" -> new DateFieldType(path, parameters);
+      case "ip" -> new IpFieldType(path, parameters);
+      case "binary" -> new BinaryFieldType(path, parameters);
       case "geo_point" -> new GeoPointFieldType(path, parameters);
       default -> NumberFieldType.create(path, typeName, parameters);
     };

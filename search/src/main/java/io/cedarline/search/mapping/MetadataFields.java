@@ -48,7 +48,7 @@ public final class MetadataFields {
 
   private MetadataFields() {}
 
-  static boolean isReserved(String name) {
+  public static boolean isReserved(String name) {
     return RESERVED_NAMES.contains(name);
   }
 }

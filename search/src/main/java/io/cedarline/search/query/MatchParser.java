@@ -41,7 +41,8 @@ final class MatchParser {
 
   static QueryNode parseMultiMatch(JsonOptions options) {
     MultiMatchType type = options.getEnum("type", MultiMatchType.BEST_FIELDS);
-    MatchOptions matchOptions = parseOptions(options, type.matchType, true, true);
+    MatchOptions matchOptions =
+        parseOptions(options, type.matchType, true, type != MultiMatchType.BOOL_PREFIX);
     boolean crossFields = type == MultiMatchType.CROSS_FIELDS;
     if (matchOptions.fuzziness() != null && (crossFields || type.matchType.isPhrase())) {
       throw options.createError(

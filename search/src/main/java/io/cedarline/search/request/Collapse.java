@@ -23,6 +23,9 @@ public record Collapse(String field, List<GroupHits> innerHits, int concurrency)
       List.of(
           "sort",
           "_source",
+          "fields",
+          "docvalue_fields",
+          "stored_fields",
           "highlight",
           "version",
           "seq_no_primary_term",

@@ -1,5 +1,6 @@
 package io.cedarline.search.request;
 
+import io.cedarline.search.fetch.FieldSelection;
 import io.cedarline.search.fetch.SourceFilter;
 import io.cedarline.search.highlight.HighlightOptions;
 import io.cedarline.search.parse.JsonOptions;
@@ -17,19 +18,26 @@ import org.jspecify.annotations.Nullable;
 public record HitDetails(
     QueryNode query,
     SourceFilter source,
+    FieldSelection fields,
     List<HighlightOptions> highlight,
     List<NestedHits> nestedHits) {
 
-  /** Reads the keys {@code _source} and {@code highlight}, and the queries' {@code inner_hits}. */
+  /**
+   * Reads the keys {@code _source} and {@code highlight}, those that select fields, and the
+   * queries' {@code inner_hits}.
+   */
   static HitDetails parse(JsonOptions options, QueryNode query, @Nullable QueryNode postFilter) {
     List<NestedHits> nestedHits = new ArrayList<>();
     NestedHits.collect(query, nestedHits);
     if (postFilter != null) {
       NestedHits.collect(postFilter, nestedHits);
     }
+    FieldSelection fields = FieldSelection.parse(options);
     return new HitDetails(
         query,
-        Objects.requireNonNullElse(options.find("_source", SourceFilter::parse), SourceFilter.ALL),
+        Objects.requireNonNullElse(
+            options.find("_source", SourceFilter::parse), fields.impliedSource()),
+        fields,
         Objects.requireNonNullElse(
             options.find("highlight", HighlightOptions::parseAll), List.of()),
         nestedHits);
@@ -37,6 +45,6 @@ public record HitDetails(
 
   /** Returns whether a hit needs nothing but its filtered source. */
   boolean isSourceOnly() {
-    return highlight.isEmpty() && nestedHits.isEmpty();
+    return fields.isEmpty() && highlight.isEmpty() && nestedHits.isEmpty();
   }
 }

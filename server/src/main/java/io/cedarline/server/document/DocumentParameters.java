@@ -7,6 +7,7 @@ import io.cedarline.search.fetch.SourceFilter;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The query parameters that several document endpoints share. */
 final class DocumentParameters {
@@ -37,11 +38,13 @@ final class DocumentParameters {
   }
 
   static SourceFilter parseSourceFilter(QueryParameters parameters, SourceFilter defaultFilter) {
-    return Objects.requireNonNullElse(
-        SourceFilter.parseParameters(
-            parameters.findString("_source"),
-            parameters.findString("_source_includes"),
-            parameters.findString("_source_excludes")),
-        defaultFilter);
+    return Objects.requireNonNullElse(findSourceFilter(parameters), defaultFilter);
+  }
+
+  static @Nullable SourceFilter findSourceFilter(QueryParameters parameters) {
+    return SourceFilter.parseParameters(
+        parameters.findString("_source"),
+        parameters.findString("_source_includes"),
+        parameters.findString("_source_excludes"));
   }
 }

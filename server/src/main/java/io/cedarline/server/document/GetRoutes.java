@@ -3,36 +3,60 @@ package io.cedarline.server.document;
 import static io.cedarline.http.Method.GET;
 import static io.cedarline.http.Method.POST;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.cluster.document.DocumentCoordinator;
 import io.cedarline.cluster.document.GetItem;
 import io.cedarline.cluster.document.GetResult;
+import io.cedarline.cluster.metadata.MetadataClient;
+import io.cedarline.cluster.state.IndexMetadata;
+import io.cedarline.cluster.state.IndexNames;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.index.Limits;
+import io.cedarline.common.json.Json;
+import io.cedarline.common.runtime.Futures;
+import io.cedarline.common.runtime.MemoryReservation;
 import io.cedarline.common.security.Role;
 import io.cedarline.http.Method;
+import io.cedarline.http.QueryParameters;
 import io.cedarline.http.RestRequest;
 import io.cedarline.http.RestResponse;
 import io.cedarline.http.Route;
 import io.cedarline.http.Router;
+import io.cedarline.search.fetch.FieldReader;
+import io.cedarline.search.fetch.FieldSelection;
 import io.cedarline.search.fetch.SourceFilter;
+import io.cedarline.search.mapping.IndexSchema;
+import io.cedarline.search.mapping.NestedPaths;
 import io.cedarline.search.parse.JsonOptions;
 import io.cedarline.shard.Document;
+import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Get, exists, {@code _source} and {@code _mget}. */
 public final class GetRoutes {
   private final DocumentCoordinator documents;
+  private final MetadataClient metadata;
 
-  private record FilteredItem(GetItem item, SourceFilter filter) {}
+  /** What a response shows of a document. {@code source} is null unless the request sets it. */
+  private record Projection(@Nullable SourceFilter source, FieldSelection fields) {
+    SourceFilter getSourceFilter() {
+      return source == null ? fields.impliedSource() : source;
+    }
+  }
 
-  public GetRoutes(DocumentCoordinator documents) {
+  private record FilteredItem(GetItem item, Projection projection) {}
+
+  public GetRoutes(DocumentCoordinator documents, MetadataClient metadata) {
+    this.metadata = metadata;
     this.documents = documents;
   }
 
@@ -40,6 +64,7 @@ public final class GetRoutes {
     router.add(
         startRoute(GET)
             .at("/{index}/_doc/{id}")
+            .withParameters("stored_fields")
             .withParameters(ConditionFields.VERSION_NAMES)
             .handledBy(this::getDocument));
     router.add(
@@ -48,36 +73,57 @@ public final class GetRoutes {
             .withParameters(ConditionFields.VERSION_NAMES)
             .handledBy(this::getSource));
     router.add(
-        startRoute(GET, POST).at("/_mget", "/{index}/_mget").withBody().handledBy(this::getMany));
+        startRoute(GET, POST)
+            .at("/_mget", "/{index}/_mget")
+            .withParameters("stored_fields")
+            .withBody()
+            .handledBy(this::getMany));
   }
 
   /** A linearizable read satisfies every value of {@code realtime} and {@code preference}. */
   private static Route.Builder startRoute(Method... methods) {
     return Route.of(Role.READ, methods)
-        .withParameters("timeout", "realtime", "preference")
+        .withParameters("timeout", "realtime", "preference", "refresh")
         .withParameters(DocumentParameters.SOURCE);
   }
 
-  private static SourceFilter parseFilter(RestRequest request) {
-    return DocumentParameters.parseSourceFilter(request.getParameters(), SourceFilter.ALL);
+  private static Projection parseProjection(RestRequest request) {
+    QueryParameters parameters = request.getParameters();
+    return new Projection(
+        DocumentParameters.findSourceFilter(parameters),
+        parameters.contains("stored_fields")
+            ? FieldSelection.ofStoredFields(parameters.getList("stored_fields"))
+            : FieldSelection.NONE);
+  }
+
+  private void writeResult(JsonGenerator json, GetResult result, Projection projection)
+      throws IOException {
+    json.writeStartObject();
+    DocumentJson.writeResult(json, result, projection.getSourceFilter());
+    Document document = result.document();
+    if (document != null && !projection.fields().isEmpty()) {
+      IndexMetadata index = IndexNames.resolveSingle(metadata.getState(), result.indexName());
+      new FieldReader(projection.fields(), IndexSchema.of(index.definition()), NestedPaths.ROOT)
+          .writeFields(
+              json,
+              result.documentId(),
+              Json.parseObject(document.source(), ErrorType.INTERNAL, "stored source"));
+    }
+    json.writeEndObject();
   }
 
   private CompletableFuture<RestResponse> getDocument(RestRequest request) {
-    SourceFilter filter = parseFilter(request);
+    Projection projection = parseProjection(request);
     return readOne(
         request,
         result ->
             RestResponse.generateJson(
                 result.document() == null ? 404 : 200,
-                json -> {
-                  json.writeStartObject();
-                  DocumentJson.writeResult(json, result, filter);
-                  json.writeEndObject();
-                }));
+                json -> writeResult(json, result, projection)));
   }
 
   private CompletableFuture<RestResponse> getSource(RestRequest request) {
-    SourceFilter filter = parseFilter(request);
+    SourceFilter filter = parseProjection(request).getSourceFilter();
     if (!filter.enabled()) {
       throw WriteAction.createValidationError("fetching source can not be disabled");
     }
@@ -125,12 +171,25 @@ public final class GetRoutes {
   private CompletableFuture<RestResponse> readAll(
       RestRequest request, List<GetItem> items, Function<List<GetResult>, RestResponse> renderer) {
     request.getParameters().getBoolean("realtime", true);
-    return documents
-        .getDocuments(
-            items,
-            DocumentParameters.parseTimeout(request.getParameters()),
-            request.openReadReservation())
-        .thenApplyAsync(renderer, request.getExecutor());
+    Duration timeout = DocumentParameters.parseTimeout(request.getParameters());
+    MemoryReservation memory = request.openReadReservation();
+    CompletableFuture<List<GetResult>> results =
+        request.getParameters().getBoolean("refresh", false)
+            ? refreshIndices(items, timeout)
+                .thenCompose(_ -> documents.getDocuments(items, timeout, memory))
+            : documents.getDocuments(items, timeout, memory);
+    return results.thenApplyAsync(renderer, request.getExecutor());
+  }
+
+  /** The read itself reports an index that is missing. */
+  private CompletableFuture<List<Integer>> refreshIndices(List<GetItem> items, Duration timeout) {
+    String names = items.stream().map(GetItem::index).distinct().collect(Collectors.joining(","));
+    return metadata
+        .resolve(state -> IndexNames.resolveAll(state, names, true))
+        .thenCompose(
+            indices ->
+                Futures.collectAll(
+                    indices.stream().map(index -> documents.refresh(index, timeout)).toList()));
   }
 
   private CompletableFuture<RestResponse> getMany(RestRequest request) {
@@ -145,9 +204,7 @@ public final class GetRoutes {
                   json.writeStartObject();
                   json.writeArrayFieldStart("docs");
                   for (int i = 0; i < items.size(); i++) {
-                    json.writeStartObject();
-                    DocumentJson.writeResult(json, results.get(i), items.get(i).filter());
-                    json.writeEndObject();
+                    writeResult(json, results.get(i), items.get(i).projection());
                   }
                   json.writeEndArray();
                   json.writeEndObject();
@@ -156,12 +213,12 @@ public final class GetRoutes {
 
   private static List<FilteredItem> parseItems(RestRequest request) {
     String index = request.findPathParameter("index");
-    SourceFilter filter = parseFilter(request);
+    Projection projection = parseProjection(request);
     JsonOptions body = new JsonOptions("mget", request.parseJsonBody());
     List<FilteredItem> items =
-        new ArrayList<>(body.getList("docs", item -> parseItem(item, index, filter)));
+        new ArrayList<>(body.getList("docs", item -> parseItem(item, index, projection)));
     items.addAll(
-        body.getList("ids", id -> createItem(index, ItemFields.parseName("ids", id), filter)));
+        body.getList("ids", id -> createItem(index, ItemFields.parseName("ids", id), projection)));
     body.rejectUnreadKeys();
     if (items.isEmpty()) {
       throw WriteAction.createValidationError("no documents to get");
@@ -174,21 +231,26 @@ public final class GetRoutes {
   }
 
   private static FilteredItem parseItem(
-      JsonNode item, @Nullable String defaultIndex, SourceFilter defaultFilter) {
+      JsonNode item, @Nullable String defaultIndex, Projection defaults) {
     JsonOptions options = new JsonOptions("an element of [docs]", item);
     String index = ItemFields.findName(options, "_index");
     String documentId = ItemFields.findName(options, "_id");
-    SourceFilter filter =
-        Objects.requireNonNullElse(options.find("_source", SourceFilter::parse), defaultFilter);
+    SourceFilter source = options.find("_source", SourceFilter::parse);
+    Projection projection =
+        new Projection(
+            source == null ? defaults.source() : source,
+            options.find("stored_fields") == null
+                ? defaults.fields()
+                : FieldSelection.ofStoredFields(options.getStrings("stored_fields")));
     options.rejectUnreadKeys();
-    return createItem(index == null ? defaultIndex : index, documentId, filter);
+    return createItem(index == null ? defaultIndex : index, documentId, projection);
   }
 
   private static FilteredItem createItem(
-      @Nullable String index, @Nullable String documentId, SourceFilter filter) {
+      @Nullable String index, @Nullable String documentId, Projection projection) {
     if (index == null || documentId == null) {
       throw WriteAction.createValidationError((index == null ? "index" : "id") + " is missing");
     }
-    return new FilteredItem(new GetItem(index, documentId), filter);
+    return new FilteredItem(new GetItem(index, documentId), projection);
   }
 }

@@ -34,7 +34,7 @@ final class Routes {
     Router router = new Router();
     new WriteRoutes(node.getDocuments()).register(router);
     new BulkRoutes(node.getDocuments()).register(router);
-    new GetRoutes(node.getDocuments()).register(router);
+    new GetRoutes(node.getDocuments(), node.getMetadata()).register(router);
     new IndexChangeRoutes(node.getIndices()).register(router);
     new IndexInfoRoutes(node.getMetadata()).register(router);
     new AnalyzeRoutes(node.getMetadata(), node.getSearch()).register(router);

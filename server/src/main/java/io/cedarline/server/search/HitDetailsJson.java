@@ -15,6 +15,7 @@ import io.cedarline.search.request.SearchRequest;
 import io.cedarline.shard.Document;
 import java.io.IOException;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Handles the hits of a request with {@link SearchRequest#details}, whose documents hold a JSON
@@ -26,12 +27,21 @@ final class HitDetailsJson {
   private HitDetailsJson() {}
 
   /** Writes the fields of {@code details} into a hit that already has some field. */
-  static void writeFields(JsonGenerator json, byte[] details, ResponseFormat format)
+  static void writeFields(
+      JsonGenerator json,
+      byte[] details,
+      @Nullable ObjectNode collapseFields,
+      ResponseFormat format)
       throws IOException {
     byte[] bytes = details;
-    if (format.totalAsNumber()) {
+    if (format.totalAsNumber() || collapseFields != null) {
       ObjectNode parsed = parse(details);
-      convertTotals(parsed);
+      if (format.totalAsNumber()) {
+        convertTotals(parsed);
+      }
+      if (collapseFields != null) {
+        parsed.withObjectProperty("fields").setAll(collapseFields);
+      }
       bytes = Json.toBytes(parsed);
     }
     if (bytes.length > "{}".length()) {

@@ -4,17 +4,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.cluster.search.SearchResponse;
+import io.cedarline.common.json.Json;
 import io.cedarline.http.ErrorResponses;
 import io.cedarline.search.aggregation.Aggregations;
 import io.cedarline.search.request.Collapse;
+import io.cedarline.search.request.HitDetails;
 import io.cedarline.search.request.PointInTimeReference;
 import io.cedarline.search.request.SearchRequest;
 import io.cedarline.shard.Document;
 import io.cedarline.shard.mutation.Precondition;
 import java.io.IOException;
-import java.util.List;
-import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Writes search responses in the shape of the OpenSearch API. */
 final class SearchJson {
@@ -108,7 +110,10 @@ final class SearchJson {
     Document document = fetched.document();
     json.writeStartObject();
     json.writeStringField("_index", fetched.indexName());
-    json.writeStringField("_id", fetched.hit().id());
+    HitDetails details = request.details();
+    if (details == null || !details.fields().omitsId()) {
+      json.writeStringField("_id", fetched.hit().id());
+    }
     if (document != null && request.includeVersion()) {
       json.writeNumberField("_version", document.version());
     }
@@ -117,21 +122,33 @@ final class SearchJson {
       json.writeNumberField("_primary_term", Precondition.PRIMARY_TERM);
     }
     writeScore(json, "_score", fetched.hit().score());
-    if (document != null && request.details() != null) {
-      HitDetailsJson.writeFields(json, document.source(), format);
-    } else if (document != null && request.source().enabled()) {
-      json.writeFieldName("_source");
-      json.writeRawValue(new String(document.source(), UTF_8));
-    }
-    Collapse collapse = request.collapse();
-    JsonNode collapseKey = fetched.hit().collapseKey();
-    if (collapse != null && collapseKey != null && !collapseKey.isNull()) {
-      json.writeObjectField("fields", Map.of(collapse.field(), List.of(collapseKey)));
+    ObjectNode collapseFields =
+        createCollapseFields(request.collapse(), fetched.hit().collapseKey());
+    if (document != null && details != null) {
+      HitDetailsJson.writeFields(json, document.source(), collapseFields, format);
+    } else {
+      if (document != null && request.source().enabled()) {
+        json.writeFieldName("_source");
+        json.writeRawValue(new String(document.source(), UTF_8));
+      }
+      if (collapseFields != null) {
+        json.writeObjectField("fields", collapseFields);
+      }
     }
     if (!request.isSortedByRelevance()) {
       json.writeObjectField("sort", fetched.hit().sortValues());
     }
     json.writeEndObject();
+  }
+
+  private static @Nullable ObjectNode createCollapseFields(
+      @Nullable Collapse collapse, @Nullable JsonNode key) {
+    if (collapse == null || key == null || key.isNull()) {
+      return null;
+    }
+    ObjectNode fields = Json.MAPPER.createObjectNode();
+    fields.putArray(collapse.field()).add(key);
+    return fields;
   }
 
   private static void writeScore(JsonGenerator json, String name, float score) throws IOException {

@@ -21,8 +21,14 @@ final class SearchParameters {
   private static final List<String> FLAGS =
       List.of("track_total_hits", "track_scores", "version", "seq_no_primary_term");
 
+  private static final List<String> FIELD_LISTS = List.of("stored_fields", "docvalue_fields");
+
   static final List<String> BODY_OVERRIDES =
-      Stream.of(VALUES, FLAGS, List.of("sort", "_source", "_source_includes", "_source_excludes"))
+      Stream.of(
+              VALUES,
+              FLAGS,
+              FIELD_LISTS,
+              List.of("sort", "_source", "_source_includes", "_source_excludes"))
           .flatMap(List::stream)
           .toList();
 
@@ -75,6 +81,11 @@ final class SearchParameters {
                 body.put(name, value.isEmpty() && FLAGS.contains(name) ? "true" : value);
               }
             });
+    for (String name : FIELD_LISTS) {
+      if (parameters.contains(name)) {
+        parameters.getList(name).forEach(body.putArray(name)::add);
+      }
+    }
     if (parameters.contains("sort")) {
       appendSort(parameters.getList("sort"), body);
     }

@@ -1,0 +1,76 @@
+package io.cedarline.search.fetch;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.search.mapping.FieldType;
+import io.cedarline.search.mapping.FieldValueFormat;
+import io.cedarline.search.mapping.FieldValueFormat.Style;
+import io.cedarline.search.mapping.IndexSchema;
+import io.cedarline.search.mapping.MetadataFields;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/**
+ * Computes the {@code fields} of hits from their sources, since the search index stores nothing. If
+ * several items select a field, the last one applies. One thread owns an instance.
+ */
+public final class FieldReader {
+  private final IndexSchema schema;
+  private final Map<String, FieldValueFormat> formats = new TreeMap<>();
+  private boolean includesId;
+
+  /** {@code level} is the path of the nested objects that the hits are, or the root's. */
+  public FieldReader(FieldSelection selection, IndexSchema schema, String level) {
+    this.schema = schema;
+    for (FieldSelection.Item item : selection.items()) {
+      if (item.style() == Style.DOC_VALUES && MetadataFields.isReserved(item.pattern())) {
+        selectMetadataField(item.pattern());
+      }
+      for (FieldType field : schema.findFields(item.pattern())) {
+        // Only the source has the values of other nesting levels.
+        boolean isAvailable =
+            item.style() == Style.PARSED
+                || (schema.getNestedPaths().findLevel(field.getName()).equals(level)
+                    && (item.style() == Style.DOC_VALUES || field.isStored()));
+        if (isAvailable) {
+          formats.put(field.getName(), new FieldValueFormat(field, item.style(), item.format()));
+        }
+      }
+    }
+  }
+
+  private void selectMetadataField(String name) {
+    if (!name.equals(MetadataFields.ID)) {
+      throw new CedarlineException(
+          ErrorType.ILLEGAL_ARGUMENT,
+          "[docvalue_fields] does not support the metadata field [" + name + "]");
+    }
+    includesId = true;
+  }
+
+  /** Writes {@code fields} into an object, unless no selected field has a value. */
+  public void writeFields(JsonGenerator json, String id, ObjectNode source) throws IOException {
+    Map<String, List<JsonNode>> fields = new TreeMap<>();
+    if (includesId) {
+      fields.put(MetadataFields.ID, List.of(TextNode.valueOf(id)));
+    }
+    if (!formats.isEmpty()) {
+      schema
+          .readValues(source, formats.keySet())
+          .forEach(
+              (name, values) ->
+                  fields.put(name, Objects.requireNonNull(formats.get(name)).formatValues(values)));
+    }
+    fields.values().removeIf(List::isEmpty);
+    if (!fields.isEmpty()) {
+      json.writeObjectField("fields", fields);
+    }
+  }
+}
