@@ -1,5 +1,7 @@
 package io.cedarline.cli;
 
+import io.cedarline.cli.backup.BackupCommand;
+import io.cedarline.cli.backup.RestoreCommand;
 import io.cedarline.cli.bench.BenchCommand;
 import io.cedarline.cli.cluster.ClusterCommand;
 import io.cedarline.cli.cluster.ReshardCommand;
@@ -41,6 +43,8 @@ import picocli.CommandLine.ScopeType;
       ReshardCommand.class,
       StatusCommand.class,
       LoadCommand.class,
+      BackupCommand.class,
+      RestoreCommand.class,
       VerifyCommand.class,
       BenchCommand.class,
     })

@@ -1,5 +1,6 @@
 package io.cedarline.cluster;
 
+import io.cedarline.cluster.backup.BackupService;
 import io.cedarline.cluster.document.DocumentCoordinator;
 import io.cedarline.cluster.document.RefreshCoordinator;
 import io.cedarline.cluster.document.RoutedDocumentCoordinator;
@@ -72,6 +73,7 @@ public final class ClusterNode {
   private final PlacementService placement;
   private final FeedService feed;
   private final SearchService search;
+  private final BackupService backups;
 
   /** Reads the stored cluster state, so it blocks. */
   public ClusterNode(ClusterConfig config, NodePorts ports) {
@@ -146,6 +148,7 @@ public final class ClusterNode {
         new FeedService(
             runtime, metadata, router, shards, ports.sinkClient(), config.maxInFlightWriteBytes());
     search = new SearchService(runtime, transport, metadata, shards::acquireViews);
+    backups = new BackupService(runtime, metadata, router, indices, documents);
     tasks = new TaskService(clock, timers, editor);
     metadataGroup.addController(new TaskController(clock, controlLoop, metadata, router));
     placement =
@@ -235,6 +238,10 @@ public final class ClusterNode {
 
   public PlacementService getPlacement() {
     return placement;
+  }
+
+  public BackupService getBackups() {
+    return backups;
   }
 
   public TaskService getTasks() {

@@ -1,11 +1,14 @@
 package io.cedarline.shard;
 
 import io.cedarline.common.id.ShardId;
+import io.cedarline.shard.backup.ExportCursor;
+import io.cedarline.shard.backup.ExportPage;
 import io.cedarline.shard.command.ShardCommand;
 import io.cedarline.shard.consumer.FeedState;
 import io.cedarline.shard.event.EventPage;
 import io.cedarline.shard.mutation.ClientMutation;
 import io.cedarline.shard.mutation.WriteOutcome;
+import io.cedarline.shard.store.ScanPage;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -74,6 +77,12 @@ public interface ShardReplica {
 
   /** Returns the size of the log from the entry that holds {@code fromSequence} to the end. */
   CompletableFuture<Long> measureRetainedBytes(long fromSequence);
+
+  /** Reads a page of a backup, linearizably. This shard must hold the cursor's first hash. */
+  CompletableFuture<ExportPage> exportPage(ExportCursor cursor);
+
+  /** Commits rows of a backup on the leader, without events. Fails with a 409 outside a restore. */
+  CompletableFuture<Void> importRows(List<ScanPage.Row> rows);
 
   /** Returns whether this replica believes that it leads and can evaluate writes. */
   boolean isLeader();

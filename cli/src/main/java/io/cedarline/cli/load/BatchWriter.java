@@ -2,6 +2,7 @@ package io.cedarline.cli.load;
 
 import io.cedarline.cli.input.Row;
 import io.cedarline.cli.load.SendOptions.UncertainRows;
+import io.cedarline.cli.support.Tasks;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;

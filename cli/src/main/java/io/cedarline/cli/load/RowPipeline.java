@@ -3,6 +3,7 @@ package io.cedarline.cli.load;
 import io.cedarline.cli.input.Row;
 import io.cedarline.cli.input.RowSource;
 import io.cedarline.cli.support.ProgressBar;
+import io.cedarline.cli.support.Tasks;
 import io.cedarline.common.index.Limits;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;

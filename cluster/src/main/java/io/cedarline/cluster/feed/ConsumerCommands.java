@@ -23,7 +23,7 @@ public final class ConsumerCommands {
       implements MetadataCommand {
     @Override
     public ClusterState apply(ClusterState state, long epochMillis) {
-      IndexMetadata index = IndexNames.resolveSingle(state, spec.index());
+      IndexMetadata index = IndexNames.resolveSingleOrRestoring(state, spec.index());
       ConsumerConfig existing = state.consumers().get(spec.name());
       if (existing != null) {
         ConsumerConfig requested = spec.toConfig(index, existing.uuid(), existing.cursorKey());

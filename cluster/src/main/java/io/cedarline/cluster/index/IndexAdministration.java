@@ -24,6 +24,9 @@ public interface IndexAdministration {
    */
   CompletableFuture<ClusterState> createIfMissing(String name, Duration timeout);
 
+  /** Validates the body of {@link #createIndex}. It builds analyzers, so it may take long. */
+  CreateIndex parseCreation(String name, ObjectNode body);
+
   /** Deletes the indices that {@code expression} names. Fails with a 409 if one has consumers. */
   CompletableFuture<Void> deleteIndices(
       String expression, boolean ignoreUnavailable, Duration timeout);

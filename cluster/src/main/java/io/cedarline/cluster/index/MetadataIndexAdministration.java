@@ -106,7 +106,8 @@ public final class MetadataIndexAdministration implements IndexAdministration {
             });
   }
 
-  private CreateIndex parseCreation(String name, ObjectNode body) {
+  @Override
+  public CreateIndex parseCreation(String name, ObjectNode body) {
     IndexNames.validateIndexName(name);
     JsonOptions options = new JsonOptions("create index", body, ErrorType.ILLEGAL_ARGUMENT);
     IndexSettings settings =

@@ -1,5 +1,7 @@
 package io.cedarline.cluster.state;
 
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.common.index.IndexSettings;
 import java.util.List;
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastGeneration the highest generation ever begun; an aborted one is not reused
  * @param consumerSetVersion rises whenever a consumer of this index is created or deleted
  * @param lastRepairMillis when the last repair started, or else when the index was created
+ * @param restoring whether a restore has yet to finish, so that documents may be missing
  */
 public record IndexMetadata(
     IndexDefinition definition,
@@ -23,11 +26,13 @@ public record IndexMetadata(
     int lastGeneration,
     long consumerSetVersion,
     long creationMillis,
-    long lastRepairMillis) {
+    long lastRepairMillis,
+    boolean restoring) {
+  private static final ErrorType RESTORING = new ErrorType(409, "index_restoring_exception");
 
   public static IndexMetadata create(IndexDefinition definition, long epochMillis) {
     return new IndexMetadata(
-        definition, null, definition.generation(), 0, epochMillis, epochMillis);
+        definition, null, definition.generation(), 0, epochMillis, epochMillis, false);
   }
 
   public String name() {
@@ -65,7 +70,7 @@ public record IndexMetadata(
   public IndexMetadata withDefinitions(IndexDefinition active, @Nullable IndexDefinition pending) {
     int highest = Math.max(lastGeneration, pending == null ? 0 : pending.generation());
     return new IndexMetadata(
-        active, pending, highest, consumerSetVersion, creationMillis, lastRepairMillis);
+        active, pending, highest, consumerSetVersion, creationMillis, lastRepairMillis, restoring);
   }
 
   public IndexMetadata withLastRepair(long epochMillis) {
@@ -75,7 +80,31 @@ public record IndexMetadata(
         lastGeneration,
         consumerSetVersion,
         creationMillis,
-        epochMillis);
+        epochMillis,
+        restoring);
+  }
+
+  public IndexMetadata withRestoring(boolean newRestoring) {
+    return new IndexMetadata(
+        definition,
+        pendingDefinition,
+        lastGeneration,
+        consumerSetVersion,
+        creationMillis,
+        lastRepairMillis,
+        newRestoring);
+  }
+
+  /** Returns this index, or throws a 409 while it is being restored. */
+  public IndexMetadata requireOpen() {
+    if (restoring) {
+      throw new CedarlineException(
+          RESTORING,
+          "index ["
+              + name()
+              + "] is being restored; if the restore has stopped, repeat it or delete the index");
+    }
+    return this;
   }
 
   IndexMetadata withNextConsumerSetVersion() {
@@ -85,6 +114,7 @@ public record IndexMetadata(
         lastGeneration,
         consumerSetVersion + 1,
         creationMillis,
-        lastRepairMillis);
+        lastRepairMillis,
+        restoring);
   }
 }

@@ -67,6 +67,11 @@ public final class IndexNames {
 
   /** Resolves the name of an index, or of an alias of exactly one index. */
   public static IndexMetadata resolveSingle(ClusterState state, String name) {
+    return resolveSingleOrRestoring(state, name).requireOpen();
+  }
+
+  /** As {@link #resolveSingle}, but the index may be in the middle of a restore. */
+  public static IndexMetadata resolveSingleOrRestoring(ClusterState state, String name) {
     Alias alias = state.aliases().get(name);
     if (alias == null) {
       return getIndex(state, name);
@@ -84,7 +89,7 @@ public final class IndexNames {
   public static IndexMetadata resolveForWrite(ClusterState state, String name) {
     Alias alias = state.aliases().get(name);
     if (alias == null) {
-      return getIndex(state, name);
+      return getIndex(state, name).requireOpen();
     }
     List<String> writeIndexNames = alias.getWriteIndexNames();
     if (writeIndexNames.isEmpty()) {
@@ -93,7 +98,7 @@ public final class IndexNames {
           "no write index is defined for alias [%s]; set [is_write_index] on one of %s"
               .formatted(name, alias.getIndexNames()));
     }
-    return getIndex(state, writeIndexNames.getFirst());
+    return getIndex(state, writeIndexNames.getFirst()).requireOpen();
   }
 
   /** As {@link #resolveForWrite}, but the name of an index raises a 404 too. */

@@ -8,6 +8,8 @@ import io.cedarline.shard.DocumentRead;
 import io.cedarline.shard.ShardListener;
 import io.cedarline.shard.ShardReplica;
 import io.cedarline.shard.ShardStatus;
+import io.cedarline.shard.backup.ExportCursor;
+import io.cedarline.shard.backup.ExportPage;
 import io.cedarline.shard.command.ShardCommand;
 import io.cedarline.shard.consumer.FeedState;
 import io.cedarline.shard.event.Event;
@@ -15,6 +17,7 @@ import io.cedarline.shard.event.EventPage;
 import io.cedarline.shard.event.HistoryTrimmedException;
 import io.cedarline.shard.mutation.ClientMutation;
 import io.cedarline.shard.mutation.WriteOutcome;
+import io.cedarline.shard.store.ScanPage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -145,6 +148,16 @@ final class ModelReplica implements ShardReplica {
   @Override
   public CompletableFuture<Void> awaitSearchable(boolean immediate) {
     throw new AssertionError("the feed must not depend on search");
+  }
+
+  @Override
+  public CompletableFuture<ExportPage> exportPage(ExportCursor cursor) {
+    throw new AssertionError("the feed must not depend on backups");
+  }
+
+  @Override
+  public CompletableFuture<Void> importRows(List<ScanPage.Row> rows) {
+    throw new AssertionError("the feed must not depend on backups");
   }
 
   @Override

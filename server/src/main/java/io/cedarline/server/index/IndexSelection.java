@@ -53,6 +53,19 @@ public record IndexSelection(String expression, boolean ignoreUnavailable, boole
     }
   }
 
+  /**
+   * As {@link #resolve}, for searches. A single pattern skips an index that is being restored; any
+   * other expression gets a 409.
+   */
+  public List<IndexMetadata> resolveOpen(ClusterState state) {
+    List<IndexMetadata> indices = resolve(state);
+    if (IndexNames.isPattern(expression) && !expression.contains(",")) {
+      return indices.stream().filter(index -> !index.restoring()).toList();
+    }
+    indices.forEach(IndexMetadata::requireOpen);
+    return indices;
+  }
+
   public List<IndexMetadata> resolve(ClusterState state) {
     List<IndexMetadata> indices = IndexNames.resolveAll(state, expression, ignoreUnavailable);
     if (indices.isEmpty() && !allowNoIndices) {

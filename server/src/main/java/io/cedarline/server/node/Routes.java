@@ -17,6 +17,7 @@ import io.cedarline.server.monitoring.CatRoutes;
 import io.cedarline.server.monitoring.HealthRoutes;
 import io.cedarline.server.monitoring.NodeInfoRoutes;
 import io.cedarline.server.operations.AliasRoutes;
+import io.cedarline.server.operations.BackupRoutes;
 import io.cedarline.server.operations.BootstrapRoutes;
 import io.cedarline.server.operations.TaskRoutes;
 import io.cedarline.server.placement.NodeRoutes;
@@ -50,6 +51,7 @@ final class Routes {
     new TaskRoutes(node.getTasks()).register(router);
     new NodeRoutes(node.getPlacement()).register(router);
     new BootstrapRoutes(node).register(router);
+    new BackupRoutes(node.getBackups(), node.getMetadata()).register(router);
     new MetricsRoutes(node).register(router);
     new SecurityRoutes(node.getMetadata(), credentials, config.security() != null).register(router);
     return router;

@@ -66,7 +66,7 @@ public final class PointInTimeRoutes {
     parameters.getBoolean("allow_partial_pit_creation", false);
     return service
         .open(
-            IndexSelection.parse(request)::resolve,
+            IndexSelection.parse(request)::resolveOpen,
             PointInTimeReference.parseKeepAlive("keep_alive", keepAlive),
             parameters.findString("preference"),
             false)

@@ -108,7 +108,7 @@ public final class SearchRoutes {
     CompletableFuture<SearchResponse> result =
         CollapseExpansion.search(
             call.request(),
-            search -> searches.search(call.indices()::resolve, search, call.options(), memory));
+            search -> searches.search(call.indices()::resolveOpen, search, call.options(), memory));
     return call.request().aggregations() == null
         ? result.thenApplyAsync(renderer, request.getExecutor())
         : result.thenCompose(response -> searches.finishSearch(() -> renderer.apply(response)));

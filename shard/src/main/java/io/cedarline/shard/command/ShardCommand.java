@@ -54,6 +54,16 @@ public sealed interface ShardCommand {
   /** Logs a repair marker for a replica that replaced a lost one, once per replica number. */
   record RecordRebuild(ReplicaId replica) implements ShardCommand {}
 
+  /**
+   * Starts a restore, once: the shard accepts imported rows, its next event gets {@code
+   * firstSequence}, and it refuses unknown keys dated below {@code keyWatermark}. Fails with a 409
+   * if the shard has a consumer.
+   */
+  record BeginImport(long firstSequence, long keyWatermark) implements ShardCommand {}
+
+  /** Ends a restore: the shard refuses imported rows from now on. */
+  record FinishImport() implements ShardCommand {}
+
   static ShardCommand read(BinaryReader input) {
     int tag = input.readByte();
     return switch (tag) {
@@ -67,6 +77,8 @@ public sealed interface ShardCommand {
       case 8 -> new AbortRollover(input.readVarInt());
       case 9 -> new StartRepair(input.readVarLong());
       case 10 -> new RecordRebuild(ReplicaId.read(input));
+      case 11 -> new BeginImport(input.readVarLong(), input.readVarLong());
+      case 12 -> new FinishImport();
       default -> throw new CorruptDataException("unknown shard command tag " + tag);
     };
   }
@@ -87,6 +99,9 @@ public sealed interface ShardCommand {
       case AbortRollover abort -> output.writeByte(8).writeVarLong(abort.generation);
       case StartRepair start -> output.writeByte(9).writeVarLong(start.round);
       case RecordRebuild rebuild -> rebuild.replica.write(output.writeByte(10));
+      case BeginImport begin ->
+          output.writeByte(11).writeVarLong(begin.firstSequence).writeVarLong(begin.keyWatermark);
+      case FinishImport _ -> output.writeByte(12);
     }
   }
 }

@@ -3,6 +3,7 @@ package io.cedarline.shard.host;
 import io.cedarline.common.codec.CorruptDataException;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.id.ShardId;
+import io.cedarline.common.index.Limits;
 import io.cedarline.common.runtime.Futures;
 import io.cedarline.common.runtime.WorkerPool;
 import io.cedarline.replication.LogUnavailableException;
@@ -13,6 +14,11 @@ import io.cedarline.shard.DocumentRead;
 import io.cedarline.shard.ShardReplica;
 import io.cedarline.shard.ShardStatus;
 import io.cedarline.shard.ShardUnavailableException;
+import io.cedarline.shard.backup.BackupRows;
+import io.cedarline.shard.backup.ExportCursor;
+import io.cedarline.shard.backup.ExportPage;
+import io.cedarline.shard.backup.PageExporter;
+import io.cedarline.shard.backup.PageImporter;
 import io.cedarline.shard.command.ShardCommand;
 import io.cedarline.shard.consumer.FeedState;
 import io.cedarline.shard.event.EventPage;
@@ -22,6 +28,7 @@ import io.cedarline.shard.mutation.WriteOutcome;
 import io.cedarline.shard.repair.RepairProtocol.InspectRequest;
 import io.cedarline.shard.repair.RepairProtocol.SliceReport;
 import io.cedarline.shard.state.ShardState;
+import io.cedarline.shard.store.ScanPage;
 import io.cedarline.shard.store.StoredValue;
 import io.cedarline.shard.store.TableKey;
 import io.cedarline.shard.task.ReplicaContext;
@@ -106,18 +113,57 @@ final class LocalReplica implements ShardReplica, ShardStateMachine.Observer {
   }
 
   private CompletableFuture<List<WriteOutcome>> submitWrite(ClientRequest request) {
+    requireWritable().queue().submit(request);
+    return request.getResult();
+  }
+
+  private Leadership requireWritable() {
     Leadership leadership = requireLeadership();
-    if (leadership.log().getPendingState().generations().active() == null) {
-      throw new ShardUnavailableException(
-          "shard [" + getShardId() + "] has no index definition yet", false);
-    }
+    requireDefinition(leadership.log().getPendingState());
     updateWriteBlock();
     String blockReason = writeBlockReason;
     if (blockReason != null) {
       throw new CedarlineException(StatusReports.DISK_FULL, blockReason);
     }
-    leadership.queue().submit(request);
-    return request.getResult();
+    return leadership;
+  }
+
+  private void requireDefinition(ShardState state) {
+    if (state.generations().active() == null) {
+      throw new ShardUnavailableException(
+          "shard [" + getShardId() + "] has no index definition yet", false);
+    }
+  }
+
+  @Override
+  public CompletableFuture<Void> importRows(List<ScanPage.Row> rows) {
+    long byteCount = rows.stream().mapToLong(BackupRows::estimateByteCount).sum();
+    return services
+        .writeBudget()
+        .admit(
+            getShardId(),
+            byteCount,
+            () -> callOnLoop(() -> PageImporter.importRows(requireWritable(), rows)));
+  }
+
+  @Override
+  public CompletableFuture<ExportPage> exportPage(ExportCursor cursor) {
+    return services
+        .getBudget()
+        .admit(
+            getShardId(), Limits.MAX_DOCUMENT_BYTES, () -> callAtReadIndex(() -> readPage(cursor)));
+  }
+
+  private CompletableFuture<ExportPage> readPage(ExportCursor cursor) {
+    ShardState state = context.getState();
+    requireDefinition(state);
+    StoreSnapshot snapshot = context.store().openSnapshot();
+    return callOnReadThread(
+        () -> {
+          try (snapshot) {
+            return new PageExporter(snapshot, state, cursor).readPage();
+          }
+        });
   }
 
   /**

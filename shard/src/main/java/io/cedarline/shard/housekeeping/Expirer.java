@@ -3,6 +3,7 @@ package io.cedarline.shard.housekeeping;
 import io.cedarline.common.index.IndexSettings;
 import io.cedarline.common.runtime.WorkerPool;
 import io.cedarline.shard.ShardView;
+import io.cedarline.shard.backup.ImportPhase;
 import io.cedarline.shard.mutation.HousekeepingMutation.Expire;
 import io.cedarline.shard.task.Job;
 import io.cedarline.shard.task.ReplicaContext;
@@ -53,7 +54,9 @@ public final class Expirer implements Job {
     Optional<String> field = settings.getExpiryField();
     // Looking twice per interval leaves half of it for the deletes.
     scanDue |= context.getNanoTime() - lastScanNanos >= settings.getExpiryInterval().toNanos() / 2;
-    if (field.isEmpty() || !scanDue || context.isDiskFull()) {
+    // A restore creates its consumers last, and they must not miss a deletion.
+    boolean importing = context.getState().importPhase() == ImportPhase.OPEN;
+    if (field.isEmpty() || !scanDue || importing || context.isDiskFull()) {
       return Job.skipStep();
     }
     lastScanNanos = context.getNanoTime();

@@ -1,6 +1,7 @@
 package io.cedarline.shard.housekeeping;
 
 import io.cedarline.common.runtime.WorkerPool;
+import io.cedarline.shard.backup.ImportPhase;
 import io.cedarline.shard.consumer.ConsumerPosition;
 import io.cedarline.shard.log.HistoryReader;
 import io.cedarline.shard.log.HistoryReader.Bounds;
@@ -54,7 +55,9 @@ public final class Trimmer implements Job {
 
   private long findFirstIndexWithinRetention(ShardState state) {
     long retentionBytes =
-        context.isDiskLow() ? 0 : state.generations().getSettings().getFeedRetentionBytes();
+        context.isDiskLow() || state.importPhase() == ImportPhase.OPEN
+            ? 0
+            : state.generations().getSettings().getFeedRetentionBytes();
     long low = state.history().floor().index();
     long high = state.appliedIndex();
     while (low < high) {

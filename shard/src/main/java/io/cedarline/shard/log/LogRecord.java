@@ -117,7 +117,10 @@ public sealed interface LogRecord {
   /** Every replica captures its content of {@code slice} at this entry, for comparison. */
   record CaptureSlice(HashRange slice) implements LogRecord {}
 
-  /** Sets a key to the majority's value on every replica, in the store and the search index. */
+  /**
+   * Sets a key on every replica, in the store and the search index: to the majority's value in a
+   * repair, or to a backup's.
+   */
   record Restore(StoreChange change) implements LogRecord {}
 
   /** Repair {@code round} has compared every key below {@code nextHash}. */

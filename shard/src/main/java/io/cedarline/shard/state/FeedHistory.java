@@ -55,7 +55,14 @@ public record FeedHistory(
     if (!canTrimTo(position)) {
       throw new IllegalStateException("cannot trim " + this + " to " + position);
     }
-    return new FeedHistory(position, consumerSetVersion, consumers);
+    // An entry from before an import starts at a sequence number that was skipped.
+    long sequence = Math.max(position.sequence(), floor.sequence());
+    return new FeedHistory(new Position(position.index(), sequence), consumerSetVersion, consumers);
+  }
+
+  /** Makes {@code sequence} the first that can be read. There must be no consumer. */
+  FeedHistory skipTo(long sequence) {
+    return new FeedHistory(new Position(floor.index(), sequence), consumerSetVersion, consumers);
   }
 
   FeedHistory setConsumers(

@@ -61,6 +61,15 @@ public record RetentionClock(
         raiseWatermark(generatedKeyWatermark, step, wallMillis, GENERATED_KEY_RETENTION));
   }
 
+  RetentionClock raiseClientKeyWatermark(long watermark) {
+    return new RetentionClock(
+        ageMillis,
+        firstWallMillis,
+        outcomeAgeFloor,
+        Math.max(clientKeyWatermark, watermark),
+        generatedKeyWatermark);
+  }
+
   /** The logged age lags by up to one step when a value is written, hence the margin. */
   private long computeAgeFloor(Duration retention) {
     return ageMillis - retention.toMillis() - MAX_STEP.toMillis();

@@ -4,6 +4,7 @@ import io.cedarline.common.codec.BinaryReader;
 import io.cedarline.common.codec.BinaryWriter;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.ShardId;
+import io.cedarline.shard.backup.ImportPhase;
 import io.cedarline.shard.consumer.FeedState;
 import io.cedarline.shard.log.HistoryReader.Bounds;
 import io.cedarline.shard.log.HistoryReader.Position;
@@ -22,7 +23,8 @@ public record ShardState(
     RetentionClock retention,
     LeaseBound leaseBound,
     RepairRound repair,
-    List<CopyJob> copyJobs) {
+    List<CopyJob> copyJobs,
+    ImportPhase importPhase) {
 
   public static ShardState createEmpty(ShardId shardId) {
     return new ShardState(
@@ -34,7 +36,8 @@ public record ShardState(
         RetentionClock.INITIAL,
         LeaseBound.NONE,
         RepairRound.NONE,
-        List.of());
+        List.of(),
+        ImportPhase.NONE);
   }
 
   static ShardState read(BinaryReader input, ShardId shardId, Generations generations) {
@@ -47,7 +50,8 @@ public record ShardState(
         RetentionClock.read(input),
         LeaseBound.read(input),
         RepairRound.read(input),
-        input.readList(CopyJob::read));
+        input.readList(CopyJob::read),
+        ImportPhase.read(input));
   }
 
   /** Writes all but the generations, which are large and rarely change. */
@@ -58,6 +62,7 @@ public record ShardState(
     leaseBound.write(output);
     repair.write(output);
     output.writeList(copyJobs, CopyJob::write);
+    importPhase.write(output);
   }
 
   /** Returns the state after the entry at {@code index}; null stands for one of Raft's own. */
@@ -81,7 +86,8 @@ public record ShardState(
         retention,
         leaseBound,
         range.start() == shardId.range().start() ? repair : repair.withoutCounts(),
-        copyJobs.stream().filter(job -> job.nextHash() < range.end()).toList());
+        copyJobs.stream().filter(job -> job.nextHash() < range.end()).toList(),
+        importPhase);
   }
 
   /** Returns the share of this shard's range that lies below {@code nextHash}, from 0 to 1. */

@@ -2,6 +2,7 @@ package io.cedarline.shard.state;
 
 import io.cedarline.common.codec.CorruptDataException;
 import io.cedarline.common.id.HashRange;
+import io.cedarline.shard.backup.ImportPhase;
 import io.cedarline.shard.command.ShardCommand;
 import io.cedarline.shard.event.Origin;
 import io.cedarline.shard.log.HistoryReader.Position;
@@ -21,6 +22,7 @@ final class StateTransition {
   private RetentionClock retention;
   private LeaseBound leaseBound;
   private RepairRound repair;
+  private ImportPhase importPhase;
 
   StateTransition(ShardState previous) {
     this.previous = previous;
@@ -32,6 +34,7 @@ final class StateTransition {
     retention = previous.retention();
     leaseBound = previous.leaseBound();
     repair = previous.repair();
+    importPhase = previous.importPhase();
   }
 
   void apply(ShardEntry entry) {
@@ -65,7 +68,8 @@ final class StateTransition {
             generations =
                 generations.advanceValidation(
                     progress.generation(), progress.nextHash(), progress.failure());
-        case LogRecord.Restore _ -> repair = repair.addCounts(ownsCounts ? 1 : 0, 0);
+        case LogRecord.Restore _ ->
+            repair = repair.addCounts(ownsCounts && importPhase != ImportPhase.OPEN ? 1 : 0, 0);
         case LogRecord.RepairProgress progress ->
             repair =
                 repair
@@ -99,6 +103,8 @@ final class StateTransition {
       case ShardCommand.StartRepair start -> repair = repair.start(start.round());
       case ShardCommand.RecordRebuild rebuild ->
           repair = repair.recordRebuild(rebuild.replica().number());
+      case ShardCommand.BeginImport begin -> beginImport(begin);
+      case ShardCommand.FinishImport _ -> importPhase = ImportPhase.CLOSED;
     }
   }
 
@@ -113,6 +119,15 @@ final class StateTransition {
     generations = next;
   }
 
+  private void beginImport(ShardCommand.BeginImport command) {
+    if (importPhase == ImportPhase.NONE) {
+      importPhase = ImportPhase.OPEN;
+      nextSequence = Math.max(nextSequence, command.firstSequence());
+      history = history.skipTo(nextSequence);
+      retention = retention.raiseClientKeyWatermark(command.keyWatermark());
+    }
+  }
+
   ShardState finish(long index) {
     return new ShardState(
         previous.shardId(),
@@ -123,6 +138,7 @@ final class StateTransition {
         retention,
         leaseBound,
         repair,
-        List.copyOf(copyJobs));
+        List.copyOf(copyJobs),
+        importPhase);
   }
 }

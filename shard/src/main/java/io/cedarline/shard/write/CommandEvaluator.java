@@ -6,6 +6,7 @@ import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.RangePositions;
 import io.cedarline.common.json.Json;
 import io.cedarline.replication.ReplicatedGroup;
+import io.cedarline.shard.backup.ImportPhase;
 import io.cedarline.shard.command.ShardCommand;
 import io.cedarline.shard.event.Origin;
 import io.cedarline.shard.log.LogRecord;
@@ -48,6 +49,12 @@ public final class CommandEvaluator {
           }
           case ShardCommand.BeginRollover _ -> {
             requireDefinition(state);
+            yield List.of(record);
+          }
+          case ShardCommand.BeginImport _ -> {
+            if (state.importPhase() == ImportPhase.NONE && !state.history().consumers().isEmpty()) {
+              throw createBusy(state, "it has consumers, so it cannot begin a restore");
+            }
             yield List.of(record);
           }
           default -> List.of(record);

@@ -203,10 +203,13 @@ public final class WriteQueue {
     items.addAll(awaitingFields);
     awaitingFields.clear();
     while (!items.isEmpty()) {
-      if (items.removeFirst() instanceof ClientItem(ClientRequest request, _)) {
-        request
-            .getResult()
-            .completeExceptionally(request.isPartlyLogged() ? log.createOutcomeUnknown() : cause);
+      switch (items.removeFirst()) {
+        case ClientItem(ClientRequest request, _) ->
+            request
+                .getResult()
+                .completeExceptionally(
+                    request.isPartlyLogged() ? log.createOutcomeUnknown() : cause);
+        case BackgroundItem item -> item.applied.completeExceptionally(cause);
       }
     }
   }

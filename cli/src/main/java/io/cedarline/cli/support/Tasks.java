@@ -1,4 +1,4 @@
-package io.cedarline.cli.load;
+package io.cedarline.cli.support;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -7,16 +7,16 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 
 /** Waits for work on other threads. */
-final class Tasks {
+public final class Tasks {
   private Tasks() {}
 
   /** Throws what the task threw; an {@link IOException} as an {@link UncheckedIOException}. */
-  static <T> T awaitResult(Future<T> task) {
+  public static <T> T awaitResult(Future<T> task) {
     try {
       return task.get();
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
-      throw new UncheckedIOException(new InterruptedIOException("the load was interrupted"));
+      throw new UncheckedIOException(new InterruptedIOException("the command was interrupted"));
     } catch (ExecutionException e) {
       throw switch (e.getCause()) {
         case IOException cause -> new UncheckedIOException(cause);

@@ -1,0 +1,60 @@
+package io.cedarline.cli.backup;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.client.http.ApiClient;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.List;
+
+/** Creates the consumers of a backup again, paused, so that none continues over a gap unnoticed. */
+record ConsumerRestore(Transfer transfer, String indexName, List<JsonNode> consumers) {
+  /** Fails before anything is restored if a consumer of another index has one of the names. */
+  void checkNames() throws IOException {
+    for (JsonNode existing : transfer.listConsumers()) {
+      boolean collides =
+          consumers.stream().anyMatch(each -> getName(each).equals(getName(existing)));
+      if (collides && !existing.path("index").asText().equals(indexName)) {
+        throw new IOException(
+            "consumer [%s] already exists for index [%s]; delete it, or use --no-consumers"
+                .formatted(getName(existing), existing.path("index").asText()));
+      }
+    }
+  }
+
+  /** Call it before the index opens, so that the consumers miss no write. */
+  void createConsumers() throws IOException {
+    for (JsonNode consumer : consumers) {
+      ObjectNode body =
+          consumer.<ObjectNode>deepCopy().retain("index", "origins", "include_before", "sink");
+      if (body.get("sink") instanceof ObjectNode sink) {
+        sink.retain("type", "url", "topic");
+      }
+      String path = "/_feed/" + ApiClient.encodeComponent(getName(consumer));
+      transfer.sendRequest("PUT", path, body);
+      transfer.sendRequest("POST", path + "/_pause", null);
+    }
+  }
+
+  void printReport(PrintWriter output) {
+    for (JsonNode consumer : consumers) {
+      output.printf(
+          "Consumer [%s] is paused at the restored state. Its undelivered events (%s at the backup)"
+              + " are not restored.%n",
+          getName(consumer), consumer.path("lag_events").asText("unknown"));
+      if (consumer.path("sink").has("has_credentials")) {
+        output.printf(
+            "  Set the credentials of its sink again with PUT /_feed/%s/_sink.%n",
+            getName(consumer));
+      }
+    }
+    if (!consumers.isEmpty()) {
+      output.println(
+          "Reconcile each consumer's data, then POST /_feed/NAME/_resume; see docs/backup.md.");
+    }
+  }
+
+  private static String getName(JsonNode consumer) {
+    return consumer.path("name").asText();
+  }
+}

@@ -1,0 +1,146 @@
+package io.cedarline.cli.backup;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cedarline.cli.support.ProgressBar;
+import io.cedarline.client.http.ApiClient;
+import io.cedarline.common.id.HashRange;
+import io.cedarline.shard.backup.BackupRows;
+import io.cedarline.storage.disk.Checksums;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Writes the parts of one index. Thread-safe; the monitor guards the totals. */
+final class IndexBackup {
+  private static final int FULL_PERCENT = 100;
+  private static final int MAX_DESCRIPTION_ATTEMPT_COUNT = 100;
+  private static final Duration DESCRIPTION_RETRY_DELAY = Duration.ofMillis(200);
+
+  private final Transfer transfer;
+  private final String name;
+  private final ProgressBar progress;
+  private final Set<Integer> generations = new TreeSet<>();
+  private long definitionVersion;
+  private long documentCount;
+  private long pageCount;
+  private long hashCount;
+  private long nextSequence;
+  private long keyWatermark;
+
+  private IndexBackup(Transfer transfer, String name, ProgressBar progress) {
+    this.transfer = transfer;
+    this.name = name;
+    this.progress = progress;
+  }
+
+  static Manifest.Index writeIndex(
+      Transfer transfer,
+      String name,
+      BackupDirectory directory,
+      int indexNumber,
+      PrintWriter progressOutput)
+      throws IOException, InterruptedException {
+    try (ProgressBar progress = new ProgressBar(progressOutput, "backup " + name, FULL_PERCENT)) {
+      IndexBackup backup = new IndexBackup(transfer, name, progress);
+      JsonNode description = backup.describeIndex();
+      JsonNode cursors = description.path("cursors");
+      transfer.runParts(
+          cursors.size(),
+          part ->
+              directory.writePart(
+                  indexNumber, part, backup.new PartReader(cursors.get(part).asText())));
+      return backup.createEntry(description.path("uuid").asText(), cursors.size());
+    }
+  }
+
+  private JsonNode describeIndex() throws IOException {
+    return transfer.sendRequest("GET", "/" + ApiClient.encodeComponent(name) + "/_backup", null);
+  }
+
+  private synchronized void addPage(JsonNode page) {
+    generations.add(page.path("generation").asInt());
+    definitionVersion = Math.max(definitionVersion, page.path("definition_version").asLong());
+    nextSequence = Math.max(nextSequence, page.path("next_sequence").asLong());
+    keyWatermark = Math.max(keyWatermark, page.path("key_watermark").asLong());
+    documentCount += page.path("documents").asLong();
+    pageCount++;
+    long previousPercent = computePercent();
+    hashCount += page.path("hashes").asLong();
+    progress.advance(computePercent() - previousPercent);
+  }
+
+  private long computePercent() {
+    return hashCount * FULL_PERCENT / HashRange.HASH_COUNT;
+  }
+
+  private synchronized Manifest.Index createEntry(String uuid, int partCount)
+      throws IOException, InterruptedException {
+    JsonNode description = awaitFinalDescription(uuid);
+    String indexName = description.path("name").asText();
+    List<JsonNode> consumers =
+        transfer.listConsumers().stream()
+            .filter(consumer -> consumer.path("index").asText().equals(indexName))
+            .toList();
+    return new Manifest.Index(
+        indexName,
+        uuid,
+        description.withObjectProperty("definition"),
+        consumers,
+        documentCount,
+        partCount,
+        pageCount,
+        nextSequence,
+        keyWatermark);
+  }
+
+  /** Within a generation fields are only added, so the last mappings fit every page. */
+  private JsonNode awaitFinalDescription(String uuid) throws IOException, InterruptedException {
+    for (int i = 0; i < MAX_DESCRIPTION_ATTEMPT_COUNT; i++) {
+      JsonNode description = describeIndex();
+      if (!description.path("uuid").asText().equals(uuid)
+          || !generations.equals(Set.of(description.path("generation").asInt()))) {
+        throw new IOException(
+            "index ["
+                + name
+                + "] was replaced or rolled over during the backup; repeat the backup");
+      }
+      if (description.path("definition_version").asLong() >= definitionVersion) {
+        return description;
+      }
+      Thread.sleep(DESCRIPTION_RETRY_DELAY);
+    }
+    throw new IOException(
+        "the node lacks version %d of the definition of index [%s]"
+            .formatted(definitionVersion, name));
+  }
+
+  /** Follows one cursor to its end. One thread owns an instance. */
+  private final class PartReader implements BackupDirectory.PageSource {
+    private @Nullable String cursor;
+
+    PartReader(String firstCursor) {
+      cursor = firstCursor;
+    }
+
+    @Override
+    public byte @Nullable [] readPage() throws IOException {
+      if (cursor == null) {
+        return null;
+      }
+      JsonNode response = transfer.sendRequest("GET", "/_backup/" + cursor, null);
+      byte[] page = response.path("page").binaryValue();
+      if (page.length > BackupRows.MAX_BYTE_COUNT || !Checksums.isValid(page, 0, page.length)) {
+        throw new IOException(
+            "a page of index [%s] with %d bytes is too large or fails its checksum"
+                .formatted(name, page.length));
+      }
+      addPage(response);
+      cursor = response.path("cursor").textValue();
+      return page;
+    }
+  }
+}

@@ -1,0 +1,90 @@
+package io.cedarline.cli.backup;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cedarline.cli.support.ConnectionOptions;
+import io.cedarline.cli.support.Tasks;
+import io.cedarline.client.http.ApiClient;
+import io.cedarline.client.http.RetryPolicy;
+import io.cedarline.common.json.Json;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options that backup and restore share, as a picocli mixin, and the work that they steer. */
+final class Transfer {
+  private static final RetryPolicy RETRY_POLICY = RetryPolicy.withTimeout(Duration.ofMinutes(5));
+  private static final int MAX_THREAD_COUNT = 64;
+
+  /** The work on one part of an index. */
+  @FunctionalInterface
+  interface PartTask {
+    void runPart(int partNumber) throws IOException;
+  }
+
+  @Mixin private ConnectionOptions connection;
+
+  @Option(
+      names = "--threads",
+      paramLabel = "COUNT",
+      defaultValue = "4",
+      description = "Parts to work on at once. Fewer put less load on the cluster.")
+  private int threadCount;
+
+  /** Created once the options are parsed. Guarded by {@code this}. */
+  private @Nullable ApiClient client;
+
+  /** Sends a request that can be repeated, through failures of nodes, and returns its 2xx body. */
+  JsonNode sendRequest(String method, String path, @Nullable Object body) throws IOException {
+    String json = body == null ? null : Json.MAPPER.writeValueAsString(body);
+    return getClient().sendWithRetries(method, path, json, RETRY_POLICY).requireSuccess();
+  }
+
+  private synchronized ApiClient getClient() throws IOException {
+    if (client == null) {
+      client = connection.createClient();
+    }
+    return client;
+  }
+
+  /** Returns the status of every consumer of the cluster. */
+  List<JsonNode> listConsumers() throws IOException {
+    return sendRequest("GET", "/_feed", null).path("consumers").valueStream().toList();
+  }
+
+  /** Runs {@code task} for every part. The first failure ends the others. */
+  void runParts(int partCount, PartTask task) throws IOException {
+    if (threadCount < 1 || threadCount > MAX_THREAD_COUNT) {
+      throw new IllegalArgumentException(
+          "[--threads] is %d, not from 1 to %d".formatted(threadCount, MAX_THREAD_COUNT));
+    }
+    try (ExecutorService threads = Executors.newFixedThreadPool(threadCount)) {
+      CompletionService<Integer> parts = new ExecutorCompletionService<>(threads);
+      for (int i = 0; i < partCount; i++) {
+        int partNumber = i;
+        parts.submit(
+            () -> {
+              task.runPart(partNumber);
+              return partNumber;
+            });
+      }
+      try {
+        for (int i = 0; i < partCount; i++) {
+          Tasks.awaitResult(parts.take());
+        }
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+        throw new InterruptedIOException("the transfer was interrupted");
+      } finally {
+        threads.shutdownNow();
+      }
+    }
+  }
+}

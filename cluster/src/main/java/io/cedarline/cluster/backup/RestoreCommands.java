@@ -1,0 +1,53 @@
+package io.cedarline.cluster.backup;
+
+import io.cedarline.cluster.index.CreateIndex;
+import io.cedarline.cluster.metadata.MetadataCommand;
+import io.cedarline.cluster.routing.LeaderDirectory;
+import io.cedarline.cluster.state.ClusterState;
+import io.cedarline.cluster.state.ClusterStateBuilder;
+import io.cedarline.cluster.state.IndexMetadata;
+import io.cedarline.common.index.IndexDefinition;
+import java.util.UUID;
+
+/** The metadata commands of a restore. */
+public final class RestoreCommands {
+  private RestoreCommands() {}
+
+  /**
+   * Creates an index that refuses clients. It replaces an unfinished restore of that name, with its
+   * consumers: neither has seen a write.
+   */
+  public record BeginRestore(CreateIndex creation) implements MetadataCommand {
+    @Override
+    public ClusterState apply(ClusterState state, long epochMillis) {
+      IndexDefinition definition = creation.definition();
+      ClusterStateBuilder builder = state.toBuilder();
+      IndexMetadata existing = state.indices().get(definition.name());
+      if (existing != null && existing.restoring()) {
+        state
+            .getConsumers(existing.uuid())
+            .forEach(consumer -> builder.removeConsumer(consumer.name()));
+        builder.removeIndex(existing);
+      }
+      return setRestoring(creation.apply(builder.build(), epochMillis), definition.uuid(), true);
+    }
+  }
+
+  /** Opens a restored index to clients. */
+  public record FinishRestore(UUID indexUuid) implements MetadataCommand {
+    @Override
+    public ClusterState apply(ClusterState state, long epochMillis) {
+      return setRestoring(state, indexUuid, false);
+    }
+  }
+
+  private static ClusterState setRestoring(ClusterState state, UUID indexUuid, boolean restoring) {
+    return state.toBuilder().putIndex(getIndex(state, indexUuid).withRestoring(restoring)).build();
+  }
+
+  static IndexMetadata getIndex(ClusterState state, UUID indexUuid) {
+    return state
+        .findIndex(indexUuid)
+        .orElseThrow(() -> LeaderDirectory.createUnknownIndexError(indexUuid));
+  }
+}

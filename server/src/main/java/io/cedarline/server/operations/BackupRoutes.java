@@ -1,0 +1,184 @@
+package io.cedarline.server.operations;
+
+import static io.cedarline.http.Method.GET;
+import static io.cedarline.http.Method.POST;
+import static io.cedarline.http.Method.PUT;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
+import io.cedarline.cluster.backup.BackupService;
+import io.cedarline.cluster.metadata.MetadataClient;
+import io.cedarline.cluster.state.Alias;
+import io.cedarline.cluster.state.ClusterState;
+import io.cedarline.cluster.state.IndexMetadata;
+import io.cedarline.cluster.state.IndexNames;
+import io.cedarline.common.codec.BinaryReader;
+import io.cedarline.common.codec.BinaryWriter;
+import io.cedarline.common.codec.CorruptDataException;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.id.HashRange;
+import io.cedarline.common.id.ShardId;
+import io.cedarline.common.index.IndexDefinition;
+import io.cedarline.common.index.Limits;
+import io.cedarline.common.json.Json;
+import io.cedarline.common.security.Role;
+import io.cedarline.http.RestRequest;
+import io.cedarline.http.RestResponse;
+import io.cedarline.http.Route;
+import io.cedarline.http.Router;
+import io.cedarline.search.parse.JsonOptions;
+import io.cedarline.shard.backup.ExportCursor;
+import io.cedarline.shard.backup.ExportPage;
+import io.cedarline.storage.disk.Checksums;
+import java.util.Base64;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+
+/** The endpoints behind {@code cedarline backup} and {@code restore}. None takes a file name. */
+public record BackupRoutes(BackupService backups, MetadataClient metadata) {
+  private static final int MIN_PART_COUNT = 8;
+  private static final int CURSOR_VERSION = 1;
+
+  public void register(Router router) {
+    router.add(Route.of(Role.ADMIN, GET).at("/{index}/_backup").handledBy(this::describeIndex));
+    router.add(Route.of(Role.ADMIN, GET).at("/_backup/{cursor}").handledBy(this::exportPage));
+    router.add(
+        Route.of(Role.ADMIN, PUT).at("/{index}/_restore").withBody().handledBy(this::beginRestore));
+    router.add(
+        Route.of(Role.ADMIN, POST)
+            .at("/_restore/{uuid}/_page")
+            .withBody()
+            .handledBy(this::importPage));
+    router.add(
+        Route.of(Role.ADMIN, POST).at("/_restore/{uuid}/_finish").handledBy(this::finishRestore));
+  }
+
+  private CompletableFuture<RestResponse> describeIndex(RestRequest request) {
+    String name = request.getPathParameter("index");
+    return metadata.resolve(
+        state ->
+            RestResponse.ofJson(200, renderIndex(state, IndexNames.resolveSingle(state, name))));
+  }
+
+  private static ObjectNode renderIndex(ClusterState state, IndexMetadata index) {
+    IndexDefinition definition = index.definition();
+    ObjectNode body =
+        Json.MAPPER
+            .createObjectNode()
+            .put("name", index.name())
+            .put("uuid", index.uuid().toString());
+    body.put("generation", definition.generation()).put("definition_version", definition.version());
+    ObjectNode creation = body.putObject("definition");
+    creation.putRawValue("settings", new RawValue(definition.settingsJson()));
+    creation.putRawValue("mappings", new RawValue(definition.mappingsJson()));
+    ObjectNode aliases = creation.putObject("aliases");
+    for (Alias alias : state.aliases().values()) {
+      for (Alias.Member member : alias.members()) {
+        if (member.indexName().equals(index.name())) {
+          aliases.putObject(alias.name()).put("is_write_index", member.writeIndex());
+        }
+      }
+    }
+    ArrayNode cursors = body.putArray("cursors");
+    int partCount = Math.max(MIN_PART_COUNT, state.getRoutes(index.uuid()).size());
+    for (HashRange part : HashRange.ALL.divide(partCount)) {
+      cursors.add(formatCursor(new ExportCursor(new ShardId(index.uuid(), part), null)));
+    }
+    return body;
+  }
+
+  private static String formatCursor(ExportCursor cursor) {
+    BinaryWriter output = new BinaryWriter().writeByte(CURSOR_VERSION);
+    ExportCursor.CODEC.encoder().accept(cursor, output);
+    Checksums.appendChecksum(output);
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(output.toByteArray());
+  }
+
+  private static ExportCursor parseCursor(String text) {
+    try {
+      byte[] bytes = Base64.getUrlDecoder().decode(text);
+      BinaryReader input = Checksums.verify(bytes, 0, bytes.length, "cursor");
+      input.expectVersion("cursor", CURSOR_VERSION);
+      return ExportCursor.CODEC.decoder().apply(input);
+    } catch (CorruptDataException | IllegalArgumentException e) {
+      throw new CedarlineException(
+          ErrorType.ILLEGAL_ARGUMENT, "invalid [cursor]: " + e.getMessage(), e);
+    }
+  }
+
+  private CompletableFuture<RestResponse> exportPage(RestRequest request) {
+    ExportCursor cursor = parseCursor(request.getPathParameter("cursor"));
+    request.openReadReservation().reserve(Limits.MAX_DOCUMENT_BYTES);
+    return backups
+        .exportPage(cursor)
+        .thenApplyAsync(page -> renderPage(cursor, page), request.getExecutor());
+  }
+
+  private static RestResponse renderPage(ExportCursor cursor, ExportPage page) {
+    ExportCursor next = page.next();
+    long hashCount =
+        cursor.remainder().range().size() - (next == null ? 0 : next.remainder().range().size());
+    ObjectNode body = Json.MAPPER.createObjectNode().put("page", page.rows());
+    body.put("cursor", next == null ? null : formatCursor(next));
+    body.put("documents", page.documentCount()).put("hashes", hashCount);
+    body.put("next_sequence", page.nextSequence()).put("key_watermark", page.keyWatermark());
+    body.put("generation", page.generation()).put("definition_version", page.definitionVersion());
+    return RestResponse.ofJson(200, body);
+  }
+
+  private CompletableFuture<RestResponse> beginRestore(RestRequest request) {
+    JsonOptions options = new JsonOptions("restore", request.parseJsonBody());
+    if (!(options.require("definition") instanceof ObjectNode definition)) {
+      throw options.createValueError("definition", "an object");
+    }
+    long nextSequence = readPosition(options, "next_sequence");
+    long keyWatermark = readPosition(options, "key_watermark");
+    options.rejectUnreadKeys();
+    return backups
+        .beginRestore(request.getPathParameter("index"), definition, nextSequence, keyWatermark)
+        .thenApply(uuid -> RestResponse.ofJson(200, Map.of("uuid", uuid)));
+  }
+
+  private static long readPosition(JsonOptions options, String key) {
+    JsonNode value = options.require(key);
+    if (!value.isIntegralNumber()
+        || value.asDouble() < 0
+        || value.asDouble() > BackupService.MAX_SEQUENCE) {
+      throw options.createValueError(key, "an integer from 0 to " + BackupService.MAX_SEQUENCE);
+    }
+    return value.asLong();
+  }
+
+  private CompletableFuture<RestResponse> importPage(RestRequest request) {
+    UUID indexUuid = parseUuid(request);
+    // The text, the bytes and the rows of the page are in memory together with the body.
+    request.reserveForBody(2L * request.getBody().length);
+    JsonOptions options = new JsonOptions("restore", request.parseJsonBody());
+    String text = options.requireString("page");
+    options.rejectUnreadKeys();
+    byte[] page;
+    try {
+      page = Base64.getDecoder().decode(text);
+    } catch (IllegalArgumentException _) {
+      throw options.createValueError("page", "Base64");
+    }
+    return backups.importPage(indexUuid, page).thenApply(_ -> RestResponse.ofAcknowledged());
+  }
+
+  private CompletableFuture<RestResponse> finishRestore(RestRequest request) {
+    return backups.finishRestore(parseUuid(request)).thenApply(_ -> RestResponse.ofAcknowledged());
+  }
+
+  private static UUID parseUuid(RestRequest request) {
+    String text = request.getPathParameter("uuid");
+    try {
+      return UUID.fromString(text);
+    } catch (IllegalArgumentException e) {
+      throw new CedarlineException(ErrorType.ILLEGAL_ARGUMENT, "[" + text + "] is not a UUID", e);
+    }
+  }
+}

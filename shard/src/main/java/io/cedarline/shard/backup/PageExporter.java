@@ -1,0 +1,130 @@
+package io.cedarline.shard.backup;
+
+import io.cedarline.common.id.HashRange;
+import io.cedarline.common.id.ShardId;
+import io.cedarline.common.index.IndexDefinition;
+import io.cedarline.shard.backup.ExportCursor.OutcomeScan;
+import io.cedarline.shard.mutation.WriteOutcome;
+import io.cedarline.shard.state.ShardState;
+import io.cedarline.shard.store.ScanPage;
+import io.cedarline.shard.store.ScanPage.Row;
+import io.cedarline.shard.store.StoredValue;
+import io.cedarline.storage.document.StoreKey;
+import io.cedarline.storage.document.StoreReader;
+import io.cedarline.storage.document.Table;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one page of an export. A page of documents is followed by the outcomes of the same hashes,
+ * without those of later writes. A retry on the restored index therefore finds its outcome exactly
+ * if the document includes its effect. An instance is used once, by one thread.
+ */
+public final class PageExporter {
+  private final StoreReader snapshot;
+  private final ShardState state;
+  private final ExportCursor cursor;
+  private final List<Row> rows = new ArrayList<>();
+  private int scannedRowCount;
+  private long scannedByteCount;
+
+  /**
+   * {@code snapshot} shows the store at {@code state}, whose shard holds the cursor's first hash.
+   */
+  public PageExporter(StoreReader snapshot, ShardState state, ExportCursor cursor) {
+    this.snapshot = snapshot;
+    this.state = state;
+    this.cursor = cursor;
+  }
+
+  /** Blocks. */
+  public ExportPage readPage() {
+    OutcomeScan scan = cursor.outcomeScan();
+    ExportCursor next = scan == null ? readDocuments() : readOutcomes(scan);
+    IndexDefinition definition = Objects.requireNonNull(state.generations().active());
+    return new ExportPage(
+        BackupRows.encode(rows),
+        (int) rows.stream().filter(row -> row.value() instanceof StoredValue.Live).count(),
+        next,
+        state.nextSequence(),
+        state.retention().clientKeyWatermark(),
+        definition.generation(),
+        definition.version());
+  }
+
+  /** A page ends between two hashes, because outcomes are found by their document's hash. */
+  private ExportCursor readDocuments() {
+    ShardId range = createRange(cursor.remainder().range().end());
+    ScanPage page = ScanPage.read(snapshot, Table.DOCUMENTS, range, null);
+    while (!page.isEnd()) {
+      addRows(page, _ -> true);
+      if (isFull()) {
+        range = createRange(page.getLastKey().hash() + 1);
+      }
+      page = ScanPage.read(snapshot, Table.DOCUMENTS, range, page.getLastKey());
+    }
+    return new ExportCursor(
+        cursor.remainder(), new OutcomeScan(range.range().end(), state.nextSequence(), null));
+  }
+
+  private @Nullable ExportCursor readOutcomes(OutcomeScan scan) {
+    ShardId range = createRange(scan.endHash());
+    StoreKey lastKey = scan.lastKey() == null ? null : scan.lastKey().key();
+    while (true) {
+      ScanPage page = ScanPage.read(snapshot, Table.OUTCOMES, range, lastKey);
+      if (page.isEnd()) {
+        // After a split, the rest of these outcomes is in the next shard.
+        long end = range.range().end();
+        return cursor.advanceTo(
+            end,
+            end < scan.endHash()
+                ? new OutcomeScan(scan.endHash(), scan.nextSequence(), null)
+                : null);
+      }
+      addRows(page, row -> getSequence(row.value()) < scan.nextSequence());
+      lastKey = page.getLastKey();
+      if (isFull()) {
+        return cursor.advanceTo(
+            lastKey.hash(),
+            new OutcomeScan(scan.endHash(), scan.nextSequence(), page.rows().getLast().key()));
+      }
+    }
+  }
+
+  /** Returns the hashes of this shard from the cursor up to {@code endHash}. */
+  private ShardId createRange(long endHash) {
+    long end = Math.min(endHash, state.shardId().range().end());
+    return new ShardId(
+        state.shardId().indexUuid(), new HashRange(cursor.remainder().range().start(), end));
+  }
+
+  private void addRows(ScanPage page, Predicate<Row> filter) {
+    for (Row row : page.rows()) {
+      scannedRowCount++;
+      scannedByteCount += BackupRows.estimateByteCount(row);
+      if (filter.test(row) && !state.retention().isForgotten(row.key(), row.value())) {
+        rows.add(row);
+      }
+    }
+  }
+
+  private boolean isFull() {
+    return scannedRowCount >= BackupRows.TARGET_ROW_COUNT
+        || scannedByteCount >= BackupRows.TARGET_BYTE_COUNT;
+  }
+
+  /** Returns the sequence number that a value or its response shows, or -1 if it shows none. */
+  static long getSequence(StoredValue value) {
+    return switch (value) {
+      case StoredValue.Live live -> live.document().sequence();
+      case StoredValue.Outcome stored when stored.outcome() instanceof WriteOutcome.Saved saved ->
+          saved.eventId().sequence();
+      case StoredValue.Outcome stored when stored.outcome() instanceof WriteOutcome.Noop noop ->
+          noop.sequence();
+      default -> -1;
+    };
+  }
+}
