@@ -100,7 +100,7 @@ class IndexSchemaTest {
       textBlock =
           """
           {'type': 'join'}                              | join
-          {'type': 'keyword', 'store': true}            | store
+          {'type': 'keyword', 'fielddata': true}            | fielddata
           {'type': 'text', 'fielddata': true}           | fielddata
           {'type': 'text', 'analyzer': 'absent'}        | absent
           {'type': 'date', 'format': 'bogus'}           | bogus
