@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.util.Objects;
+import javax.net.ssl.SSLHandshakeException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -71,6 +72,13 @@ public final class Main {
     switch (cause) {
       // Its message is only the path; the class names the problem.
       case FileSystemException _ -> command.getErr().println(prefix + cause);
+      case SSLHandshakeException _ ->
+          command
+              .getErr()
+              .println(
+                  prefix
+                      + cause.getMessage()
+                      + "; check --ca-certificate, and that the certificate names the host");
       case IOException _, IllegalArgumentException _, CedarlineException _ ->
           command.getErr().println(prefix + cause.getMessage());
       default -> failure.printStackTrace(command.getErr());

@@ -1,8 +1,8 @@
 package io.cedarline.cli.node;
 
+import io.cedarline.cli.support.TextFiles;
 import java.io.IOException;
-import java.io.Reader;
-import java.nio.file.Files;
+import java.io.StringReader;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.Map;
@@ -53,8 +53,8 @@ final class NodeDefaults implements IDefaultValueProvider {
     if (file == null) {
       return properties;
     }
-    try (Reader reader = Files.newBufferedReader(file)) {
-      properties.load(reader);
+    try {
+      properties.load(new StringReader(TextFiles.readText(file)));
     } catch (IOException | IllegalArgumentException e) {
       throw new ParameterException(command.commandLine(), "cannot read [" + file + "]: " + e, e);
     }

@@ -56,6 +56,7 @@ public final class BulkRoutes {
     List<WriteItem> writes = new ArrayList<>(items.size());
     for (BulkParser.Item item : items) {
       if (item instanceof BulkParser.Valid valid) {
+        valid.write().checkPermission(request.getPrincipal());
         writes.add(valid.write().item());
       }
     }

@@ -3,6 +3,8 @@ package io.cedarline.server.document;
 import io.cedarline.cluster.document.WriteItem;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.security.Principal;
+import io.cedarline.common.security.Role;
 import io.cedarline.common.text.Utf8;
 import io.cedarline.search.fetch.SourceFilter;
 import io.cedarline.shard.mutation.Operation;
@@ -37,7 +39,14 @@ record WriteAction(
   }
 
   /** A valid write, and what its response shows of the resulting document. */
-  record Parsed(WriteItem item, SourceFilter sourceFilter) {}
+  record Parsed(WriteItem item, SourceFilter sourceFilter) {
+    /** An update that returns the document would otherwise let a writer read any document. */
+    void checkPermission(Principal client) {
+      if (sourceFilter.enabled()) {
+        client.checkRole(Role.READ);
+      }
+    }
+  }
 
   static CedarlineException createValidationError(String problem) {
     return new CedarlineException(ErrorType.VALIDATION, "Validation Failed: 1: " + problem + ";");

@@ -100,6 +100,7 @@ public final class WriteRoutes {
             DocumentParameters.parseSourceFilter(parameters, SourceFilter.NONE));
     WriteAction.Parsed write =
         action.parse(type == WriteAction.Type.DELETE ? request.getBody() : request.requireBody());
+    write.checkPermission(request.getPrincipal());
     return documents
         .write(write.item(), options.refresh(), options.timeout())
         .thenApplyAsync(

@@ -1,0 +1,81 @@
+package io.cedarline.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cedarline.acceptance.fixture.PortBlock;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Builds the archive from a copy of the sources, and uses it after that copy is gone. */
+class DistributionIT {
+  @TempDir private static Path directory;
+  private static Path installation;
+
+  /** Returns the output of a Bash script that succeeds. Its first argument is the checkout. */
+  private static String runScript(String script) throws IOException, InterruptedException {
+    Path outputFile = Files.createTempFile(directory, "output", ".txt");
+    String checkout = Path.of("..").toAbsolutePath().normalize().toString();
+    Process process =
+        new ProcessBuilder(List.of("bash", "-euo", "pipefail", "-c", script, "bash", checkout))
+            .directory(directory.toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(outputFile.toFile())
+            .start();
+    try {
+      assertThat(process.waitFor(15, TimeUnit.MINUTES)).as("%s exits", script).isTrue();
+    } finally {
+      process.descendants().forEach(ProcessHandle::destroy);
+    }
+    String output = Files.readString(outputFile);
+    assertThat(process.exitValue()).as(output).isZero();
+    return output;
+  }
+
+  @BeforeAll
+  static void installArchive() throws Exception {
+    // A build in the checkout itself would replace the jars that other tests have open.
+    runScript(
+        """
+        mkdir sources cedarline
+        tar --create --directory "$1" --exclude target --exclude .git --exclude node_modules --exclude ./data . |
+          tar --extract --directory sources
+        archive=$(sources/bin/package archives)
+        rm -r sources
+        tar --extract --file "$archive" --strip-components 1 --directory cedarline
+        """);
+    installation = directory.resolve("cedarline");
+  }
+
+  @Test
+  void runsTheDemoThroughASymbolicLink() throws Exception {
+    Files.createSymbolicLink(directory.resolve("link"), installation.resolve("bin/cedarline"));
+    try (PortBlock ports = PortBlock.reserve()) {
+      assertThat(
+              runScript(
+                  "./link demo --listings 2000 --data data --base-port " + ports.getBasePort()))
+          .contains("\nMATCH");
+    }
+  }
+
+  @Test
+  void hasAUnitThatSystemdAcceptsAndThatKeepsTheRestartMarker() throws Exception {
+    String unit = Files.readString(installation.resolve("systemd/cedarline.service"));
+    Files.writeString(
+        directory.resolve("cedarline.service"),
+        unit.replace("/opt/cedarline", installation.toString()));
+
+    // An unknown directive or invalid value is only a warning, with exit code 0.
+    assertThat(runScript("systemd-analyze verify --recursive-errors=no ./cedarline.service"))
+        .doesNotContain("cedarline.service");
+    assertThat(unit)
+        .contains(
+            "--runtime-directory %t/cedarline\n",
+            "\nRuntimeDirectory=cedarline\n", "\nRuntimeDirectoryPreserve=yes\n");
+  }
+}

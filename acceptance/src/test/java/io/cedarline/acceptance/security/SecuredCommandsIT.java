@@ -1,0 +1,119 @@
+package io.cedarline.acceptance.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cedarline.acceptance.fixture.CommandProcess;
+import io.cedarline.acceptance.fixture.CommandProcess.Result;
+import io.cedarline.acceptance.fixture.TestCluster;
+import io.cedarline.cli.Main;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+import picocli.CommandLine.Model.CommandSpec;
+
+class SecuredCommandsIT {
+  @RegisterExtension static final TestCluster cluster = new TestCluster(1).enableSecurity();
+
+  @TempDir private Path directory;
+
+  private Result runCommand(String... arguments) throws Exception {
+    List<String> all = new ArrayList<>(List.of(arguments));
+    all.add("--url=" + cluster.getNode(0).getUrl());
+    return CommandProcess.runToExit(directory, all);
+  }
+
+  private static String formatTrustOption() {
+    return "--ca-certificate=" + cluster.getSecrets().getAuthorityFile();
+  }
+
+  private static String formatKeyOption() {
+    return "--api-key-file=" + cluster.getSecrets().getAdminKeyFile();
+  }
+
+  private static Stream<CommandSpec> listCommands(CommandLine command) {
+    return Stream.concat(
+        Stream.of(command.getCommandSpec()),
+        command.getSubcommands().values().stream().flatMap(SecuredCommandsIT::listCommands));
+  }
+
+  @Test
+  void offersCredentialsWithEveryUrlOption() {
+    assertThat(
+            listCommands(Main.createCommandLine())
+                .filter(command -> command.findOption("--url") != null))
+        .isNotEmpty()
+        .allSatisfy(
+            command ->
+                assertThat(command.optionsMap())
+                    .as(command.qualifiedName())
+                    .containsKeys("--ca-certificate", "--api-key-file", "--user"));
+  }
+
+  @Test
+  void namesWhatIsMissing() throws Exception {
+    Result withoutTrust = runCommand("status", formatKeyOption());
+    Result withoutKey = runCommand("status", formatTrustOption());
+
+    assertThat(List.of(withoutTrust.exitCode(), withoutKey.exitCode())).containsOnly(1);
+    assertThat(withoutTrust.output()).contains("--ca-certificate");
+    assertThat(withoutKey.output()).contains("[Authorization] is missing");
+  }
+
+  @Test
+  void loadsAFileAsAUser() throws Exception {
+    cluster
+        .getClient()
+        .send(
+            "PUT",
+            "/_security/users/loader",
+            "{\"password\":\"loader password\",\"roles\":[\"admin\"]}")
+        .requireSuccess();
+    Path passwordFile = Files.writeString(directory.resolve("password"), "loader password\r\n");
+    Path input =
+        Files.writeString(directory.resolve("listings.csv"), "title,price\nlamp,5\nsofa,7\n");
+    Result result =
+        runCommand(
+            "load",
+            input.toString(),
+            "--index=loaded",
+            formatTrustOption(),
+            "--user=loader",
+            "--password-file=" + passwordFile);
+
+    assertThat(result.exitCode()).as(result.output()).isZero();
+    assertThat(countDocuments("loaded")).isEqualTo(2);
+  }
+
+  private static int countDocuments(String index) throws IOException {
+    cluster.getClient().send("POST", "/" + index + "/_refresh", null).requireSuccess();
+    return cluster.getClient().get("/" + index + "/_count").requireSuccess().get("count").asInt();
+  }
+
+  @Test
+  void benchmarksThroughTheSecuredQueue() throws Exception {
+    Result result =
+        runCommand(
+            "bench",
+            "peak",
+            "--listings=2000",
+            "--warmup=1s",
+            "--duration=1s",
+            "--edit-rate=50",
+            "--search-rate=10",
+            "--concurrency=1",
+            "--queue-url=" + cluster.getQueue().getUrl(),
+            "--queue-api-key-file=" + cluster.getSecrets().getQueueWriterKeyFile(),
+            formatTrustOption(),
+            formatKeyOption());
+
+    // An overloaded machine may shed a search, which gives 3. A wrong answer gives 1.
+    assertThat(result.exitCode()).as(result.output()).isIn(0, 3);
+  }
+}

@@ -1,0 +1,2 @@
+/** Tests of clusters with TLS and authentication. */
+package io.cedarline.acceptance.security;
