@@ -24,6 +24,8 @@
     <module>server</module>
     <module>queue</module>
     <module>client</module>
+    <module>example</module>
+    <module>relay</module>
     <module>cli</module>
     <module>simulation</module>
     <module>acceptance</module>
@@ -32,6 +34,7 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <kafka.version>4.4.0</kafka.version>
     <lucene.version>10.6.0</lucene.version>
     <slf4j.version>2.0.20</slf4j.version>
     <test.jvm.options>-Xmx2g --enable-native-access=ALL-UNNAMED --add-modules=jdk.incubator.vector</test.jvm.options>
@@ -127,6 +130,16 @@
       <dependency>
         <groupId>io.cedarline</groupId>
         <artifactId>cedarline-client</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.cedarline</groupId>
+        <artifactId>cedarline-example</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.cedarline</groupId>
+        <artifactId>cedarline-relay</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

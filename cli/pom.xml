@@ -24,6 +24,10 @@
       <artifactId>cedarline-client</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.cedarline</groupId>
+      <artifactId>cedarline-relay</artifactId>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>

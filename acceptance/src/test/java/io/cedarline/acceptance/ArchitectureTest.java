@@ -40,6 +40,8 @@ class ArchitectureTest {
           "server",
           "queue",
           "client",
+          "example",
+          "relay",
           "cli");
 
   private static final JavaClasses PRODUCTION_CLASSES =
@@ -104,8 +106,10 @@ class ArchitectureTest {
   }
 
   @Test
-  void theClientDependsOnNoServerModule() {
-    checkIndependence("client", MODULE_ORDER.subList(0, MODULE_ORDER.indexOf("client")));
+  void theClientAndItsUsersDependOnNoServerModule() {
+    for (String module : List.of("client", "example", "relay")) {
+      checkIndependence(module, MODULE_ORDER.subList(0, MODULE_ORDER.indexOf("client")));
+    }
   }
 
   private static void checkIndependence(String module, List<String> forbiddenModules) {

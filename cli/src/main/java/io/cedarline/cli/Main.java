@@ -12,6 +12,7 @@ import io.cedarline.cli.load.LoadCommand;
 import io.cedarline.cli.node.NodeCommand;
 import io.cedarline.cli.node.QueueCommand;
 import io.cedarline.cli.security.CertificatesCommand;
+import io.cedarline.cli.relay.RelayCommand;
 import io.cedarline.cli.verify.VerifyCommand;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.server.monitoring.BuildInfo;
@@ -38,6 +39,7 @@ import picocli.CommandLine.ScopeType;
       DemoCommand.class,
       ClusterCommand.class,
       FeedCommand.class,
+      RelayCommand.class,
       NodeCommand.class,
       QueueCommand.class,
       CertificatesCommand.class,

@@ -171,11 +171,8 @@ public final class ManagedProcess {
     paused = false;
   }
 
-  /** Uses the shell's built-in command, because minimal systems have no {@code kill} program. */
   private void sendSignal(String signal) throws IOException, InterruptedException {
     checkAlive();
-    if (new ProcessBuilder("sh", "-c", "kill -" + signal + " " + getPid()).start().waitFor() != 0) {
-      throw new IOException("cannot send SIG" + signal + " to process [" + name + "]");
-    }
+    Signals.sendSignal(signal, getPid());
   }
 }

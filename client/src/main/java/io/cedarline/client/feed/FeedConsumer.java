@@ -53,7 +53,11 @@ public final class FeedConsumer {
     ApiResponse response =
         client.sendWithRetries("POST", path + "/_read", request.toString(), retryPolicy);
     response.checkSuccess();
-    return FeedPageParser.parsePage(cursor, response.body());
+    FeedPage page = FeedPageParser.parsePage(cursor, response.body());
+    if (!page.unavailableRanges().isEmpty()) {
+      client.advanceToNextNode();
+    }
+    return page;
   }
 
   /** Releases the history before {@code cursor}, whose events must be durable elsewhere. */

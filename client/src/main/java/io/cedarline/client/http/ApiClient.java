@@ -135,7 +135,8 @@ public final class ApiClient {
     throw new NoResponseException("cannot connect to any of " + urls, false, connectFailure);
   }
 
-  void advanceToNextNode() {
+  /** Sends the next request to another node, because this one may be cut off from the cluster. */
+  public void advanceToNextNode() {
     selector.advance();
   }
 

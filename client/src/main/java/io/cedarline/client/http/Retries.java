@@ -27,7 +27,7 @@ public final class Retries {
       return false;
     }
     policy.listener().accept(problem);
-    // The node may be the cause, for example if it is partitioned from the others.
+
     client.advanceToNextNode();
     delayMillis = Math.min(2 * delayMillis, MAX_DELAY_MILLIS);
     try {

@@ -1,0 +1,158 @@
+package io.cedarline.acceptance.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cedarline.acceptance.fixture.CommandProcess;
+import io.cedarline.acceptance.fixture.Polling;
+import io.cedarline.acceptance.fixture.PortBlock;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.apache.lucene.util.IOUtils;
+import org.junit.jupiter.api.extension.AfterAllCallback;
+import org.junit.jupiter.api.extension.BeforeAllCallback;
+import org.junit.jupiter.api.extension.ExtensionContext;
+
+/** A Kafka broker in a process of its own, shared by the tests of one class. */
+final class KafkaBroker implements BeforeAllCallback, AfterAllCallback {
+
+  private Path directory;
+  private PortBlock ports;
+  private CommandProcess process;
+  private Admin admin;
+
+  @Override
+  public void beforeAll(ExtensionContext context) throws Exception {
+    directory = Path.of("target", "brokers", context.getRequiredTestClass().getSimpleName());
+    IOUtils.rm(directory);
+    Files.createDirectories(directory);
+    ports = PortBlock.reserve();
+    int port = ports.getBasePort();
+    Files.writeString(getConfigFile(), formatConfig(port));
+    List<String> arguments =
+        List.of("format", "--cluster-id=" + Uuid.randomUuid(), "--config=" + getConfigFile());
+    CommandProcess.Result format =
+        CommandProcess.start(directory, "kafka.tools.StorageTool", arguments).awaitExit();
+    assertThat(format.exitCode()).as(format.output()).isZero();
+    admin = Admin.create(createProperties(Map.of()));
+    start();
+  }
+
+  @Override
+  public void afterAll(ExtensionContext context) throws Exception {
+    admin.close(Duration.ZERO);
+    kill();
+    ports.close();
+    IOUtils.rm(directory.resolve("data"));
+  }
+
+  private String formatConfig(int port) {
+    return """
+    process.roles=broker,controller
+    node.id=1
+    listeners=PLAINTEXT://127.0.0.1:%1$d,CONTROLLER://127.0.0.1:%2$d
+    controller.listener.names=CONTROLLER
+    controller.quorum.voters=1@127.0.0.1:%2$d
+    log.dirs=%3$s
+    auto.create.topics.enable=false
+    log.cleaner.dedupe.buffer.size=4194304
+    transaction.state.log.replication.factor=1
+    transaction.state.log.min.isr=1
+    transaction.state.log.num.partitions=1
+    transaction.abort.timed.out.transaction.cleanup.interval.ms=500
+    """
+        .formatted(port, port + 1, directory.resolve("data"));
+  }
+
+  private Path getConfigFile() {
+    return directory.resolve("server.properties");
+  }
+
+  void start() throws Exception {
+    process = CommandProcess.start(directory, "kafka.Kafka", List.of(getConfigFile().toString()));
+    Polling.waitUntil(
+        "the broker has started",
+        () -> {
+          String output = Files.readString(process.outputFile());
+          assertThat(process.process().isAlive()).as(output).isTrue();
+          return output.contains("Kafka Server started");
+        });
+  }
+
+  void kill() {
+    process.kill();
+  }
+
+  String getAddress() {
+    return "127.0.0.1:" + ports.getBasePort();
+  }
+
+  Admin getAdmin() {
+    return admin;
+  }
+
+  private Map<String, Object> createProperties(Map<String, Object> additions) {
+    Map<String, Object> properties = new HashMap<>(additions);
+    properties.put("bootstrap.servers", getAddress());
+    return properties;
+  }
+
+  KafkaProducer<String, String> createProducer(String transactionalId) {
+    return new KafkaProducer<>(
+        createProperties(Map.of("transactional.id", transactionalId)),
+        new StringSerializer(),
+        new StringSerializer());
+  }
+
+  /** Returns whether a partition of {@code topic} has records of an open transaction. */
+  boolean hasOpenTransaction(String topic) throws ExecutionException, InterruptedException {
+    return admin.describeProducers(listPartitions(topic)).all().get().values().stream()
+        .flatMap(partition -> partition.activeProducers().stream())
+        .anyMatch(producer -> producer.currentTransactionStartOffset().isPresent());
+  }
+
+  private List<TopicPartition> listPartitions(String topic)
+      throws ExecutionException, InterruptedException {
+    return admin
+        .describeTopics(List.of(topic))
+        .allTopicNames()
+        .get()
+        .get(topic)
+        .partitions()
+        .stream()
+        .map(partition -> new TopicPartition(topic, partition.partition()))
+        .toList();
+  }
+
+  /** Returns all records that are visible now at {@code isolationLevel}. */
+  List<ConsumerRecord<String, String>> readTopic(String topic, String isolationLevel)
+      throws ExecutionException, InterruptedException {
+    Map<String, Object> properties =
+        createProperties(Map.of("isolation.level", isolationLevel, "fetch.max.wait.ms", 20));
+    List<TopicPartition> partitions = listPartitions(topic);
+    List<ConsumerRecord<String, String>> records = new ArrayList<>();
+    try (KafkaConsumer<String, String> reader =
+        new KafkaConsumer<>(properties, new StringDeserializer(), new StringDeserializer())) {
+      reader.assign(partitions);
+      reader.seekToBeginning(partitions);
+      Map<TopicPartition, Long> endOffsets = reader.endOffsets(partitions);
+      while (partitions.stream().anyMatch(each -> reader.position(each) < endOffsets.get(each))) {
+        reader.poll(Duration.ofMillis(50)).forEach(records::add);
+      }
+    }
+    return records;
+  }
+}

@@ -1,0 +1,116 @@
+package io.cedarline.acceptance.client;
+
+import static io.cedarline.acceptance.client.RelayFixture.assertExit;
+import static io.cedarline.acceptance.client.RelayFixture.awaitSession;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cedarline.acceptance.fixture.CommandProcess;
+import io.cedarline.acceptance.fixture.Polling;
+import io.cedarline.acceptance.fixture.TestCluster;
+import io.cedarline.client.CedarlineClient;
+import io.cedarline.client.Write;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What the Kafka relay writes, and when it refuses to. */
+class KafkaRelayIT {
+  @RegisterExtension static final TestCluster cluster = new TestCluster(3);
+  @RegisterExtension static final KafkaBroker broker = new KafkaBroker();
+
+  @TempDir Path directory;
+
+  @Test
+  void writesDeletesAndMarkersToACompactedTopic() throws Exception {
+    createTopic("compacted", Map.of("cleanup.policy", "compact"));
+    try (RelayFixture fixture = new RelayFixture(cluster, broker, directory, "compacted")) {
+      CedarlineClient client = fixture.getClient();
+      recreateConsumer("compacted", ",\"origins\":[\"client\",\"reshard\"]");
+      client.write(Write.index("compacted", "自転車", "{\"price\": 1.50}"));
+      client.write(Write.delete("compacted", "自転車"));
+      cluster
+          .getClient()
+          .send("POST", "/compacted/_reshard", "{\"number_of_shards\":4}")
+          .checkSuccess();
+      awaitSession(fixture.startRelay("--tombstones"), 1);
+      Polling.waitUntil("both markers arrive", () -> fixture.awaitRecords().size() >= 5);
+
+      List<ConsumerRecord<String, String>> records = fixture.awaitRecords();
+      List<ConsumerRecord<String, String>> edits =
+          records.stream().filter(record -> record.key().equals("自転車")).toList();
+      assertThat(edits)
+          .map(KafkaRelayIT::getOperation)
+          .containsExactly("create", "delete", "delete");
+      assertThat(edits.get(0).value()).endsWith("\"after\":{\"price\": 1.50}}");
+      assertThat(edits.get(1).value()).endsWith("\"after\":null}");
+      assertThat(edits.get(2).value()).isNull();
+      assertThat(records)
+          .filteredOn(record -> getOperation(record).equals("marker"))
+          .hasSize(2)
+          .allMatch(record -> record.value().contains("\"event_id\":\"" + record.key() + "\""));
+    }
+  }
+
+  @Test
+  void neverSkipsAnOversizedEvent() throws Exception {
+    createTopic("oversized", Map.of("max.message.bytes", "20000"));
+    try (RelayFixture fixture = new RelayFixture(cluster, broker, directory, "oversized")) {
+      for (int length : new int[] {19_000, 30_000, 10}) {
+        fixture.getClient().write(Write.index("oversized", "L1", createSource(length)));
+      }
+      assertExit(fixture.startRelay(), 1, "needs [max.message.bytes] of at least");
+      fixture.startRelay("--omit-oversized-documents");
+      assertThat(fixture.awaitRecords())
+          .map(record -> record.value().contains("\"documents_omitted\":true"))
+          .containsExactly(false, true, false);
+    }
+  }
+
+  @Test
+  void refusesARecreatedConsumerUntilItIsAccepted() throws Exception {
+    try (RelayFixture fixture = new RelayFixture(cluster, broker, directory, "recreated")) {
+      CedarlineClient client = fixture.getClient();
+      assertExit(fixture.startRelay(), 1, "topic [recreated] does not exist");
+      CommandProcess relay = awaitSession(fixture.startRelay("--partitions=1"), 1);
+      client.write(Write.index("recreated", "large", createSource(4_000_000)));
+      assertThat(fixture.awaitRecords().getFirst().value().length()).isGreaterThan(4_000_000);
+
+      recreateConsumer("recreated", "");
+      assertExit(relay, 1, "/_feed/recreated/_");
+      client.write(Write.index("recreated", "later", "{}"));
+      String uuid = client.getConsumer("recreated").fetchStatus().path("uuid").asText();
+      assertExit(fixture.startRelay(), 1, "--accept-consumer " + uuid);
+      relay = fixture.startRelay("--accept-consumer=" + uuid);
+      assertThat(fixture.awaitRecords()).map(ConsumerRecord::key).containsExactly("large", "later");
+      relay.close();
+
+      broker.getAdmin().deleteTopics(List.of("recreated.cursors")).all().get();
+      assertExit(fixture.startRelay(), 1, "has no cursor for consumer [recreated]");
+    }
+  }
+
+  private static String createSource(int length) {
+    return "{\"text\":\"" + " ".repeat(length) + "\"}";
+  }
+
+  private static String getOperation(ConsumerRecord<String, String> record) {
+    return new String(record.headers().lastHeader("op").value(), UTF_8);
+  }
+
+  private static void createTopic(String name, Map<String, String> settings) throws Exception {
+    NewTopic topic = new NewTopic(name, 2, (short) 1).configs(settings);
+    broker.getAdmin().createTopics(List.of(topic)).all().get();
+  }
+
+  private static void recreateConsumer(String name, String extraFields) throws Exception {
+    cluster.getClient().send("DELETE", "/_feed/" + name, null).checkSuccess();
+    String body = "{\"index\":\"" + name + "\"" + extraFields + "}";
+    cluster.getClient().send("PUT", "/_feed/" + name + "?timeout=50s", body).checkSuccess();
+  }
+}

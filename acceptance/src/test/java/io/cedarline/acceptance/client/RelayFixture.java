@@ -1,0 +1,122 @@
+package io.cedarline.acceptance.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cedarline.acceptance.client.EditLoad.Edit;
+import io.cedarline.acceptance.fixture.CommandProcess;
+import io.cedarline.acceptance.fixture.Polling;
+import io.cedarline.acceptance.fixture.TestCluster;
+import io.cedarline.client.CedarlineClient;
+import io.cedarline.client.http.ClientJson;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+
+/** An index, a pull consumer and a topic that share one name, and the relays between them. */
+final class RelayFixture implements AutoCloseable {
+  private final TestCluster cluster;
+  private final KafkaBroker broker;
+  private final Path directory;
+  private final String name;
+  private final CedarlineClient client;
+  private final List<CommandProcess> relays = new ArrayList<>();
+
+  RelayFixture(TestCluster cluster, KafkaBroker broker, Path directory, String name)
+      throws Exception {
+    this.cluster = cluster;
+    this.broker = broker;
+    this.directory = directory;
+    this.name = name;
+    client = EditLoad.prepareIndex(cluster, name);
+  }
+
+  CedarlineClient getClient() {
+    return client;
+  }
+
+  CommandProcess startRelay(String... options) throws Exception {
+    List<String> arguments = new ArrayList<>(List.of("relay", "kafka", name, "--topic", name));
+    arguments.add("--url=" + EditLoad.joinUrls(cluster));
+    arguments.add("--bootstrap-servers=" + broker.getAddress());
+    arguments.addAll(List.of(options));
+    relays.add(CommandProcess.start(directory, arguments));
+    return relays.getLast();
+  }
+
+  /** Waits until {@code relay} has claimed the cursor {@code sessionCount} times. */
+  static CommandProcess awaitSession(CommandProcess relay, int sessionCount) throws Exception {
+    Polling.waitUntil(
+        "the relay has started session " + sessionCount,
+        () -> {
+          String output = Files.readString(relay.outputFile());
+          assertThat(relay.process().isAlive()).as(output).isTrue();
+          return output.lines().filter(line -> line.contains("relaying")).count() >= sessionCount;
+        });
+    return relay;
+  }
+
+  static void assertExit(CommandProcess relay, int expectedCode, String expectedText)
+      throws Exception {
+    Polling.waitUntil("the relay exits", () -> !relay.process().isAlive());
+    CommandProcess.Result result = relay.awaitExit();
+    assertThat(result.output()).contains(expectedText);
+    assertThat(result.exitCode()).as(result.output()).isEqualTo(expectedCode);
+  }
+
+  void pauseInTransaction(CommandProcess relay) throws Exception {
+    Polling.waitUntil(
+        "the relay is paused in a transaction",
+        () -> {
+          relay.pause();
+          if (broker.hasOpenTransaction(name)) {
+            // A commit that was already sent completes meanwhile.
+            Thread.sleep(200);
+            if (broker.hasOpenTransaction(name)) {
+              return true;
+            }
+          }
+          relay.resume();
+          return false;
+        });
+  }
+
+  /** Waits until the relay has released all history, and returns the committed records. */
+  List<ConsumerRecord<String, String>> awaitRecords() throws Exception {
+    Polling.waitUntil(
+        "the relay has committed everything",
+        () ->
+            client.getConsumer(name).fetchStatus().path("lag_events").asInt(-1) == 0
+                && !broker.hasOpenTransaction(name));
+    return broker.readTopic(name, "read_committed");
+  }
+
+  /**
+   * Asserts that the topic has each edit once, and those of a listing in order in one partition.
+   */
+  void checkTopic(List<Edit> expected) throws Exception {
+    List<ConsumerRecord<String, String>> records = awaitRecords();
+    List<Edit> actual = new ArrayList<>();
+    for (ConsumerRecord<String, String> record : records) {
+      JsonNode event = ClientJson.MAPPER.readTree(record.value());
+      actual.add(
+          new Edit(
+              record.key(),
+              event.path("event_id").asText(),
+              event.path("seq_no").asLong(),
+              event.at("/after/price").asLong()));
+    }
+    EditLoad.assertSameHistories(actual, expected, Function.identity());
+    assertThat(
+            records.stream().map(each -> List.of(each.key(), each.partition())).distinct().count())
+        .isEqualTo(records.stream().map(ConsumerRecord::key).distinct().count());
+  }
+
+  @Override
+  public void close() {
+    relays.forEach(CommandProcess::kill);
+  }
+}

@@ -1,0 +1,2 @@
+/** The {@code relay} commands. */
+package io.cedarline.cli.relay;

@@ -1,0 +1,191 @@
+package io.cedarline.relay;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cedarline.client.feed.FeedConsumer;
+import io.cedarline.client.feed.FeedProcessor;
+import io.cedarline.client.feed.ReadOptions;
+import io.cedarline.client.http.ApiException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.function.IntConsumer;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.config.ConfigException;
+import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.InvalidConfigurationException;
+import org.apache.kafka.common.errors.PolicyViolationException;
+import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Relays one consumer into one topic, in sessions. A session starts a producer epoch, which fences
+ * all earlier ones and resolves their transaction, and only then reads the cursor. Every Kafka
+ * failure ends the session, so no code has to guess whether a transaction committed. The thread
+ * that calls {@link #run} owns the state.
+ */
+public final class KafkaRelay {
+  private static final Logger LOGGER = LoggerFactory.getLogger(KafkaRelay.class);
+
+  /** Also lets a newer relay, which has just fenced this one, claim the cursor. */
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
+
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
+
+  /** The cluster's limit of 4 MiB ends a page first. Fewer transactions mean more throughput. */
+  private static final ReadOptions READ_OPTIONS = ReadOptions.DEFAULT.withMaxEventCount(50_000);
+
+  private static final List<Class<? extends KafkaException>> PERMANENT_FAILURES =
+      List.of(
+          ConfigException.class,
+          InvalidConfigurationException.class,
+          PolicyViolationException.class,
+          RecordTooLargeException.class);
+
+  private final FeedConsumer consumer;
+  private final RelayConfig config;
+  private final IntConsumer eventCountListener;
+  private final String relayId = UUID.randomUUID().toString();
+  private boolean hasClaimedCursor;
+
+  /** {@code eventCountListener} receives the number of events of each committed transaction. */
+  public KafkaRelay(FeedConsumer consumer, RelayConfig config, IntConsumer eventCountListener) {
+    this.consumer = consumer;
+    this.config = config;
+    this.eventCountListener = eventCountListener;
+  }
+
+  /** Runs through outages of either side. It returns only if another relay has taken over. */
+  public void run() throws IOException, InterruptedException {
+    String consumerUuid = fetchConsumerUuid();
+    try (Admin admin = createAdmin()) {
+      Topics topics = new Topics(admin, config);
+      CursorLog cursors = new CursorLog(config, topics, consumer.getName());
+      ApiException feedFailure = null;
+      while (true) {
+        try {
+          if (isSuperseded(cursors)) {
+            return;
+          }
+          if (feedFailure != null) {
+            throw feedFailure;
+          }
+          feedFailure = runSession(topics, cursors, consumerUuid);
+        } catch (KafkaException e) {
+          checkRetryable(e);
+          LOGGER.warn("{}: {}; retrying", config, describeFailure(e));
+          Thread.sleep(RETRY_DELAY);
+        }
+      }
+    }
+  }
+
+  private String fetchConsumerUuid() throws IOException {
+    JsonNode status = consumer.fetchStatus();
+    if (status.has("sink")) {
+      throw new RelayException(
+          "a relay needs a pull consumer, but [" + consumer.getName() + "] has a sink");
+    }
+    return status.path("uuid").asText();
+  }
+
+  private Admin createAdmin() throws RelayException {
+    try {
+      return KafkaClients.createAdmin(config);
+    } catch (KafkaException e) {
+      throw new RelayException("invalid Kafka configuration: " + describeFailure(e), e);
+    }
+  }
+
+  /** Kafka reports a newer relay and an expired transaction alike; the cursor's writer differs. */
+  private boolean isSuperseded(CursorLog cursors) throws RelayException {
+    if (!hasClaimedCursor) {
+      return false;
+    }
+    CursorRecord latest = cursors.readLatestStable();
+    return latest != null && !latest.relayId().equals(relayId);
+  }
+
+  /** Returns the cluster's refusal, which a newer relay can cause by releasing history. */
+  private ApiException runSession(Topics topics, CursorLog cursors, String consumerUuid)
+      throws IOException, InterruptedException {
+    topics.prepareTopics();
+    int maxMessageBytes = topics.fetchMaxMessageBytes();
+    Producer<byte[], byte[]> producer =
+        KafkaClients.createProducer(config, consumer.getName(), maxMessageBytes);
+    try {
+      producer.initTransactions();
+      String cursor = findStartCursor(topics, cursors.readLatest(), consumerUuid);
+      TransactionalStore store =
+          new TransactionalStore(
+              producer,
+              cursors,
+              new EventEncoder(config, maxMessageBytes),
+              CursorRecord.of(consumerUuid, relayId, cursor),
+              eventCountListener);
+      store.claimCursor();
+      hasClaimedCursor = true;
+      LOGGER.info("relaying consumer [{}] to topic [{}]", consumer.getName(), config.topic());
+      new FeedProcessor(consumer, READ_OPTIONS).run(store);
+      throw new IllegalStateException("the feed processor returned");
+    } catch (ApiException e) {
+      return e;
+    } catch (InterruptException e) {
+      throw convertInterrupt(e);
+    } finally {
+      producer.close(CLOSE_TIMEOUT);
+    }
+  }
+
+  private @Nullable String findStartCursor(
+      Topics topics, @Nullable CursorRecord stored, String consumerUuid)
+      throws RelayException, InterruptedException {
+    if (stored != null && stored.consumerUuid().equals(consumerUuid)) {
+      return stored.cursor();
+    }
+    if (consumerUuid.equals(config.acceptedConsumerUuid())
+        || (stored == null && !topics.hasRecords())) {
+      return null;
+    }
+    String problem =
+        stored == null
+            ? "topic [%s] has records, but topic [%s] has no cursor for consumer [%s]"
+            : "the cursor for topic [%s] in topic [%s] belongs to an earlier consumer named [%s]";
+    throw new RelayException(
+        problem.formatted(config.topic(), config.getCursorTopic(), consumer.getName())
+            + ", so events may be missing or repeated. To start at the consumer's committed"
+            + " position anyway, pass --accept-consumer "
+            + consumerUuid);
+  }
+
+  private static void checkRetryable(KafkaException failure)
+      throws RelayException, InterruptedException {
+    if (failure instanceof InterruptException interrupt) {
+      throw convertInterrupt(interrupt);
+    }
+    if (streamCauses(failure)
+        .anyMatch(cause -> PERMANENT_FAILURES.stream().anyMatch(type -> type.isInstance(cause)))) {
+      throw new RelayException("Kafka refused the relay: " + describeFailure(failure), failure);
+    }
+  }
+
+  /** Clears the thread's flag, so that a closing producer can still abort its transaction. */
+  private static InterruptedException convertInterrupt(InterruptException interrupt) {
+    Thread.interrupted();
+    return new InterruptedException(interrupt.getMessage());
+  }
+
+  private static String describeFailure(Throwable failure) {
+    return streamCauses(failure).toList().getLast().toString();
+  }
+
+  private static Stream<Throwable> streamCauses(Throwable failure) {
+    return Stream.iterate(failure, Objects::nonNull, Throwable::getCause);
+  }
+}
