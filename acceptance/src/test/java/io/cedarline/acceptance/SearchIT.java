@@ -114,7 +114,7 @@ class SearchIT {
 
   @Test
   void refusesUnsupportedRequests() throws IOException {
-    assertError(post("/bikes/_search?scroll=1m", "{}"), 400, "illegal_argument_exception");
+    assertError(post("/bikes/_search?routing=a", "{}"), 400, "illegal_argument_exception");
     assertError(
         post("/bikes/_search?preference=_primary", "{}"), 400, "illegal_argument_exception");
     assertError(

@@ -201,6 +201,12 @@ public final class PointInTimeService {
         parts);
   }
 
+  /** Deletes nothing unless all of {@code ids} are well-formed. */
+  public CompletableFuture<List<Deletion>> deleteAll(List<String> ids) {
+    List<PointInTimeId> decoded = ids.stream().map(PointInTimeId::decode).toList();
+    return Futures.collectAll(decoded.stream().map(this::delete).toList());
+  }
+
   public CompletableFuture<Deletion> delete(PointInTimeId id) {
     String encoded = id.encode();
     return Futures.collectAll(

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -52,7 +53,7 @@ final class SearchNode {
         new SearchService(
             runtime,
             network.createTransport(id, runtime),
-            new ReadOnlyMetadata(state),
+            new ReadOnlyMetadata(state, new AtomicLong()),
             this::acquireViews);
   }
 
@@ -133,7 +134,8 @@ final class SearchNode {
     }
   }
 
-  private record ReadOnlyMetadata(Supplier<ClusterState> state) implements MetadataClient {
+  private record ReadOnlyMetadata(Supplier<ClusterState> state, AtomicLong uuidCount)
+      implements MetadataClient {
     @Override
     public ClusterState getState() {
       return state.get();
@@ -146,7 +148,7 @@ final class SearchNode {
 
     @Override
     public UUID generateUuid() {
-      throw new UnsupportedOperationException("generateUuid");
+      return new UUID(0, uuidCount.incrementAndGet());
     }
 
     @Override

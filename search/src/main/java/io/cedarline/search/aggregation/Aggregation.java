@@ -12,7 +12,7 @@ sealed interface Aggregation
         TermsAggregation,
         RangeAggregation,
         HistogramAggregation,
-        FilterAggregation,
+        SingleBucketAggregation,
         FiltersAggregation {
   Aggregator createAggregator(CollectionContext context);
 

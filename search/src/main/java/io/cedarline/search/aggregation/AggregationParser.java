@@ -73,6 +73,7 @@ final class AggregationParser {
           case "range", "date_range" -> RangeAggregation.parse(type, options, children);
           case "histogram", "date_histogram" -> HistogramAggregation.parse(type, options, children);
           case "filters" -> FiltersAggregation.parse(options, children);
+          case "nested", "reverse_nested" -> NestedAggregation.parse(type, options, children);
           case "missing" -> FilterAggregation.parseMissing(options, children);
           case "stats", "min", "max", "sum", "avg", "value_count" ->
               new MetricAggregation(type, ValueOptions.parse(type, options));

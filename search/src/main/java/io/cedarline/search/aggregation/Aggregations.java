@@ -7,7 +7,7 @@ import io.cedarline.search.mapping.IndexSchema;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import org.apache.lucene.search.Query;
 
 /**
@@ -28,9 +28,12 @@ public final class Aggregations {
     return new Aggregations(new AggregationParser().parseGroup(aggregations), nowMillis);
   }
 
-  /** Returns a collector for documents of {@code schema}; filters go to {@code queryParser}. */
+  /**
+   * Returns a collector for documents of {@code schema}; filters go to {@code queryParser}, with
+   * their nesting level.
+   */
   public AggregationCollector createCollector(
-      IndexSchema schema, Function<JsonNode, Query> queryParser) {
+      IndexSchema schema, BiFunction<JsonNode, String, Query> queryParser) {
     return new AggregationCollector(group, new CollectionContext(schema, nowMillis, queryParser));
   }
 

@@ -3,10 +3,12 @@ package io.cedarline.search.aggregation;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.search.mapping.FieldType;
 import io.cedarline.search.mapping.IndexSchema;
+import io.cedarline.search.mapping.NestedPaths;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Function;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
 
@@ -14,11 +16,13 @@ import org.jspecify.annotations.Nullable;
 final class CollectionContext {
   private final IndexSchema schema;
   private final long nowMillis;
-  private final Function<JsonNode, Query> queryParser;
+  private final BiFunction<JsonNode, String, Query> queryParser;
   private final Map<String, FieldSummary> fields = new TreeMap<>();
   private long reservedBytes;
+  private String level = NestedPaths.ROOT;
 
-  CollectionContext(IndexSchema schema, long nowMillis, Function<JsonNode, Query> queryParser) {
+  CollectionContext(
+      IndexSchema schema, long nowMillis, BiFunction<JsonNode, String, Query> queryParser) {
     this.schema = schema;
     this.nowMillis = nowMillis;
     this.queryParser = queryParser;
@@ -43,7 +47,25 @@ final class CollectionContext {
   }
 
   Query parseQuery(JsonNode query) {
-    return queryParser.apply(query);
+    return queryParser.apply(query, level);
+  }
+
+  NestedPaths getNestedPaths() {
+    return schema.getNestedPaths();
+  }
+
+  /** Returns the nesting level of the documents that the aggregator being created will collect. */
+  String getLevel() {
+    return level;
+  }
+
+  /** Calls {@code factory}, which creates the aggregators of the documents of {@code newLevel}. */
+  <T> T callAtLevel(String newLevel, Supplier<T> factory) {
+    String outerLevel = level;
+    level = newLevel;
+    T result = factory.get();
+    level = outerLevel;
+    return result;
   }
 
   /** Accounts for memory before it is allocated, and throws at the limit. */

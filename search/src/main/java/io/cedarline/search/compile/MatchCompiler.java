@@ -1,6 +1,7 @@
 package io.cedarline.search.compile;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import io.cedarline.search.mapping.FieldType;
 import io.cedarline.search.mapping.GeoPointFieldType;
 import io.cedarline.search.mapping.StringFieldType;
@@ -10,12 +11,14 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.core.KeywordAnalyzer;
 import org.apache.lucene.search.DisjunctionMaxQuery;
 import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.MatchNoDocsQuery;
 import org.apache.lucene.search.Query;
+import org.jspecify.annotations.Nullable;
 
 /** Compiles the match queries: chooses the fields and analyzers, and combines their queries. */
 final class MatchCompiler {
@@ -46,10 +49,10 @@ final class MatchCompiler {
   }
 
   static Query compile(CompileContext context, QueryNode.MultiMatch match) {
-    boolean allFields = match.fields().stream().anyMatch(field -> field.pattern().equals("*"));
+    boolean allFields = includesAllFields(match.fields());
     MatchCompiler compiler =
         new MatchCompiler(context, match.options(), match.text(), allFields, match.tieBreaker());
-    List<BoostedField> fields = compiler.resolveFields(match.fields());
+    List<BoostedField> fields = resolveFields(context, match.fields());
     List<List<BoostedField>> groups =
         match.crossFields()
             ? compiler.groupByAnalyzer(fields)
@@ -58,15 +61,37 @@ final class MatchCompiler {
         groups.stream().map(compiler::compileGroup).toList(), match.tieBreaker());
   }
 
+  /** Matches {@code text} in each field alone. Returns null if analysis leaves no terms in any. */
+  static @Nullable Query compileEachField(
+      CompileContext context,
+      List<BoostedField> fields,
+      String text,
+      MatchOptions options,
+      float tieBreaker) {
+    MatchCompiler compiler =
+        new MatchCompiler(context, options, TextNode.valueOf(text), false, tieBreaker);
+    List<Query> queries =
+        fields.stream()
+            .map(field -> compiler.compileTerms(List.of(field)))
+            .filter(Objects::nonNull)
+            .toList();
+    return queries.isEmpty() ? null : combineAlternatives(queries, tieBreaker);
+  }
+
+  static boolean includesAllFields(List<QueryNode.FieldBoost> patterns) {
+    return patterns.stream().anyMatch(field -> field.pattern().equals("*"));
+  }
+
   static Query combineAlternatives(List<Query> queries, float tieBreaker) {
     return queries.size() == 1 ? queries.getFirst() : new DisjunctionMaxQuery(queries, tieBreaker);
   }
 
   /** The boosts of patterns that name the same field multiply. */
-  private List<BoostedField> resolveFields(List<QueryNode.FieldBoost> patterns) {
+  static List<BoostedField> resolveFields(
+      CompileContext context, List<QueryNode.FieldBoost> patterns) {
     Map<String, BoostedField> fields = new LinkedHashMap<>();
     for (QueryNode.FieldBoost pattern : patterns) {
-      for (FieldType field : findFields(pattern.pattern())) {
+      for (FieldType field : findFields(context, pattern.pattern())) {
         fields.merge(
             field.getName(),
             new BoostedField(field, pattern.boost()),
@@ -76,7 +101,7 @@ final class MatchCompiler {
     return List.copyOf(fields.values());
   }
 
-  private List<FieldType> findFields(String pattern) {
+  private static List<FieldType> findFields(CompileContext context, String pattern) {
     if (!pattern.contains("*")) {
       FieldType field = context.findField(pattern);
       return field == null ? List.of() : List.of(field);
@@ -108,6 +133,19 @@ final class MatchCompiler {
 
   /** Compiles one query over {@code fields}, which share an analyzer. */
   private Query compileGroup(List<BoostedField> fields) {
+    Query query = compileTerms(fields);
+    if (query != null) {
+      return query;
+    }
+    if (options.zeroTerms() == MatchOptions.ZeroTerms.NONE) {
+      return MatchNoDocsQuery.INSTANCE;
+    }
+    return QueryCompiler.applyBoost(
+        MatchAllDocsQuery.INSTANCE, fields.size() == 1 ? fields.getFirst().boost() : 1);
+  }
+
+  /** Returns null if analysis leaves no terms. */
+  private @Nullable Query compileTerms(List<BoostedField> fields) {
     context.budget().addText(text, fields.size());
     BoostedField first = fields.getFirst();
     Analyzer analyzer = chooseAnalyzer(first.type());
@@ -117,10 +155,7 @@ final class MatchCompiler {
             : new CrossFieldQueryBuilder(context, analyzer, options, fields, lenient, tieBreaker);
     Query query = builder.buildQuery(text);
     if (query == null) {
-      query =
-          options.zeroTerms() == MatchOptions.ZeroTerms.ALL
-              ? MatchAllDocsQuery.INSTANCE
-              : MatchNoDocsQuery.INSTANCE;
+      return null;
     }
     query = QueryCompiler.applyMinimumShouldMatch(query, options.minimumShouldMatch());
     return fields.size() == 1 ? QueryCompiler.applyBoost(query, first.boost()) : query;

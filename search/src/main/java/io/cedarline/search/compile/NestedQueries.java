@@ -1,25 +1,14 @@
 package io.cedarline.search.compile;
 
-import io.cedarline.search.nested.NestedDocuments;
+import io.cedarline.search.nested.LevelDocuments;
 import io.cedarline.search.query.QueryNode;
-import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.MatchNoDocsQuery;
 import org.apache.lucene.search.Query;
-import org.apache.lucene.search.join.BitSetProducer;
 import org.apache.lucene.search.join.ScoreMode;
 import org.apache.lucene.search.join.ToParentBlockJoinQuery;
-import org.apache.lucene.util.BitSet;
 
 /** Compiles the {@code nested} query into a block join. */
 final class NestedQueries {
-  /** Supplies the parents of a join. Equal levels make equal queries. */
-  private record Parents(String level) implements BitSetProducer {
-    @Override
-    public BitSet getBitSet(LeafReaderContext leaf) {
-      return NestedDocuments.getDocuments(leaf.reader(), level);
-    }
-  }
-
   private NestedQueries() {}
 
   static Query compile(CompileContext context, QueryNode.Nested nested) {
@@ -34,9 +23,10 @@ final class NestedQueries {
           case SUM -> ScoreMode.Total;
           case NONE -> ScoreMode.None;
         };
-    return new ToParentBlockJoinQuery(
-        new QueryCompiler(context.enterNested(nested.path())).compileRestricted(nested.query()),
-        new Parents(context.level()),
-        scoreMode);
+    return new ParentJoinQuery(
+        new ToParentBlockJoinQuery(
+            new QueryCompiler(context.enterNested(nested.path())).compileRestricted(nested.query()),
+            new LevelDocuments(context.level()),
+            scoreMode));
   }
 }

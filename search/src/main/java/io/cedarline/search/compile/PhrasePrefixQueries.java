@@ -60,7 +60,7 @@ final class PhrasePrefixQueries {
     return positions;
   }
 
-  private static void addExpansions(
+  static void addExpansions(
       IndexReader reader, Term prefix, SortedSet<Term> expansions, int maxExpansions)
       throws IOException {
     Terms terms = MultiTerms.getTerms(reader, prefix.field());

@@ -77,6 +77,10 @@ public final class QueryCompiler {
       case QueryNode.Wildcard(String name, String pattern, boolean caseInsensitive) ->
           compilePattern(
               name, pattern, f -> PatternQueries.createWildcard(f, pattern, caseInsensitive));
+      case QueryNode.Regexp regexp ->
+          compilePattern(
+              regexp.field(), regexp.pattern(), f -> PatternQueries.createRegexp(f, regexp));
+      case QueryNode.SimpleQueryString text -> SimpleQueryStringCompiler.compile(context, text);
       case QueryNode.Fuzzy(String name, String text, Fuzziness fuzziness) -> {
         context.budget().addFuzzyTerm();
         yield compilePattern(name, text, f -> PatternQueries.createFuzzy(f, text, fuzziness));
@@ -121,7 +125,8 @@ public final class QueryCompiler {
       case QueryNode.Wildcard _, QueryNode.GeoDistance _, QueryNode.GeoBoundingBox _ -> true;
       case QueryNode.Nested nested -> nested.scoreMode() == QueryNode.NestedScoreMode.NONE;
       case QueryNode.DisMax _, QueryNode.Boosting _, QueryNode.FunctionScore _ -> false;
-      case QueryNode.Fuzzy _, QueryNode.MultiMatch _ -> false;
+      case QueryNode.Regexp _ -> true;
+      case QueryNode.Fuzzy _, QueryNode.MultiMatch _, QueryNode.SimpleQueryString _ -> false;
     };
   }
 

@@ -9,7 +9,10 @@ import io.cedarline.search.query.Fuzziness;
 import io.cedarline.search.query.MatchOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Collection;
 import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
@@ -164,6 +167,30 @@ class TextQueryBuilder extends QueryBuilder {
     return isPhrasePrefix() || !hasPositions(field)
         ? analyzePhrase(name, stream, slop)
         : disablePruning(super.analyzeMultiPhrase(name, stream, slop));
+  }
+
+  /** Lucene's form, a phrase for each path, remains for what spans cannot express. */
+  @Override
+  protected Query analyzeGraphPhrase(TokenStream stream, String name, int slop) throws IOException {
+    if (!hasPositions(field)
+        || (slop > 0 && !isPhrasePrefix())
+        || GraphPhraseQueries.hasGaps(stream)) {
+      return super.analyzeGraphPhrase(stream, name, slop);
+    }
+    return new GraphPhraseQueries(name, isPhrasePrefix() ? this::expandPrefix : List::of)
+        .createQuery(stream, slop);
+  }
+
+  /** A prefix that no term has stands for itself, and so matches nothing. */
+  private Collection<Term> expandPrefix(Term prefix) {
+    SortedSet<Term> expansions = new TreeSet<>();
+    try {
+      PhrasePrefixQueries.addExpansions(
+          context.searcher().getIndexReader(), prefix, expansions, options.maxExpansions());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return expansions.isEmpty() ? List.of(prefix) : expansions;
   }
 
   private boolean isPhrasePrefix() {

@@ -5,6 +5,8 @@ import com.fasterxml.jackson.databind.node.DoubleNode;
 import com.fasterxml.jackson.databind.node.LongNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
 import io.cedarline.search.compile.CompileContext;
 import io.cedarline.search.mapping.FieldType;
 import io.cedarline.search.mapping.KeywordFieldType;
@@ -28,12 +30,12 @@ interface CollapseKeys {
 
   static CollapseKeys compile(CompileContext context, String name) {
     FieldType field = context.findField(name);
-    if (field == null) {
-      throw CompileContext.createError(
-          "no mapping found for [" + name + "] in order to collapse on");
-    }
     if (!(field instanceof KeywordFieldType || field instanceof NumberFieldType)) {
-      throw CompileContext.createTypeError(field, "[collapse]");
+      throw new CedarlineException(
+          ErrorType.ILLEGAL_ARGUMENT,
+          "[collapse] requires a keyword or number field, but [%s] is %s"
+              .formatted(
+                  name, field == null ? "not mapped" : "of type [" + field.getTypeName() + "]"));
     }
     field.requireDocValues();
     return field instanceof NumberFieldType number

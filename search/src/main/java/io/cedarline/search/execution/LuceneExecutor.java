@@ -179,7 +179,12 @@ public final class LuceneExecutor {
   private Aggregated aggregate(Aggregations aggregations, Query query) throws IOException {
     AggregationCollector collector =
         aggregations.createCollector(
-            context.schema(), json -> compile(() -> compiler.compile(QueryParser.parse(json))));
+            context.schema(),
+            (json, level) ->
+                compile(
+                    () ->
+                        new QueryCompiler(context.withLevel(level))
+                            .compile(QueryParser.parse(json))));
     TotalHitCountCollector counter = new TotalHitCountCollector();
     collect(query, MultiCollector.wrap(collector, counter));
     return new Aggregated(collector.finish(), counter.getTotalHits());

@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.apache.lucene.index.Term;
+import org.apache.lucene.queries.spans.SpanQuery;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.MultiPhraseQuery;
@@ -48,6 +49,15 @@ final class HighlightedTerms extends QueryVisitor {
   public void consumeTermsMatching(
       Query query, String field, Supplier<ByteRunAutomaton> automaton) {
     leaves.add(query);
+  }
+
+  @Override
+  public QueryVisitor getSubVisitor(Occur occur, Query parent) {
+    if (parent instanceof SpanQuery) {
+      leaves.add(parent);
+      return EMPTY_VISITOR;
+    }
+    return super.getSubVisitor(occur, parent);
   }
 
   @Override

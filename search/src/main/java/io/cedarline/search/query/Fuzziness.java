@@ -58,6 +58,16 @@ public record Fuzziness(
             .formatted(fuzziness));
   }
 
+  /** Returns these options with {@code editCount} edits for a term of any length. */
+  public Fuzziness withEditCount(int editCount) {
+    return new Fuzziness(
+        editCount >= 1 ? 0 : Integer.MAX_VALUE,
+        editCount >= 2 ? 0 : Integer.MAX_VALUE,
+        prefixLength,
+        maxExpansions,
+        transpositions);
+  }
+
   public int computeMaxEdits(String term) {
     int length = term.codePointCount(0, term.length());
     if (length >= twoEditLength) {

@@ -48,15 +48,19 @@ final class MatchParser {
       throw options.createError(
           "does not allow [fuzziness] for type [" + type.name().toLowerCase(Locale.ROOT) + "]");
     }
-    List<QueryNode.FieldBoost> fields =
-        options.getList("fields", field -> parseFieldBoost(options, field));
-    QueryLimits.checkLimit("the number of fields", fields.size(), QueryLimits.MAX_CLAUSE_COUNT);
     return new QueryNode.MultiMatch(
-        fields.isEmpty() ? List.of(new QueryNode.FieldBoost("*", 1)) : fields,
+        parseFields(options),
         options.requireScalar("query"),
         matchOptions,
         crossFields,
         parseTieBreaker(options, type.defaultTieBreaker));
+  }
+
+  static List<QueryNode.FieldBoost> parseFields(JsonOptions options) {
+    List<QueryNode.FieldBoost> fields =
+        options.getList("fields", field -> parseFieldBoost(options, field));
+    QueryLimits.checkLimit("the number of fields", fields.size(), QueryLimits.MAX_CLAUSE_COUNT);
+    return fields.isEmpty() ? List.of(new QueryNode.FieldBoost("*", 1)) : fields;
   }
 
   static float parseTieBreaker(JsonOptions options, float defaultValue) {

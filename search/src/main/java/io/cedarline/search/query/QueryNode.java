@@ -74,6 +74,31 @@ public sealed interface QueryNode {
 
   record Wildcard(String field, String pattern, boolean caseInsensitive) implements QueryNode {}
 
+  /** {@code syntaxFlags} are those of Lucene's {@code RegExp}. */
+  record Regexp(
+      String field, String pattern, int syntaxFlags, boolean caseInsensitive, int workLimit)
+      implements QueryNode {}
+
+  /**
+   * Text from a search box, with operators for phrases, prefixes and alternatives.
+   *
+   * @param lenient as in {@link MatchOptions}
+   * @param fuzziness the text gives the number of edits
+   * @param operatorFlags those of Lucene's {@code SimpleQueryParser}
+   */
+  record SimpleQueryString(
+      String text,
+      List<FieldBoost> fields,
+      MatchOptions.Operator defaultOperator,
+      @Nullable MinimumShouldMatch minimumShouldMatch,
+      @Nullable String analyzer,
+      String quoteFieldSuffix,
+      @Nullable Boolean lenient,
+      boolean synonymPhrases,
+      Fuzziness fuzziness,
+      int operatorFlags)
+      implements QueryNode {}
+
   record Fuzzy(String field, String text, Fuzziness fuzziness) implements QueryNode {}
 
   /** The four match queries on one field. */

@@ -56,12 +56,14 @@ public final class QueryParser {
       case "exists" -> parseOptions(type, body, TermLevelParser::parseExists);
       case "prefix" -> parseField(type, body, "value", TermLevelParser::parsePrefix);
       case "wildcard" -> parseField(type, body, "value", TermLevelParser::parseWildcard);
+      case "regexp" -> parseField(type, body, "value", TermLevelParser::parseRegexp);
       case "fuzzy" -> parseField(type, body, "value", TermLevelParser::parseFuzzy);
       case "match" -> parseMatch(type, body, MatchOptions.Type.BOOLEAN);
       case "match_bool_prefix" -> parseMatch(type, body, MatchOptions.Type.BOOLEAN_PREFIX);
       case "match_phrase" -> parseMatch(type, body, MatchOptions.Type.PHRASE);
       case "match_phrase_prefix" -> parseMatch(type, body, MatchOptions.Type.PHRASE_PREFIX);
       case "multi_match" -> parseOptions(type, body, MatchParser::parseMultiMatch);
+      case "simple_query_string" -> parseOptions(type, body, SimpleQueryStringParser::parse);
       case "geo_distance" -> parseOptions(type, body, GeoQueryParser::parseDistance);
       case "geo_bounding_box" -> parseOptions(type, body, GeoQueryParser::parseBoundingBox);
       default -> throw new CedarlineException(ErrorType.PARSING, "unknown query [" + type + "]");

@@ -9,10 +9,33 @@ import io.cedarline.search.parse.JsonOptions;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.apache.lucene.util.automaton.Operations;
+import org.apache.lucene.util.automaton.RegExp;
 import org.jspecify.annotations.Nullable;
 
 /** Parses the queries that match exact values, without analysis. */
 final class TermLevelParser {
+  @SuppressWarnings(
+      "deprecation") // Lucene 10 deprecates the operator ~, which the query language has.
+  private static final Map<String, Integer> REGEXP_OPERATORS =
+      Map.of(
+          "ALL",
+          RegExp.ALL,
+          "NONE",
+          RegExp.NONE,
+          "COMPLEMENT",
+          RegExp.DEPRECATED_COMPLEMENT,
+          "INTERSECTION",
+          RegExp.INTERSECTION,
+          "INTERVAL",
+          RegExp.INTERVAL,
+          "EMPTY",
+          RegExp.EMPTY,
+          "ANYSTRING",
+          RegExp.ANYSTRING);
+
+  private static final int MAX_REGEXP_WORK_LIMIT = 10 * Operations.DEFAULT_DETERMINIZE_WORK_LIMIT;
+
   private TermLevelParser() {}
 
   private enum Relation {
@@ -106,6 +129,19 @@ final class TermLevelParser {
     String pattern =
         requirePattern(options, options.find("wildcard") != null ? "wildcard" : "value");
     return new QueryNode.Wildcard(field, pattern, options.getBoolean("case_insensitive", false));
+  }
+
+  static QueryNode parseRegexp(String field, JsonOptions options) {
+    return new QueryNode.Regexp(
+        field,
+        requirePattern(options, "value"),
+        SyntaxFlags.parse(options, REGEXP_OPERATORS),
+        options.getBoolean("case_insensitive", false),
+        options.getInt(
+            "max_determinized_states",
+            Operations.DEFAULT_DETERMINIZE_WORK_LIMIT,
+            1,
+            MAX_REGEXP_WORK_LIMIT));
   }
 
   static QueryNode parseFuzzy(String field, JsonOptions options) {

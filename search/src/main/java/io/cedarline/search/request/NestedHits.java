@@ -19,7 +19,10 @@ public record NestedHits(
   private static final List<String> DISABLED_FLAGS =
       List.of("explain", "version", "seq_no_primary_term");
 
-  /** Adds the inner hits that {@code node} asks for, except those inside other inner hits. */
+  /**
+   * Adds the inner hits that {@code node} asks for, except those inside other inner hits or {@code
+   * must_not}.
+   */
   static void collect(QueryNode node, List<NestedHits> found) {
     switch (node) {
       case QueryNode.Nested nested -> {
@@ -33,7 +36,7 @@ public record NestedHits(
       case QueryNode.Bool bool -> {
         collectAll(bool.filter(), found);
         collectAll(bool.must(), found);
-        collectAll(bool.mustNot(), found);
+
         collectAll(bool.should(), found);
       }
       case QueryNode.Boost boost -> collect(boost.query(), found);

@@ -37,7 +37,8 @@ public final class LuceneSort {
     sort = new Sort(fields.toArray(SortField[]::new)).rewrite(context.searcher());
   }
 
-  private static List<SortKey> compileClause(CompileContext context, SortClause clause) {
+  private static List<SortKey> compileClause(CompileContext context, SortClause clause)
+      throws IOException {
     return switch (clause) {
       case SortClause.Score(boolean descending) ->
           List.of(
@@ -48,9 +49,20 @@ public final class LuceneSort {
       case SortClause.Id(boolean descending) -> List.of(createIdKey(descending));
       case SortClause.DocumentOrder(boolean descending) ->
           List.of(createHashKey(descending), createIdKey(descending));
-      case SortClause.Field field -> List.of(FieldSortKeys.compileField(context, field));
+      case SortClause.Field field ->
+          List.of(
+              NestedSortKeys.wrap(
+                  context,
+                  field.name(),
+                  field.nested(),
+                  FieldSortKeys.compileField(context, field)));
       case SortClause.Distance distance ->
-          List.of(FieldSortKeys.compileDistance(context, distance));
+          List.of(
+              NestedSortKeys.wrap(
+                  context,
+                  distance.field(),
+                  distance.nested(),
+                  FieldSortKeys.compileDistance(context, distance)));
     };
   }
 

@@ -34,7 +34,8 @@ public sealed interface SortClause {
       MultiValueMode mode,
       boolean missingFirst,
       @Nullable JsonNode missingValue,
-      @Nullable String unmappedType)
+      @Nullable String unmappedType,
+      @Nullable NestedSort nested)
       implements SortClause {
 
     /** Returns whether a missing value compares above every other, before any reversal. */
@@ -49,6 +50,7 @@ public sealed interface SortClause {
       DistanceUnit unit,
       boolean descending,
       MultiValueMode mode,
-      boolean ignoreUnmapped)
+      boolean ignoreUnmapped,
+      @Nullable NestedSort nested)
       implements SortClause {}
 }

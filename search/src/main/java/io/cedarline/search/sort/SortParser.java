@@ -79,7 +79,8 @@ public final class SortParser {
         parseMode(options, descending),
         missingFirst,
         missingFirst || missingText.equals("_last") ? null : missing,
-        options.findString("unmapped_type"));
+        options.findString("unmapped_type"),
+        NestedSort.parse(options));
   }
 
   private static SortClause parseDistance(JsonOptions options, boolean descending) {
@@ -90,6 +91,7 @@ public final class SortParser {
     }
     DistanceUnit unit = GeoQueryParser.parseUnit(options);
     boolean ignoreUnmapped = options.getBoolean("ignore_unmapped", false);
+    NestedSort nested = NestedSort.parse(options);
     Map.Entry<String, JsonNode> field = options.requireFieldEntry();
     JsonNode origin = field.getValue();
     // Typed clients send a list of origins, where a list of numbers is one point.
@@ -100,6 +102,6 @@ public final class SortParser {
       origin = origin.get(0);
     }
     return new SortClause.Distance(
-        field.getKey(), GeoPoint.parse(origin), unit, descending, mode, ignoreUnmapped);
+        field.getKey(), GeoPoint.parse(origin), unit, descending, mode, ignoreUnmapped, nested);
   }
 }

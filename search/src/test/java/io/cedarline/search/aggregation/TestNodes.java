@@ -55,7 +55,8 @@ final class TestNodes {
 
   private static byte[] collect(Aggregations aggregations, Node node) {
     AggregationCollector collector =
-        aggregations.createCollector(node.schema(), query -> parseTermQuery(query, node.schema()));
+        aggregations.createCollector(
+            node.schema(), (query, _) -> parseTermQuery(query, node.schema()));
     try {
       for (LeafReaderContext leaf : node.reader().leaves()) {
         LeafCollector leafCollector = collector.getLeafCollector(leaf);

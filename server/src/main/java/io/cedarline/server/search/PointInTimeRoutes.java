@@ -11,7 +11,6 @@ import io.cedarline.cluster.search.PointInTimeService;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.json.Json;
-import io.cedarline.common.runtime.Futures;
 import io.cedarline.common.security.Role;
 import io.cedarline.http.QueryParameters;
 import io.cedarline.http.RestRequest;
@@ -119,8 +118,8 @@ public final class PointInTimeRoutes {
   }
 
   private CompletableFuture<RestResponse> deleteAll(List<String> ids) {
-    List<PointInTimeId> decoded = ids.stream().map(PointInTimeId::decode).toList();
-    return Futures.collectAll(decoded.stream().map(service::delete).toList())
+    return service
+        .deleteAll(ids)
         .thenApply(
             results -> {
               ObjectNode body = Json.MAPPER.createObjectNode();

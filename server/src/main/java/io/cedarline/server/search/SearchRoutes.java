@@ -24,18 +24,22 @@ import java.util.function.Function;
 public final class SearchRoutes {
   private final SearchService searches;
   private final Clock clock;
+  private final ScrollRoutes scrolls;
 
   public SearchRoutes(SearchService searches, Clock clock) {
     this.searches = searches;
     this.clock = clock;
+    scrolls = new ScrollRoutes(searches);
   }
 
   public void register(Router router) {
+    scrolls.register(router);
     router.add(
         startRoute("_search")
             .withParameters(SearchParameters.BODY_OVERRIDES)
             .withParameters(SearchParameters.EXECUTION)
             .withParameters(ResponseFormat.PARAMETERS)
+            .withParameters("scroll")
             .handledBy(this::handleSearch));
     router.add(
         startRoute("_count").withParameters("min_score", "timeout").handledBy(this::handleCount));
@@ -59,6 +63,9 @@ public final class SearchRoutes {
     ResponseFormat format = ResponseFormat.parse(request.getParameters());
     ObjectNode body = SearchParameters.parseBody(request);
     SearchRequest search = SearchRequest.parse(format.adaptBody(body), clock.getEpochMillis());
+    if (request.getParameters().contains("scroll")) {
+      return scrolls.startScroll(request, search);
+    }
     return execute(
         request,
         new SearchCall(

@@ -1,0 +1,56 @@
+package io.cedarline.server.search;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.json.Json;
+import java.util.Base64;
+
+/**
+ * The whole state of a scroll, so that any node can continue it and a retry reads the same page
+ * again. As text it is URL-safe Base64 of a JSON object with the format version 1.
+ *
+ * @param search the client's search body, without aggregations
+ * @param after the sort values of the last hit so far, or an empty array
+ * @param matchCount the total of the first page
+ */
+record ScrollId(
+    String pointInTimeId, ObjectNode search, long nowMillis, JsonNode after, long matchCount) {
+  private static final int FORMAT_VERSION = 1;
+
+  /** Parses the output of {@link #encode}; other text raises a 400. */
+  static ScrollId decode(String text) {
+    JsonNode id;
+    try {
+      id =
+          Json.parseObject(
+              Base64.getUrlDecoder().decode(text), ErrorType.ILLEGAL_ARGUMENT, "[scroll_id]");
+    } catch (IllegalArgumentException e) {
+      throw new CedarlineException(ErrorType.ILLEGAL_ARGUMENT, describeInvalid(text), e);
+    }
+    if (id.path("format").asInt() != FORMAT_VERSION
+        || !(id.get("search") instanceof ObjectNode search)
+        || !id.path("after").isArray()) {
+      throw new CedarlineException(ErrorType.ILLEGAL_ARGUMENT, describeInvalid(text));
+    }
+    return new ScrollId(
+        id.path("pit").asText(),
+        search,
+        id.path("now").asLong(),
+        id.path("after"),
+        id.path("total").asLong());
+  }
+
+  private static String describeInvalid(String text) {
+    return "[%.64s] is not a scroll id".formatted(text);
+  }
+
+  String encode() {
+    ObjectNode id = Json.MAPPER.createObjectNode().put("format", FORMAT_VERSION);
+    id.put("pit", pointInTimeId).put("now", nowMillis).put("total", matchCount);
+    id.set("search", search);
+    id.set("after", after);
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(Json.toBytes(id));
+  }
+}

@@ -1,0 +1,138 @@
+package io.cedarline.server.search;
+
+import static io.cedarline.http.Method.DELETE;
+import static io.cedarline.http.Method.GET;
+import static io.cedarline.http.Method.POST;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.cluster.search.PointInTimeService;
+import io.cedarline.cluster.search.SearchOptions;
+import io.cedarline.cluster.search.SearchService;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.json.Json;
+import io.cedarline.common.security.Role;
+import io.cedarline.http.QueryParameters;
+import io.cedarline.http.RestRequest;
+import io.cedarline.http.RestResponse;
+import io.cedarline.http.Route;
+import io.cedarline.http.Router;
+import io.cedarline.search.parse.JsonOptions;
+import io.cedarline.search.request.PointInTimeReference;
+import io.cedarline.search.request.SearchRequest;
+import io.cedarline.server.index.IndexSelection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/** Starts, continues and clears scrolls. */
+final class ScrollRoutes {
+  private static final String[] PATHS = {"/_search/scroll", "/_search/scroll/{scroll_id}"};
+
+  private final SearchService searches;
+  private final PointInTimeService pointsInTime;
+
+  ScrollRoutes(SearchService searches) {
+    this.searches = searches;
+    pointsInTime = searches.getPointsInTime();
+  }
+
+  void register(Router router) {
+    router.add(
+        Route.of(Role.READ, GET, POST)
+            .at(PATHS)
+            .withParameters("scroll", "scroll_id")
+            .withParameters(ResponseFormat.PARAMETERS)
+            .withBody()
+            .handledBy(this::handleNextPage));
+    router.add(Route.of(Role.READ, DELETE).at(PATHS).withBody().handledBy(this::handleClear));
+  }
+
+  /** Answers a {@code _search} with the parameter {@code scroll}, whose body is {@code search}. */
+  CompletableFuture<RestResponse> startScroll(RestRequest request, SearchRequest search) {
+    ScrollPage.validate(search);
+    String keepAlive = request.getParameters().getString("scroll", "");
+    ObjectNode body = Json.parseObject(search.json(), ErrorType.INTERNAL, "search request");
+    return pointsInTime
+        .open(
+            IndexSelection.parse(request)::resolveOpen,
+            PointInTimeReference.parseKeepAlive("scroll", keepAlive),
+            SearchParameters.parseOptions(request.getParameters()).preference(),
+            true)
+        .thenComposeAsync(
+            id ->
+                CompletableFuture.completedFuture(
+                        new ScrollId(id.encode(), body, search.nowMillis(), body.arrayNode(), 0))
+                    .thenCompose(scrollId -> readPage(request, scrollId, keepAlive))
+                    .whenComplete(
+                        (_, failure) -> {
+                          if (failure != null) {
+                            pointsInTime.delete(id);
+                          }
+                        }),
+            request.getExecutor());
+  }
+
+  private CompletableFuture<RestResponse> handleNextPage(RestRequest request) {
+    SearchParameters.checkBodySize(request);
+    JsonOptions body =
+        new JsonOptions("scroll", request.parseJsonBody(), ErrorType.ILLEGAL_ARGUMENT);
+    QueryParameters parameters = request.getParameters();
+    String urlId =
+        Objects.requireNonNullElse(
+            request.findPathParameter("scroll_id"), parameters.getString("scroll_id", ""));
+    String id = body.getString("scroll_id", urlId);
+    String keepAlive = body.getString("scroll", parameters.getString("scroll", "0s"));
+    body.rejectUnreadKeys();
+    if (id.isEmpty()) {
+      throw new CedarlineException(ErrorType.VALIDATION, "[scroll_id] is missing");
+    }
+    return readPage(request, ScrollId.decode(id), keepAlive);
+  }
+
+  /** A partial page would make the next one skip documents, so none is returned. */
+  private CompletableFuture<RestResponse> readPage(
+      RestRequest request, ScrollId id, String keepAlive) {
+    ResponseFormat format = ResponseFormat.parse(request.getParameters());
+    ScrollPage page = new ScrollPage(id, keepAlive);
+    return searches
+        .search(
+            _ -> List.of(), page.getRequest(), SearchOptions.DEFAULT, request.openReadReservation())
+        .thenCompose(response -> searches.finishSearch(() -> page.render(response, format)));
+  }
+
+  private CompletableFuture<RestResponse> handleClear(RestRequest request) {
+    SearchParameters.checkBodySize(request);
+    JsonOptions body =
+        new JsonOptions("clear scroll", request.parseJsonBody(), ErrorType.ILLEGAL_ARGUMENT);
+    List<String> bodyIds = body.getStrings("scroll_id");
+    body.rejectUnreadKeys();
+    String urlIds = request.findPathParameter("scroll_id");
+    List<String> ids =
+        bodyIds.isEmpty() && urlIds != null ? List.of(urlIds.split(",", -1)) : bodyIds;
+    PointInTimeRoutes.checkIdCount("scroll_id", ids);
+    return ids.equals(List.of("_all"))
+        ? pointsInTime
+            .list(true)
+            .thenCompose(open -> clear(open.stream().map(PointInTimeReference::id).toList(), 200))
+        : clear(ids.stream().map(id -> ScrollId.decode(id).pointInTimeId()).toList(), 404);
+  }
+
+  private CompletableFuture<RestResponse> clear(
+      List<String> pointInTimeIds, int statusIfNoneFreed) {
+    return pointsInTime
+        .deleteAll(pointInTimeIds)
+        .thenApply(
+            results -> {
+              boolean succeeded = !results.contains(PointInTimeService.Deletion.INCOMPLETE);
+              int freedCount = Collections.frequency(results, PointInTimeService.Deletion.DELETED);
+              return RestResponse.ofJson(
+                  succeeded && freedCount == 0 ? statusIfNoneFreed : 200,
+                  Json.MAPPER
+                      .createObjectNode()
+                      .put("succeeded", succeeded)
+                      .put("num_freed", freedCount));
+            });
+  }
+}
