@@ -42,6 +42,10 @@ reserve is deleted only by a start (`LogStoreTest.startSucceedsWithNoFreeByte…
 most 384 MiB. A start without a checkpoint would need no space for the log, but RocksDB cannot open for writing
 without some.
 
+By hand, on a tmpfs: another program took every byte and the first reserve, the node was killed with `kill -9`,
+and it started with 0 bytes free. It served its 20,000 documents, refused writes, and took them again once the
+other files were deleted.
+
 ## Still open
 
 Lowering the priority of search threads would protect elections on a starved machine, but they share locks with

@@ -9,6 +9,9 @@ import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.runtime.Clock;
+import io.cedarline.common.runtime.NodeCounter;
+import io.cedarline.common.runtime.NodeCounters;
+import io.cedarline.common.runtime.NodeRuntime;
 import io.cedarline.search.detail.HitRenderer;
 import io.cedarline.search.execution.Hit;
 import io.cedarline.search.execution.LuceneExecutor;
@@ -38,18 +41,20 @@ final class NodeSearcher {
   private final MetadataClient metadata;
   private final ViewLeases leases;
   private final Clock clock;
+  private final NodeCounters counters;
 
   NodeSearcher(
       ViewSource shards,
       PinnedViews pinnedViews,
       MetadataClient metadata,
       ViewLeases leases,
-      Clock clock) {
+      NodeRuntime runtime) {
     this.shards = shards;
     this.pinnedViews = pinnedViews;
     this.metadata = metadata;
     this.leases = leases;
-    this.clock = clock;
+    clock = runtime.getClock();
+    counters = runtime.getCounters();
   }
 
   QueryResponse executeQuery(QueryRequest request, long deadlineNanos) {
@@ -69,12 +74,16 @@ final class NodeSearcher {
       if (views.isEmpty()) {
         return new QueryResponse(QueryResult.EMPTY, unservedRanges, List.of(), List.of());
       }
+      long startCpuNanos = clock.getThreadCpuNanos();
       QueryResult result =
           LuceneExecutor.execute(
               request.search(),
               chooseSchema(views),
               targets,
               () -> clock.getNanoTime() - deadlineNanos >= 0);
+      long cpuNanos = clock.getThreadCpuNanos() - startCpuNanos;
+      counters.add(NodeCounter.SEARCH_QUERIES, 1);
+      counters.add(NodeCounter.SEARCH_QUERY_CPU_NANOS, cpuNanos);
       List<Hit> hits = request.search().needsDocuments() ? result.hits() : List.of();
       int firstFetchedHit = Math.min(request.firstFetchedHit(), hits.size());
       List<DocumentRead> documents =

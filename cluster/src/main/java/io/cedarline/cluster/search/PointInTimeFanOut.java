@@ -38,6 +38,7 @@ final class PointInTimeFanOut {
             part.generation(),
             part.ranges(),
             context.request(),
+            context.options().usesCache(),
             fetchMode.chooseFirstFetchedHit(context.request(), part.ranges()),
             context.getRemainingTime().toNanos());
     return context

@@ -148,7 +148,7 @@ final class QueryFanOut {
 
   private CompletableFuture<Coverage> retryOrFail(List<HashRange> ranges, History history) {
     Duration elapsed = context.getElapsedTime();
-    Duration window = context.allowPartialResults() ? PARTIAL_RETRY_WINDOW : RETRY_WINDOW;
+    Duration window = context.options().allowPartialResults() ? PARTIAL_RETRY_WINDOW : RETRY_WINDOW;
     Duration deadline = Objects.requireNonNullElse(history.retryDeadline(), elapsed.plus(window));
     CedarlineException cause =
         Objects.requireNonNullElseGet(
@@ -201,6 +201,7 @@ final class QueryFanOut {
               index.generation(),
               ranges,
               context.request(),
+              context.options().usesCache(),
               fetchMode.chooseFirstFetchedHit(context.request(), ranges),
               context.getRemainingTime().toNanos());
       context

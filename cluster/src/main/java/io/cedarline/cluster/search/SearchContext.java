@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 /** What the phases of one search share. */
 record SearchContext(
     SearchRequest request,
-    boolean allowPartialResults,
+    SearchOptions options,
     MemoryReservation memory,
     long startNanos,
     ReplicaSelector selector,

@@ -59,6 +59,7 @@ final class SearchMessages {
   /**
    * Asks a node to search disjoint {@code ranges} of one generation of an index.
    *
+   * @param usesCache false if the client has turned result caches off for this search
    * @param firstFetchedHit the response includes the documents of the hits from this index on
    */
   record QueryRequest(
@@ -66,6 +67,7 @@ final class SearchMessages {
       int generation,
       List<HashRange> ranges,
       SearchRequest search,
+      boolean usesCache,
       int firstFetchedHit,
       long timeoutNanos) {
     static QueryRequest read(BinaryReader input) {
@@ -74,6 +76,7 @@ final class SearchMessages {
           input.readVarInt(),
           input.readList(HashRange::read),
           SearchRequest.read(input),
+          input.readBoolean(),
           input.readVarInt(),
           input.readVarLong());
     }
@@ -81,7 +84,7 @@ final class SearchMessages {
     void write(BinaryWriter output) {
       output.writeUuid(indexUuid).writeVarLong(generation).writeList(ranges, HashRange::write);
       search.write(output);
-      output.writeVarLong(firstFetchedHit).writeVarLong(timeoutNanos);
+      output.writeBoolean(usesCache).writeVarLong(firstFetchedHit).writeVarLong(timeoutNanos);
     }
   }
 

@@ -93,7 +93,7 @@ final class SearchOperation {
   }
 
   private void checkCompleteness(Coverage coverage) {
-    boolean partialAccepted = context.allowPartialResults();
+    boolean partialAccepted = context.options().allowPartialResults();
     if (!coverage.failures().isEmpty() && (!partialAccepted || coverage.answers().isEmpty())) {
       SearchResponse.Failure first = coverage.failures().getFirst();
       throw new CedarlineException(

@@ -7,7 +7,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param preference {@code _local}, or a string that selects the same replicas every time
  * @param allowPartialResults whether to answer without the ranges that fail or time out
+ * @param usesCache false if no cache of results may answer
  */
-public record SearchOptions(@Nullable String preference, boolean allowPartialResults) {
-  public static final SearchOptions DEFAULT = new SearchOptions(null, false);
+public record SearchOptions(
+    @Nullable String preference, boolean allowPartialResults, boolean usesCache) {
+  public static final SearchOptions DEFAULT = new SearchOptions(null, false, true);
 }

@@ -14,6 +14,8 @@ import io.cedarline.common.runtime.Clock;
 import io.cedarline.common.runtime.EventLoop;
 import io.cedarline.common.runtime.Futures;
 import io.cedarline.common.runtime.MemoryReservation;
+import io.cedarline.common.runtime.NodeCounter;
+import io.cedarline.common.runtime.NodeCounters;
 import io.cedarline.common.runtime.NodeRuntime;
 import io.cedarline.common.runtime.WorkerPool;
 import io.cedarline.common.transport.Transport;
@@ -33,6 +35,7 @@ public final class SearchService {
   private final NodeId localNode;
   private final MetadataClient metadata;
   private final Clock clock;
+  private final NodeCounters counters;
   private final EventLoop loop;
   private final SearchClient client;
   private final SearchQueue queue;
@@ -48,6 +51,7 @@ public final class SearchService {
     this.metadata = metadata;
     localNode = transport.getLocalNode();
     clock = runtime.getClock();
+    counters = runtime.getCounters();
     loop = runtime.createEventLoop("search");
     client = new SearchClient(transport, clock, loop);
     queue = new SearchQueue(runtime.getExecutor(WorkerPool.SEARCH), clock);
@@ -55,7 +59,7 @@ public final class SearchService {
     pinnedViews = new PinnedViews(localNode, shards, clock, loop);
     pointsInTime =
         new PointInTimeService(transport, metadata, pinnedViews, client::isAvoided, clock, loop);
-    searcher = new NodeSearcher(shards, pinnedViews, metadata, leases, clock);
+    searcher = new NodeSearcher(shards, pinnedViews, metadata, leases, runtime);
     transport.register(SearchMessages.QUERY, (_, request) -> handleQuery(request));
     transport.register(
         SearchMessages.FETCH,
@@ -90,17 +94,10 @@ public final class SearchService {
               ErrorType.REJECTED,
               "this node already coordinates " + MAX_CONCURRENT_SEARCHES + " searches"));
     }
+    counters.add(NodeCounter.SEARCHES, 1);
     SearchContext context =
         new SearchContext(
-            request,
-            options.allowPartialResults(),
-            memory,
-            clock.getNanoTime(),
-            selector,
-            client,
-            metadata,
-            clock,
-            loop);
+            request, options, memory, clock.getNanoTime(), selector, client, metadata, clock, loop);
     return CompletableFuture.completedFuture(context)
         .thenCompose(_ -> resolveAndSearch(resolver, context))
         .whenComplete((_, _) -> searchPermits.release());

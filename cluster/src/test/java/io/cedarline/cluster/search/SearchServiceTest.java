@@ -217,7 +217,7 @@ class SearchServiceTest {
 
     assertThat(awaitError(cluster.startSearch(coordinator, PAGE, SearchOptions.DEFAULT)))
         .isEqualTo(SearchErrors.UNAVAILABLE);
-    SearchResponse partial = search(PAGE, new SearchOptions(null, true));
+    SearchResponse partial = search(PAGE, new SearchOptions(null, true, true));
     assertThat(partial.failures()).extracting(SearchResponse.Failure::range).containsExactly(lost);
     assertThat(partial.failures().getFirst().cause().getReason().split("; "))
         .as("one reason for each replica")
@@ -273,7 +273,7 @@ class SearchServiceTest {
     String body = "{'timeout':'0ms'}";
     assertThat(awaitError(cluster.startSearch(coordinator, body, SearchOptions.DEFAULT)))
         .isEqualTo(SearchErrors.TIMEOUT);
-    assertThat(search(body, new SearchOptions(null, true)).timedOut()).isTrue();
+    assertThat(search(body, new SearchOptions(null, true, true)).timedOut()).isTrue();
   }
 
   @Test

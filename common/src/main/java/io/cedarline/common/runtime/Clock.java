@@ -7,4 +7,9 @@ public interface Clock {
 
   /** Returns wall-clock time, which may jump in either direction. */
   long getEpochMillis();
+
+  /** Returns the CPU time that the calling thread has used. Virtual time has none. */
+  default long getThreadCpuNanos() {
+    return 0;
+  }
 }

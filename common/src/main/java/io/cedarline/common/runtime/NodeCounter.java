@@ -8,6 +8,9 @@ public enum NodeCounter {
   LEADER_TERMS("Terms in which a shard replica of this node became the leader."),
   LOG_SYNCS("Batches that the write-ahead log wrote and synced."),
   LOG_SYNC_NANOS("Time spent writing and syncing those batches."),
+  SEARCHES("Searches that this node coordinated, including those answered from its cache."),
+  SEARCH_QUERIES("Query phases that this node ran on its own replicas."),
+  SEARCH_QUERY_CPU_NANOS("CPU time of those query phases, without fetching."),
   SINK_FAILURES("Append requests to sinks that failed or timed out.");
 
   private final String description;

@@ -1,5 +1,7 @@
 package io.cedarline.common.runtime;
 
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.EnumMap;
@@ -24,6 +26,8 @@ import java.util.random.RandomGenerator;
 public final class ThreadedRuntime implements NodeRuntime, AutoCloseable {
   private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(30);
 
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
   private static final Clock SYSTEM_CLOCK =
       new Clock() {
         @Override
@@ -34,6 +38,11 @@ public final class ThreadedRuntime implements NodeRuntime, AutoCloseable {
         @Override
         public long getEpochMillis() {
           return System.currentTimeMillis();
+        }
+
+        @Override
+        public long getThreadCpuNanos() {
+          return THREADS.getCurrentThreadCpuTime();
         }
       };
 

@@ -46,14 +46,13 @@ final class SearchParameters {
 
   static SearchOptions parseOptions(QueryParameters parameters) {
     parameters.getChoice("search_type", "query_then_fetch");
-    // Results are never cached, which both values allow.
-    parameters.getBoolean("request_cache", false);
     // There are no remote clusters.
     parameters.getBoolean("ccs_minimize_roundtrips", true);
     FAN_OUT_HINTS.forEach(name -> parameters.getInt(name, 1, 1, Integer.MAX_VALUE));
     return new SearchOptions(
         parameters.findString("preference"),
-        parameters.getBoolean("allow_partial_search_results", false));
+        parameters.getBoolean("allow_partial_search_results", false),
+        parameters.getBoolean("request_cache", true));
   }
 
   static void checkBodySize(RestRequest request) {
