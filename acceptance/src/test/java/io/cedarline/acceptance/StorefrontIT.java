@@ -84,7 +84,7 @@ class StorefrontIT {
 
     runTask("/nested/_reshard", "{'number_of_shards':6}");
     assertNestedResults();
-    assertThat(runTask("/nested/_repair", "").get("repaired").asInt()).isZero();
+    assertThat(runTask("/nested/_repair", "").findValue("repaired").asInt()).isZero();
     runTask("/nested/_rollover", "{}");
     assertNestedResults();
   }

@@ -47,7 +47,7 @@ final class GraphPhraseQueries {
     return false;
   }
 
-  Query createQuery(TokenStream stream, int slop) throws IOException {
+  Query createQuery(TokenStream stream) throws IOException {
     stream.reset();
     GraphTokenStreamFiniteStrings graph = new GraphTokenStreamFiniteStrings(stream);
     List<SpanQuery> sections = new ArrayList<>();
@@ -57,7 +57,7 @@ final class GraphPhraseQueries {
       start = end;
     }
     sections.add(createSection(graph.getFiniteStrings(start, -1), lastTermExpander));
-    return createSequence(sections, slop);
+    return createSequence(sections);
   }
 
   private SpanQuery createSection(
@@ -71,7 +71,7 @@ final class GraphPhraseQueries {
       Collection<Term> lastTerms = expander.apply(terms.removeLast());
       List<SpanQuery> sequence = new ArrayList<>(createTermQueries(terms));
       sequence.add(createUnion(createTermQueries(lastTerms)));
-      alternatives.add(createSequence(sequence, 0));
+      alternatives.add(createSequence(sequence));
     }
     return createUnion(alternatives);
   }
@@ -95,9 +95,9 @@ final class GraphPhraseQueries {
         : new SpanOrQuery(queries.toArray(SpanQuery[]::new));
   }
 
-  private static SpanQuery createSequence(List<SpanQuery> queries, int slop) {
+  private static SpanQuery createSequence(List<SpanQuery> queries) {
     return queries.size() == 1
         ? queries.getFirst()
-        : new SpanNearQuery(queries.toArray(SpanQuery[]::new), slop, true);
+        : new SpanNearQuery(queries.toArray(SpanQuery[]::new), 0, true);
   }
 }

@@ -61,17 +61,23 @@ final class MinScoreQuery extends ScoreWrapperQuery {
 
     MinScoreScorer(Scorer inner, float minScore) {
       this.inner = inner;
+      // A conjunction would unwrap a two-phase inner.iterator(), and could run its check last.
+      TwoPhaseIterator innerMatches = inner.twoPhaseIterator();
       matches =
-          new TwoPhaseIterator(inner.iterator()) {
+          new TwoPhaseIterator(
+              innerMatches == null ? inner.iterator() : innerMatches.approximation()) {
             @Override
             public boolean matches() throws IOException {
+              if (innerMatches != null && !innerMatches.matches()) {
+                return false;
+              }
               score = inner.score();
               return score >= minScore;
             }
 
             @Override
             public float matchCost() {
-              return MATCH_COST;
+              return MATCH_COST + (innerMatches == null ? 0 : innerMatches.matchCost());
             }
           };
     }

@@ -172,13 +172,11 @@ class TextQueryBuilder extends QueryBuilder {
   /** Lucene's form, a phrase for each path, remains for what spans cannot express. */
   @Override
   protected Query analyzeGraphPhrase(TokenStream stream, String name, int slop) throws IOException {
-    if (!hasPositions(field)
-        || (slop > 0 && !isPhrasePrefix())
-        || GraphPhraseQueries.hasGaps(stream)) {
+    if (!hasPositions(field) || slop > 0 || GraphPhraseQueries.hasGaps(stream)) {
       return super.analyzeGraphPhrase(stream, name, slop);
     }
     return new GraphPhraseQueries(name, isPhrasePrefix() ? this::expandPrefix : List::of)
-        .createQuery(stream, slop);
+        .createQuery(stream);
   }
 
   /** A prefix that no term has stands for itself, and so matches nothing. */

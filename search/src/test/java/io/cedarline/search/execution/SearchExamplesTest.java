@@ -49,6 +49,26 @@ class SearchExamplesTest {
     shards.close();
   }
 
+  /** A phrase that is costly to check used to be scored before it was checked. */
+  @Test
+  void findsCostlyPhrasePrefixInScoredConjunction(@TempDir Path directory) {
+    try (TestShards repeated = new TestShards(directory, SCHEMA, 1)) {
+      for (int i = 0; i < 20; i++) {
+        repeated.upsert(
+            "d" + i,
+            parseJson("{'title':'%s oak table'}".formatted("table red oak red ".repeat(i))));
+      }
+      repeated.refresh();
+
+      QueryResult result =
+          repeated.search(
+              "{'size':20,'query':{'bool':{'must':[{'match_phrase_prefix':{'title':'oak"
+                  + " ta'}},{'match':{'title':'red'}}]}}}");
+
+      assertThat(result.hits()).hasSize(19);
+    }
+  }
+
   @Test
   void scoresWithStatisticsOfAllLocalShards() {
     double inverseFrequency = Math.log(1 + (3 - 2 + 0.5) / (2 + 0.5));
