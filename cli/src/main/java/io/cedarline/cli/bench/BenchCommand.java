@@ -14,6 +14,7 @@ import io.cedarline.cli.run.TemporaryClusterOptions;
 import io.cedarline.cli.run.WorkloadRun;
 import io.cedarline.cli.support.ClusterAccess;
 import io.cedarline.cli.support.ClusterAccessOptions;
+import io.cedarline.cli.workload.Profile;
 import io.cedarline.cli.workload.Workload;
 import io.cedarline.client.http.ApiClient;
 import java.io.Closeable;
@@ -62,6 +63,13 @@ public final class BenchCommand implements Callable<Integer> {
   @Spec private CommandSpec command;
 
   @Mixin private ScenarioOptions options;
+
+  @Option(
+      names = "--workload",
+      paramLabel = "NAME",
+      defaultValue = "marketplace",
+      description = "The listings and searches: marketplace, fulltext, browse or cjk.")
+  private Profile profile;
 
   @Option(names = "--seed", paramLabel = "N", description = "Default: a new one for every run.")
   private @Nullable Long seed;
@@ -200,7 +208,10 @@ public final class BenchCommand implements Callable<Integer> {
     RunSettings settings =
         new RunSettings(
             new Workload(
-                Objects.requireNonNullElse(seed, Workload.createSeed()), sizes.listingCount()),
+                Objects.requireNonNullElse(seed, Workload.createSeed()),
+                sizes.listingCount(),
+                profile,
+                false),
             index,
             sizes.shardCount(),
             sizes.getCopyCount() - 1,

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Replays each listing's saved edits in the order of their acknowledged versions, and checks the
- * acknowledgements and every feed against that history. It runs once, after all traffic has ended,
- * on the common pool.
+ * acknowledgements and every feed against that history. It runs after all traffic has ended, on the
+ * common pool.
  */
 public final class CatalogReplay {
   private static final int BLOCK_SIZE = 4096;

@@ -1,39 +1,79 @@
 package io.cedarline.cli.reconciliation;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.cedarline.cli.workload.Facet;
 import io.cedarline.cli.workload.Listing;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
-import java.util.function.Function;
+import java.util.stream.IntStream;
 
-/**
- * Counts the values of one field, and checks a terms aggregation. The caller synchronizes access.
- */
+/** Counts the matches in the buckets of one facet, and checks the aggregation. Thread-safe. */
 final class FacetCheck {
   private static final int BUCKET_COUNT = 10;
 
-  private final String field;
-  private final Function<Listing, String> valueGetter;
-  private final Map<String, Long> counts = new HashMap<>();
+  private final Facet facet;
+  private final Map<String, LongAdder> counters = new ConcurrentHashMap<>();
 
-  FacetCheck(String field, Function<Listing, String> valueGetter) {
-    this.field = field;
-    this.valueGetter = valueGetter;
+  FacetCheck(Facet facet) {
+    this.facet = facet;
   }
 
   void addMatch(Listing listing) {
-    counts.merge(valueGetter.apply(listing), 1L, Long::sum);
+    switch (facet) {
+      case Facet.Terms terms -> terms.field().getValues(listing).forEach(this::incrementBucket);
+      case Facet.PriceRanges prices ->
+          incrementBucket(
+              Long.toString(
+                  prices.bounds().stream().filter(bound -> bound <= listing.price()).count()));
+    }
+  }
+
+  private void incrementBucket(String key) {
+    counters.computeIfAbsent(key, _ -> new LongAdder()).increment();
+  }
+
+  void checkResponse(JsonNode response, Consumer<String> problems) {
+    JsonNode aggregation = response.path("aggregations").path(facet.getName());
+    Map<String, Long> counts = new HashMap<>();
+    counters.forEach((key, counter) -> counts.put(key, counter.sum()));
+    switch (facet) {
+      case Facet.Terms _ -> checkTerms(aggregation, counts, problems);
+      case Facet.PriceRanges prices ->
+          checkRanges(aggregation, prices.bounds().size() + 1, counts, problems);
+    }
+  }
+
+  private void checkRanges(
+      JsonNode aggregation, int rangeCount, Map<String, Long> counts, Consumer<String> problems) {
+    List<Long> expected =
+        IntStream.range(0, rangeCount)
+            .mapToObj(index -> counts.getOrDefault(Integer.toString(index), 0L))
+            .toList();
+    List<Long> returned =
+        aggregation
+            .path("buckets")
+            .valueStream()
+            .map(bucket -> bucket.path("doc_count").asLong())
+            .toList();
+    if (!returned.equals(expected)) {
+      problems.accept(
+          "facet [%s] has counts %s, expected %s".formatted(facet.getName(), returned, expected));
+    }
   }
 
   /** A count may be too low by the error bound that the response itself states, and no more. */
-  void checkResponse(JsonNode response, Consumer<String> problems) {
-    JsonNode facet = response.path("aggregations").path(field);
-    long errorBound = facet.path("doc_count_error_upper_bound").asLong();
+  private void checkTerms(
+      JsonNode aggregation, Map<String, Long> counts, Consumer<String> problems) {
+    String field = facet.getName();
+    long errorBound = aggregation.path("doc_count_error_upper_bound").asLong();
     Map<String, Long> omitted = new HashMap<>(counts);
-    long total = facet.path("sum_other_doc_count").asLong();
+    long total = aggregation.path("sum_other_doc_count").asLong();
     long previousCount = Long.MAX_VALUE;
-    for (JsonNode bucket : facet.path("buckets")) {
+    for (JsonNode bucket : aggregation.path("buckets")) {
       long count = bucket.path("doc_count").asLong();
       Long expected = omitted.remove(bucket.path("key").asText());
       if (expected == null
@@ -48,7 +88,7 @@ final class FacetCheck {
       previousCount = count;
     }
     long expectedTotal = counts.values().stream().mapToLong(Long::longValue).sum();
-    int bucketCount = facet.path("buckets").size();
+    int bucketCount = aggregation.path("buckets").size();
     if (total != expectedTotal || bucketCount != Math.min(BUCKET_COUNT, counts.size())) {
       problems.accept(
           "facet [%s] has %d buckets and %d documents, but %d documents have %d values"

@@ -9,4 +9,8 @@ import io.cedarline.cli.workload.Search;
  * @param response the response to the request exactly as the workload sends it
  * @param matchCount the response to the same query at {@code _count}
  */
-public record SearchAnswer(Search search, JsonNode response, long matchCount) {}
+public record SearchAnswer(Search search, JsonNode response, long matchCount) {
+  JsonNode getHits() {
+    return response.at("/hits/hits");
+  }
+}

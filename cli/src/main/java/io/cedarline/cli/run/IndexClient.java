@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.cli.reconciliation.SearchAnswer;
 import io.cedarline.cli.traffic.SearchTraffic;
-import io.cedarline.cli.workload.Listing;
 import io.cedarline.cli.workload.Search;
 import io.cedarline.client.http.ApiClient;
 import io.cedarline.client.http.ApiResponse;
@@ -35,7 +34,7 @@ public final class IndexClient {
     run.indexSettings()
         .forEach(
             (key, value) -> settings.put(key.startsWith("index.") ? key : "index." + key, value));
-    body.set("mappings", Json.MAPPER.readTree(Listing.MAPPINGS));
+    body.set("mappings", run.workload().createMappings());
     client.send("PUT", "/" + index, body.toString()).requireSuccess();
     awaitGreen();
   }

@@ -4,7 +4,6 @@ import io.cedarline.cli.traffic.Measurements;
 import io.cedarline.cli.workload.SearchKind;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 
 /** The percentiles of one latency, and the limit for its 99th. */
 public record LatencySummary(
@@ -23,10 +22,9 @@ public record LatencySummary(
     summaries.add(summarize(ACKNOWLEDGEMENT, measurements.getAcknowledgement(), 25));
     summaries.add(summarize("sink delivery", measurements.getDelivery(), 100));
     summaries.add(summarize("searchability", measurements.getSearchability(), 2000));
-    for (SearchKind kind : SearchKind.values()) {
-      String name = "search " + kind.name().toLowerCase(Locale.ROOT);
-      summaries.add(
-          summarize(name, measurements.getSearch(kind), kind == SearchKind.FACETED ? 150 : 50));
+    for (SearchKind kind : measurements.getSearchKinds()) {
+      String name = "search " + kind.name();
+      summaries.add(summarize(name, measurements.getSearch(kind), kind.hasFacets() ? 150 : 50));
     }
     return summaries.stream().filter(summary -> summary.count > 0).toList();
   }

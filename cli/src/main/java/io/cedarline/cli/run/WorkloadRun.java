@@ -142,7 +142,7 @@ public final class WorkloadRun implements AutoCloseable {
   /** Runs traffic during {@code activity}, and then waits until its edits have taken effect. */
   public PhaseResult runPhase(Phase phase, Activity activity)
       throws IOException, InterruptedException {
-    Measurements measurements = new Measurements();
+    Measurements measurements = new Measurements(workload.getSearchKinds());
     feeds.forEach(feed -> feed.getReader().setMeasurements(measurements));
     List<Long> driverPids = List.of(ProcessHandle.current().pid());
     ProcessUsage nodesBefore = ProcessUsage.sample(target.nodePids().get());
@@ -220,14 +220,27 @@ public final class WorkloadRun implements AutoCloseable {
 
     SearchSample sample =
         new SearchSample(
-            answers, target.engine().createLayout(shardCount, shardCount != settings.shardCount()));
+            answers,
+            workload.profile().getGenerator(),
+            target.engine().createLayout(shardCount, shardCount != settings.shardCount()));
+    return replayCatalog(expiredIds, sample, documentCount);
+  }
+
+  private Reconciliation replayCatalog(
+      Set<String> expiredIds, SearchSample sample, long documentCount) {
     List<FeedLedger> ledgers = feeds.stream().map(Feed::getLedger).toList();
     try (ProgressBar progress =
-        new ProgressBar(progressOutput, "Reconciling", workload.catalogSize())) {
+        new ProgressBar(progressOutput, "Reconciling", 2L * workload.catalogSize())) {
       new CatalogReplay(edits, ledgers, expiredIds, sample, findings)
           .replayCatalog(progress::advance);
+      // The first pass has reported the findings about edits and feeds.
+      sample.checkAnswers(
+          observer ->
+              new CatalogReplay(edits, List.of(), expiredIds, observer, new Findings())
+                  .replayCatalog(progress::advance),
+          documentCount,
+          findings);
     }
-    sample.checkAnswers(documentCount, findings);
     return Reconciliation.summarize(edits, ledgers, sample, findings);
   }
 

@@ -20,7 +20,7 @@ public final class CatalogLoader {
   private final Workload workload;
   private final Endpoint endpoint;
   private final LongConsumer progress;
-  private final Measurements measurements = new Measurements();
+  private final Measurements measurements = new Measurements(List.of());
   private final AtomicLong nextNumber = new AtomicLong();
 
   /** {@code progress} receives increments that add up to the catalog size. */

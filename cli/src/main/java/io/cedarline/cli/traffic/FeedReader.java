@@ -27,7 +27,7 @@ public final class FeedReader implements AutoCloseable {
   private final String topic;
   private final FeedLedger feed;
   private final EditLedger edits;
-  private volatile Measurements measurements = new Measurements();
+  private volatile Measurements measurements = new Measurements(List.of());
   private volatile boolean suspended;
   private volatile @Nullable Throwable failure;
 

@@ -2,10 +2,11 @@ package io.cedarline.cli.traffic;
 
 import io.cedarline.cli.workload.SearchKind;
 import java.util.ArrayList;
-import java.util.EnumMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
@@ -35,13 +36,13 @@ public final class Measurements {
   private final Latency acknowledgement = new Latency();
   private final Latency delivery = new Latency();
   private final Latency searchability = new Latency();
-  private final Map<SearchKind, Latency> searches = new EnumMap<>(SearchKind.class);
+  private final Map<SearchKind, Latency> searches = new LinkedHashMap<>();
   private final LongAdder retryCount = new LongAdder();
   private final List<String> failureExamples = new ArrayList<>();
   private long failureCount;
 
-  public Measurements() {
-    for (SearchKind kind : SearchKind.values()) {
+  public Measurements(List<SearchKind> searchKinds) {
+    for (SearchKind kind : searchKinds) {
       searches.put(kind, new Latency());
     }
   }
@@ -56,6 +57,10 @@ public final class Measurements {
 
   public Latency getSearchability() {
     return searchability;
+  }
+
+  public Set<SearchKind> getSearchKinds() {
+    return searches.keySet();
   }
 
   public Latency getSearch(SearchKind kind) {

@@ -1,8 +1,11 @@
 package io.cedarline.cli.workload;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies.SnakeCaseStrategy;
 import com.fasterxml.jackson.databind.annotation.JsonNaming;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The source of one listing. {@code price} is in cents, {@code createdAt} in epoch milliseconds.
@@ -18,11 +21,12 @@ public record Listing(
     String sellerId,
     long price,
     Location location,
-    long createdAt) {
+    long createdAt,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Attributes attributes) {
   public static final String ACTIVE = "active";
   public static final String SOLD = "sold";
 
-  /** The index mappings that fit this record. */
+  /** The index mappings of the marketplace profile. */
   public static final String MAPPINGS =
       """
       {"properties": {
@@ -46,9 +50,32 @@ public record Listing(
     return "L" + listingNumber;
   }
 
-  /** Returns the terms of the title, which consists of lower-case words and single spaces. */
-  public List<String> splitTitle() {
-    return List.of(title.split(" ", -1));
+  /** The further fields of the browse profile. {@code sellerRating} is in tenths of a star. */
+  @JsonNaming(SnakeCaseStrategy.class)
+  public record Attributes(
+      String department, String color, String size, List<String> tags, int sellerRating) {}
+
+  Attributes requireAttributes() {
+    return Objects.requireNonNull(attributes, "the listing has no attributes");
+  }
+
+  Listing withContent(
+      String newTitle,
+      String newDescription,
+      Location newLocation,
+      @Nullable Attributes newAttributes) {
+    return new Listing(
+        newTitle,
+        newDescription,
+        category,
+        brand,
+        condition,
+        status,
+        sellerId,
+        price,
+        newLocation,
+        createdAt,
+        newAttributes);
   }
 
   Listing withEditableFields(String newTitle, String newStatus, long newPrice) {
@@ -62,6 +89,7 @@ public record Listing(
         sellerId,
         newPrice,
         location,
-        createdAt);
+        createdAt,
+        attributes);
   }
 }

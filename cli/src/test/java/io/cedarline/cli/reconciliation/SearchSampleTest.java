@@ -4,9 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.cli.workload.Facet;
+import io.cedarline.cli.workload.Filter;
+import io.cedarline.cli.workload.KeywordField;
 import io.cedarline.cli.workload.Listing;
+import io.cedarline.cli.workload.Profile;
 import io.cedarline.cli.workload.Search;
 import io.cedarline.cli.workload.SearchKind;
+import io.cedarline.cli.workload.Sort;
+import io.cedarline.cli.workload.TextQuery;
 import io.cedarline.common.json.Json;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -19,7 +25,18 @@ import org.junit.jupiter.api.Test;
 class SearchSampleTest {
   private static final int LISTING_COUNT = 300;
   private static final int MATCH_COUNT = 30;
-  private static final double SHORT_TITLE_SCORE = 1.1;
+  private static final double SHORT_TITLE_SCORE = 1.04;
+  private static final double LONG_TITLE_SCORE = 0.74;
+  private static final Search RELEVANCE =
+      Search.ofActiveListings(new SearchKind("test", 100, false))
+          .withText(TextQuery.ofTitle("lamp", TextQuery.Operator.AND));
+  private static final Search CHEAPEST = RELEVANCE.withSort(Sort.CHEAPEST);
+  private static final Search NEWEST = RELEVANCE.withSort(Sort.NEWEST);
+  private static final Search NEARBY =
+      RELEVANCE.withFilters(new Filter.Circle(new Listing.Location(50, 10), 25));
+  private static final Search FACETED =
+      RELEVANCE.withFacets(
+          new Facet.Terms(KeywordField.BRAND), new Facet.Terms(KeywordField.CONDITION));
 
   private final ObjectNode response = Json.MAPPER.createObjectNode();
   private final ArrayNode hits = response.putObject("hits").putArray("hits");
@@ -41,7 +58,7 @@ class SearchSampleTest {
             : number < MATCH_COUNT ? "old red desk lamp" : "oak table";
     return new Listing(
         title,
-        "",
+        "a description",
         "c1",
         "acme",
         "good",
@@ -49,7 +66,8 @@ class SearchSampleTest {
         "s1",
         number,
         new Listing.Location(50, 10),
-        number);
+        number,
+        null);
   }
 
   private static ObjectNode createHit(int number, double score) {
@@ -73,92 +91,146 @@ class SearchSampleTest {
         .put("doc_count", count);
   }
 
-  private String checkAnswer(SearchKind kind) {
-    Search search = new Search(kind, List.of("lamp"), createListing(0));
+  private static void replayCatalog(CatalogObserver observer) {
+    for (int number = 0; number < LISTING_COUNT; number++) {
+      observer.observeVersion(Integer.toString(number), createListing(number), true);
+    }
+    observer.observeVersion("7000", createListing(0), false);
+  }
+
+  private String checkAnswer(Search search) {
     SearchSample sample =
         new SearchSample(
             List.of(new SearchAnswer(search, response, matchCount)),
+            Profile.MARKETPLACE.getGenerator(),
             new ShardLayout(2, id -> Integer.parseInt(id) % 2, false));
-    IntStream.range(0, LISTING_COUNT)
-        .forEach(
-            number -> sample.observeVersion(Integer.toString(number), createListing(number), true));
-    sample.observeVersion("7000", createListing(0), false);
+    replayCatalog(sample);
     Findings findings = new Findings();
-    sample.checkAnswers(documentCount, findings);
+    sample.checkAnswers(SearchSampleTest::replayCatalog, documentCount, findings);
     return String.join("\n", findings.getExamples());
   }
 
   @Test
   void acceptsRightAnswers() {
-    for (SearchKind kind :
-        List.of(SearchKind.RELEVANCE, SearchKind.CHEAPEST, SearchKind.NEARBY, SearchKind.FACETED)) {
-      assertThat(checkAnswer(kind)).isEmpty();
+    for (Search search : List.of(RELEVANCE, CHEAPEST, NEARBY, FACETED)) {
+      assertThat(checkAnswer(search)).isEmpty();
     }
   }
 
   @Test
   void findsAHitThatDoesNotMatch() {
     hits.set(5, createHit(100, SHORT_TITLE_SCORE));
-    assertThat(checkAnswer(SearchKind.RELEVANCE)).contains("does not match");
+    assertThat(checkAnswer(RELEVANCE)).contains("does not match");
   }
 
   @Test
   void findsADeletedHit() {
     hits.set(5, createHit(0, SHORT_TITLE_SCORE).put("_id", "7000"));
-    assertThat(checkAnswer(SearchKind.RELEVANCE)).contains("does not exist");
+    assertThat(checkAnswer(RELEVANCE)).contains("does not exist");
   }
 
   @Test
   void findsARepeatedHit() {
     hits.set(5, hits.get(4));
-    assertThat(checkAnswer(SearchKind.RELEVANCE)).contains("repeated");
+    assertThat(checkAnswer(RELEVANCE)).contains("repeated");
   }
 
   @Test
   void findsAShortPage() {
     hits.remove(23);
-    assertThat(checkAnswer(SearchKind.RELEVANCE)).contains("23 hits were returned");
+    assertThat(checkAnswer(RELEVANCE)).contains("23 hits were returned");
   }
 
   @Test
   void findsAStaleSource() {
     hits.get(3).withObjectProperty("_source").put("price", 99);
-    assertThat(checkAnswer(SearchKind.RELEVANCE)).contains("differs from");
+    assertThat(checkAnswer(RELEVANCE)).contains("differs from");
   }
 
   @Test
   void findsAWorseHitInPlaceOfABetterOne() {
-    hits.set(23, createHit(25, SHORT_TITLE_SCORE));
-    assertThat(checkAnswer(SearchKind.RELEVANCE)).contains("ranks above");
-    assertThat(checkAnswer(SearchKind.CHEAPEST)).contains("displaces a better one");
+    hits.set(23, createHit(25, LONG_TITLE_SCORE));
+    assertThat(checkAnswer(RELEVANCE)).contains("ranks above");
+    assertThat(checkAnswer(CHEAPEST)).contains("displaces a better one");
   }
 
   @Test
   void findsAWrongSortDirection() {
-    assertThat(checkAnswer(SearchKind.NEWEST)).contains("out of order");
+    assertThat(checkAnswer(NEWEST)).contains("out of order");
   }
 
   @Test
   void findsABetterHitThatIsOmittedOnAnotherShard() {
-    hits.set(23, createHit(24, 0.7));
-    assertThat(checkAnswer(SearchKind.RELEVANCE)).contains("scores at least");
+    hits.set(23, createHit(24, LONG_TITLE_SCORE));
+    assertThat(checkAnswer(RELEVANCE)).contains("scores at least");
+  }
+
+  @Test
+  void findsAnInflatedScore() {
+    hits.set(0, createHit(0, 1.1));
+    assertThat(checkAnswer(RELEVANCE)).contains("must score from");
+  }
+
+  @Test
+  void appliesTheBoostOfTheTitleInAQueryOverSeveralFields() {
+    Search search =
+        RELEVANCE.withText(
+            new TextQuery(
+                "lamp absent", TextQuery.Operator.OR, TextQuery.Combination.BEST_FIELDS, false));
+    assertThat(checkAnswer(search)).contains("must score from");
+    IntStream.range(0, Search.PAGE_SIZE)
+        .forEach(number -> hits.set(number, createHit(number, 3 * SHORT_TITLE_SCORE)));
+    assertThat(checkAnswer(search)).isEmpty();
+  }
+
+  @Test
+  void findsAHitWithTheTermsOfAPhraseInAnotherOrder() {
+    assertThat(
+            checkAnswer(
+                CHEAPEST.withText(TextQuery.ofTitle("desk lamp", TextQuery.Operator.PHRASE))))
+        .isEmpty();
+    assertThat(
+            checkAnswer(
+                CHEAPEST.withText(TextQuery.ofTitle("lamp desk", TextQuery.Operator.PHRASE))))
+        .contains("does not match");
+  }
+
+  @Test
+  void findsAWrongRangeCount() {
+    Search search = RELEVANCE.withFacets(new Facet.PriceRanges(List.of(10L)));
+    putFacet("price", "*-10.0", 10);
+    ObjectNode secondRange =
+        response.withArray("/aggregations/price/buckets").addObject().put("doc_count", 20);
+    assertThat(checkAnswer(search)).isEmpty();
+    secondRange.put("doc_count", 19);
+    assertThat(checkAnswer(search)).contains("facet [price]");
+  }
+
+  @Test
+  void expandsAFuzzyTermByItsEditDistance() {
+    assertThat(TermVariant.expandFuzzyTerm("lamp", List.of("lamp", "lmap", "lam", "clamp", "limb")))
+        .containsExactly(
+            new TermVariant("lamp", 1, true),
+            new TermVariant("lmap", 0.75, true),
+            new TermVariant("lam", 1 - 1.0 / 3, true),
+            new TermVariant("clamp", 0.75, true));
   }
 
   @Test
   void findsAWrongMatchCount() {
     matchCount--;
-    assertThat(checkAnswer(SearchKind.RELEVANCE)).contains("the count is 29");
+    assertThat(checkAnswer(RELEVANCE)).contains("the count is 29");
   }
 
   @Test
   void findsALostDocument() {
     documentCount--;
-    assertThat(checkAnswer(SearchKind.RELEVANCE)).contains("the index has 299 documents");
+    assertThat(checkAnswer(RELEVANCE)).contains("the index has 299 documents");
   }
 
   @Test
   void findsAWrongFacetCount() {
     putFacet("brand", "acme", MATCH_COUNT - 1);
-    assertThat(checkAnswer(SearchKind.FACETED)).contains("facet [brand]");
+    assertThat(checkAnswer(FACETED)).contains("facet [brand]");
   }
 }

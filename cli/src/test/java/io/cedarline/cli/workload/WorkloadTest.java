@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.within;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class WorkloadTest {
   private static final int SAMPLE_COUNT = 50_000;
@@ -17,6 +19,20 @@ class WorkloadTest {
   void dataDependsOnlyOnSeedAndSequence() {
     assertThat(new Workload(1, 1_000_000).createListing(7)).isEqualTo(workload.createListing(7));
     assertThat(new Workload(2, 1_000_000).createListing(7)).isNotEqualTo(workload.createListing(7));
+  }
+
+  @ParameterizedTest
+  @EnumSource(Profile.class)
+  void everyProfileHasAllItsKindsAndRepeatsPopularSearches(Profile profile) {
+    Workload profiled = new Workload(1, 1_000_000, profile, false);
+    Map<Search, Long> counts =
+        IntStream.range(0, 5_000)
+            .mapToObj(profiled::createSearch)
+            .collect(groupingBy(search -> search, counting()));
+    assertThat(counts.keySet()).map(Search::kind).hasSameElementsAs(profiled.getSearchKinds());
+    assertThat(profiled.getSearchKinds().stream().mapToInt(SearchKind::percent).sum())
+        .isEqualTo(100);
+    assertThat(counts.values()).anyMatch(count -> count >= 5).hasSizeGreaterThan(2_000);
   }
 
   @Test

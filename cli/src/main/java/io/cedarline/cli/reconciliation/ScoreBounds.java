@@ -1,0 +1,94 @@
+package io.cedarline.cli.reconciliation;
+
+import io.cedarline.cli.reconciliation.TextModel.Occurrence;
+import io.cedarline.cli.workload.TextField;
+import io.cedarline.cli.workload.TextQuery;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.apache.lucene.util.SmallFloat;
+
+/** Bounds the BM25 score of a listing for one query, from complete statistics. Immutable. */
+final class ScoreBounds {
+  private static final double K1 = 1.2;
+  private static final double B = 0.75;
+
+  /** The lower bounds are computed ahead, because every match needs them. */
+  private record FieldBounds(
+      FieldStatistics statistics, double minAverageLength, double[] minIdfs) {}
+
+  private final TextModel model;
+  private final Map<TextField, FieldBounds> fields = new EnumMap<>(TextField.class);
+
+  ScoreBounds(TextModel model, Map<TextField, FieldStatistics> statisticsByField) {
+    this.model = model;
+    for (TextField field : model.getFields()) {
+      FieldStatistics statistics = Objects.requireNonNull(statisticsByField.get(field));
+      double[] minIdfs =
+          model.getVariantsByTerm().stream()
+              .mapToDouble(variants -> computeMinIdf(statistics, variants))
+              .toArray();
+      fields.put(field, new FieldBounds(statistics, statistics.computeMinAverageLength(), minIdfs));
+    }
+  }
+
+  /** All variants of a fuzzy term are scored with the document frequency of the most frequent. */
+  private static double computeMinIdf(FieldStatistics statistics, List<TermVariant> variants) {
+    return variants.stream()
+        .mapToDouble(each -> statistics.computeMinIdf(each.token()))
+        .min()
+        .orElse(0);
+  }
+
+  double computeMinScore(AnalyzedListing listing, List<Occurrence> occurrences) {
+    return computeScore(listing, occurrences, false);
+  }
+
+  double computeMaxScore(AnalyzedListing listing, List<Occurrence> occurrences) {
+    return computeScore(listing, occurrences, true);
+  }
+
+  private double computeScore(
+      AnalyzedListing listing, List<Occurrence> occurrences, boolean isUpper) {
+    double score = 0;
+    for (TextField field : model.getFields()) {
+      Match match = model.evaluateField(field, listing, occurrences);
+      if (match == Match.YES || (isUpper && match == Match.MAYBE)) {
+        double fieldScore = computeFieldScore(field, listing, occurrences, isUpper);
+        score =
+            switch (model.getQuery().combination()) {
+              case TITLE_ONLY -> fieldScore;
+              case BEST_FIELDS -> Math.max(score, field.getBoost() * fieldScore);
+              case MOST_FIELDS -> score + field.getBoost() * fieldScore;
+            };
+      }
+    }
+    return score;
+  }
+
+  private double computeFieldScore(
+      TextField field, AnalyzedListing listing, List<Occurrence> occurrences, boolean isUpper) {
+    FieldBounds bounds = Objects.requireNonNull(fields.get(field));
+    // An index stores a field's length in one byte.
+    int length =
+        SmallFloat.byte4ToInt(SmallFloat.intToByte4(listing.getTokens(field).sequence().size()));
+    double averageLength =
+        isUpper ? bounds.statistics.computeMaxAverageLength() : bounds.minAverageLength;
+    double lengthPenalty = K1 * (1 - B + B * length / averageLength);
+    boolean isPhrase = model.getQuery().operator() == TextQuery.Operator.PHRASE;
+    double score = 0;
+    for (Occurrence occurrence : occurrences) {
+      TermVariant variant = occurrence.variant();
+      if (occurrence.field() == field && (isUpper || variant.isCertain())) {
+        double idf =
+            isUpper
+                ? bounds.statistics.computeMaxIdf(variant.token(), listing.shard())
+                : bounds.minIdfs[occurrence.termIndex()];
+        int frequency = isPhrase ? model.countPhrases(field, listing) : occurrence.frequency();
+        score += variant.similarity() * idf * frequency / (frequency + lengthPenalty);
+      }
+    }
+    return score;
+  }
+}

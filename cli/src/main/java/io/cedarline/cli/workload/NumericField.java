@@ -1,0 +1,26 @@
+package io.cedarline.cli.workload;
+
+/** The numeric and date fields of a listing. */
+public enum NumericField {
+  PRICE("price"),
+  CREATED_AT("created_at"),
+  SELLER_RATING("attributes.seller_rating");
+
+  private final String path;
+
+  NumericField(String path) {
+    this.path = path;
+  }
+
+  String getPath() {
+    return path;
+  }
+
+  public long getValue(Listing listing) {
+    return switch (this) {
+      case PRICE -> listing.price();
+      case CREATED_AT -> listing.createdAt();
+      case SELLER_RATING -> listing.requireAttributes().sellerRating();
+    };
+  }
+}

@@ -1,0 +1,27 @@
+package io.cedarline.cli.workload;
+
+/** The families of listings and searches. All have the same edits and the same skew of traffic. */
+public enum Profile {
+  /** Short titles, all terms required, and a few filters. */
+  MARKETPLACE,
+  /** OR queries over titles and long descriptions, some with typos. */
+  FULLTEXT,
+  /** No text: many filters, sorts and facets. */
+  BROWSE,
+  /** Chinese characters, analysed as bigrams, with geographic filters. */
+  CJK;
+
+  private static final ProfileGenerator MARKETPLACE_GENERATOR = new MarketplaceGenerator();
+  private static final ProfileGenerator FULLTEXT_GENERATOR = new FullTextGenerator();
+  private static final ProfileGenerator BROWSE_GENERATOR = new BrowseGenerator();
+  private static final ProfileGenerator CJK_GENERATOR = new CjkGenerator();
+
+  public ProfileGenerator getGenerator() {
+    return switch (this) {
+      case MARKETPLACE -> MARKETPLACE_GENERATOR;
+      case FULLTEXT -> FULLTEXT_GENERATOR;
+      case BROWSE -> BROWSE_GENERATOR;
+      case CJK -> CJK_GENERATOR;
+    };
+  }
+}

@@ -1,0 +1,17 @@
+package io.cedarline.cli.workload;
+
+/** The order of hits. */
+public sealed interface Sort {
+  Sort RELEVANCE = new ByScore();
+  Sort NEWEST = new ByField(NumericField.CREATED_AT, true);
+  Sort CHEAPEST = new ByField(NumericField.PRICE, false);
+
+  /** The highest score first. */
+  record ByScore() implements Sort {}
+
+  /** By one field's value. */
+  record ByField(NumericField field, boolean isDescending) implements Sort {}
+
+  /** The nearest first. */
+  record ByDistance(Listing.Location origin) implements Sort {}
+}
