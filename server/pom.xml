@@ -52,6 +52,10 @@
           <exclude>**/build.properties</exclude>
         </excludes>
       </resource>
+      <resource>
+        <directory>../console/src/main</directory>
+        <targetPath>io/cedarline/server/console</targetPath>
+      </resource>
     </resources>
   </build>
 </project>

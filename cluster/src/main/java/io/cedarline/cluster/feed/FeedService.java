@@ -44,6 +44,7 @@ public final class FeedService {
   private final ShardRouter router;
   private final PullCoordinator pullCoordinator;
   private final ConsumerMonitor monitor;
+  private final RecentEvents recentEvents;
 
   /** Registers commands, handlers and listeners, so it must be created before the node starts. */
   public FeedService(
@@ -63,6 +64,7 @@ public final class FeedService {
     pullCoordinator =
         new PullCoordinator(loop, new RoutedReadClient(router, reader), readMemoryBytes);
     monitor = new ConsumerMonitor(router, localShards, publisher, runtime.getClock());
+    recentEvents = new RecentEvents(metadata, router);
     localShards.addListener(publisher);
     localShards.addListener(waiters);
     ConsumerCommands.registerAll(metadata);
@@ -130,6 +132,10 @@ public final class FeedService {
   public CompletableFuture<List<ConsumerStatus>> getLocalStatuses() {
     return Futures.collectAll(
         metadata.getState().consumers().values().stream().map(monitor::getLocalStatus).toList());
+  }
+
+  public RecentEvents getRecentEvents() {
+    return recentEvents;
   }
 
   public CompletableFuture<PullResult> readEvents(String name, PullRequest request) {

@@ -3,6 +3,7 @@ package io.cedarline.server.node;
 import io.cedarline.cluster.ClusterNode;
 import io.cedarline.common.runtime.Clock;
 import io.cedarline.http.Router;
+import io.cedarline.server.console.ConsoleRoutes;
 import io.cedarline.server.document.BulkRoutes;
 import io.cedarline.server.document.GetRoutes;
 import io.cedarline.server.document.WriteRoutes;
@@ -52,6 +53,7 @@ final class Routes {
     new NodeRoutes(node.getPlacement()).register(router);
     new BootstrapRoutes(node).register(router);
     new BackupRoutes(node.getBackups(), node.getMetadata()).register(router);
+    new ConsoleRoutes(node.getFeed().getRecentEvents()).register(router);
     new MetricsRoutes(node).register(router);
     new SecurityRoutes(node.getMetadata(), credentials, config.security() != null).register(router);
     return router;

@@ -1,0 +1,137 @@
+package io.cedarline.cluster.feed;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.PropertyNamingStrategies.SnakeCaseStrategy;
+import com.fasterxml.jackson.databind.annotation.JsonNaming;
+import io.cedarline.cluster.metadata.MetadataClient;
+import io.cedarline.cluster.routing.ShardResult;
+import io.cedarline.cluster.routing.ShardRouter;
+import io.cedarline.cluster.routing.ShardRpc;
+import io.cedarline.cluster.state.IndexNames;
+import io.cedarline.common.codec.Codec;
+import io.cedarline.common.id.HashRange;
+import io.cedarline.common.id.ShardId;
+import io.cedarline.common.runtime.Futures;
+import io.cedarline.common.transport.Lane;
+import io.cedarline.shard.ShardReplica;
+import io.cedarline.shard.consumer.FeedState;
+import io.cedarline.shard.event.Event;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Samples the newest events of an index from the ends of its shards' logs. It involves no consumer,
+ * so it moves no cursor and holds no history. Thread-safe.
+ */
+public final class RecentEvents {
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+  private static final int MAX_BYTES_PER_SHARD = 1 << 20;
+  private static final int MAX_PREVIEW_BYTES = 400;
+
+  /** A shard gives this many times its even share, because traffic is uneven. */
+  private static final int SHARE_FACTOR = 4;
+
+  /** An event with only the start of its document, as text. It maps to JSON. */
+  @JsonNaming(SnakeCaseStrategy.class)
+  public record Summary(
+      String eventId,
+      @Nullable String id,
+      String op,
+      String origin,
+      long seqNo,
+      long version,
+      long timestamp,
+      @Nullable String preview) {}
+
+  /** The events, newest first, and the number of shards that did not answer. It maps to JSON. */
+  @JsonNaming(SnakeCaseStrategy.class)
+  public record Sample(List<Summary> events, int unavailableShards) {}
+
+  private static final ShardRpc<Integer, Sample> READ =
+      new ShardRpc<>(
+          "feed.recent", Lane.FEED, Codec.ofJson(Integer.class), Codec.ofJson(Sample.class));
+
+  private final MetadataClient metadata;
+  private final ShardRouter router;
+
+  RecentEvents(MetadataClient metadata, ShardRouter router) {
+    this.metadata = metadata;
+    this.router = router;
+    router.register(READ, RecentEvents::sampleShard);
+  }
+
+  public CompletableFuture<Sample> sampleIndex(String indexName, int maxCount) {
+    return metadata
+        .resolve(state -> IndexNames.resolveSingle(state, indexName))
+        .thenCompose(
+            index -> {
+              List<ShardId> shards = router.getShards(index.uuid(), HashRange.ALL);
+              int count =
+                  Math.min(
+                      maxCount, Math.ceilDiv(SHARE_FACTOR * maxCount, Math.max(1, shards.size())));
+              return Futures.collectAll(
+                  shards.stream().map(shard -> requestSample(shard, count)).toList());
+            })
+        .thenApply(samples -> mergeSamples(samples, maxCount));
+  }
+
+  private CompletableFuture<Sample> requestSample(ShardId shard, int count) {
+    return router
+        .callLeaders(shard.indexUuid(), shard.range(), READ, _ -> count, TIMEOUT)
+        .thenApply(
+            results -> mergeSamples(results.stream().map(ShardResult::value).toList(), count))
+        .exceptionally(_ -> new Sample(List.of(), 1));
+  }
+
+  private static Sample mergeSamples(List<Sample> samples, int maxCount) {
+    return new Sample(
+        samples.stream()
+            .flatMap(sample -> sample.events().stream())
+            .sorted(
+                Comparator.comparingLong(Summary::timestamp)
+                    .thenComparingLong(Summary::seqNo)
+                    .reversed())
+            .limit(maxCount)
+            .toList(),
+        samples.stream().mapToInt(Sample::unavailableShards).sum());
+  }
+
+  private static CompletableFuture<Sample> sampleShard(ShardReplica replica, int count) {
+    FeedState state = replica.getFeedState();
+    long firstSequence = Math.max(state.floorSequence(), state.nextSequence() - count);
+    return replica
+        .readEvents(firstSequence, count, MAX_BYTES_PER_SHARD)
+        .thenApply(
+            page ->
+                new Sample(page.events().stream().map(RecentEvents::summarizeEvent).toList(), 0));
+  }
+
+  private static Summary summarizeEvent(Event event) {
+    byte[] after = event.after();
+    return new Summary(
+        event.id().toString(),
+        event.documentId(),
+        event.type().getApiName(),
+        event.origin().getApiName(),
+        event.id().sequence(),
+        event.version(),
+        event.timestampMillis(),
+        after == null ? null : createPreview(after));
+  }
+
+  private static String createPreview(byte[] source) {
+    if (source.length <= MAX_PREVIEW_BYTES) {
+      return new String(source, UTF_8);
+    }
+    int length = MAX_PREVIEW_BYTES;
+    // A continuation byte of UTF-8 starts with the bits 10.
+    while ((source[length] & 0xc0) == 0x80) {
+      length--;
+    }
+    return new String(source, 0, length, UTF_8) + "…";
+  }
+}

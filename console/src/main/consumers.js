@@ -1,0 +1,78 @@
+// The status and lag of each consumer.
+
+import { fetchJson } from './api.js';
+import { Chart } from './chart.js';
+import { createBadge, createTable, formatCount, formatDuration, getElement } from './dom.js';
+
+const STATE_TONES = /** @type {const} */ ({
+  running: 'green',
+  creating: 'blue',
+  retrying: 'yellow',
+  failed: 'red',
+  paused: 'gray',
+});
+
+/**
+ * @typedef {object} Consumer
+ * @property {string} name
+ * @property {string} index
+ * @property {string[]} origins
+ * @property {{topic: string}} [sink]
+ * @property {keyof STATE_TONES} state
+ * @property {number | null} lag_events
+ * @property {number | null} lag_millis
+ * @property {number | null} retained_bytes
+ * @property {string | null} last_error
+ */
+
+const lagChart = new Chart('lag-chart');
+
+export async function updateConsumers() {
+  /** @type {{consumers: Consumer[]}} */
+  const { consumers } = await fetchJson('/_feed');
+  lagChart.addSample(new Map(consumers.map((consumer) => [consumer.name, consumer.lag_millis])));
+  const headings = [
+    'Name',
+    'State',
+    'Index',
+    'Origins',
+    'Delivery',
+    'Events behind',
+    'Lag',
+    'Retained',
+    'Last error',
+  ];
+  getElement('consumer-list').replaceChildren(
+    createTable(headings, consumers.map(createRow), 'No consumers.'),
+  );
+}
+
+/** @param {Consumer} consumer */
+function createRow(consumer) {
+  return [
+    consumer.name,
+    createBadge(STATE_TONES[consumer.state], consumer.state),
+    consumer.index,
+    consumer.origins.join(', '),
+    consumer.sink ? `push to ${consumer.sink.topic}` : 'pull',
+    formatFigure(consumer.lag_events, formatCount),
+    formatFigure(consumer.lag_millis, formatDuration),
+    formatFigure(consumer.retained_bytes, formatBytes),
+    consumer.last_error ?? '',
+  ];
+}
+
+/**
+ * @param {number | null} value null while a shard does not answer
+ * @param {(value: number) => string} format
+ */
+function formatFigure(value, format) {
+  return value === null ? 'unknown' : format(value);
+}
+
+/** @param {number} byteCount */
+function formatBytes(byteCount) {
+  const units = ['B', 'KiB', 'MiB', 'GiB', 'TiB'];
+  const exponent = Math.min(units.length - 1, Math.floor(Math.log2(Math.max(1, byteCount)) / 10));
+  return `${Number((byteCount / 1024 ** exponent).toFixed(1))} ${units[exponent]}`;
+}

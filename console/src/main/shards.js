@@ -1,0 +1,113 @@
+// Health, and the replicas on each node.
+
+import { fetchJson } from './api.js';
+import { createBadge, createElement, formatCount, getControl, getElement } from './dom.js';
+
+/**
+ * @typedef {{name: string, state: 'up' | 'draining' | 'down', cluster_manager: string, shards: string, leaders: string}} NodeRow
+ * @typedef {{index: string, shard: string, prirep: string, state: string, docs: string | null, node: string | null, range: string}} ReplicaRow
+ * @typedef {{cluster_name: string, status: 'green' | 'yellow' | 'red', problems: string[]}} Health
+ */
+
+const NODE_TONES = /** @type {const} */ ({ up: 'green', draining: 'yellow', down: 'red' });
+
+export async function updateShards() {
+  /** @type {[Health, NodeRow[], ReplicaRow[]]} */
+  const [health, nodes, replicas] = await Promise.all([
+    fetchJson('/_cluster/health'),
+    fetchJson('/_cat/nodes?format=json'),
+    fetchJson('/_cat/shards?format=json'),
+  ]).catch((error) => {
+    getElement('health').replaceChildren(createBadge('gray', 'unknown'));
+    throw error;
+  });
+  getElement('cluster').textContent = `cluster ${health.cluster_name}`;
+  getElement('health').replaceChildren(createBadge(health.status, health.status));
+  getElement('problems').replaceChildren(
+    ...health.problems.map((problem) => createElement('li', '', problem)),
+  );
+
+  nodes.sort((left, right) => left.name.localeCompare(right.name, 'en', { numeric: true }));
+  const cards = nodes.map((node) =>
+    createNodeCard(
+      node,
+      replicas.filter((replica) => replica.node === node.name),
+    ),
+  );
+  const unassigned = replicas.filter((replica) => replica.node === null);
+  if (unassigned.length > 0) {
+    cards.push(
+      createElement(
+        'div',
+        'node',
+        createElement('h3', '', 'Without a node'),
+        ...createIndexRows(unassigned),
+      ),
+    );
+  }
+  getElement('nodes').replaceChildren(...cards);
+  updateIndexChoices(listIndices(replicas));
+}
+
+/** @param {ReplicaRow[]} replicas */
+function listIndices(replicas) {
+  return [...new Set(replicas.map((replica) => replica.index))];
+}
+
+/**
+ * @param {NodeRow} node
+ * @param {ReplicaRow[]} replicas
+ */
+function createNodeCard(node, replicas) {
+  const role = node.cluster_manager === '*' ? ' · metadata leader' : '';
+  return createElement(
+    'div',
+    'node',
+    createElement(
+      'div',
+      'title',
+      createElement('h3', '', node.name),
+      createBadge(NODE_TONES[node.state], node.state),
+    ),
+    createElement('p', 'muted', `leads ${node.leaders} of ${node.shards}${role}`),
+    ...createIndexRows(replicas),
+  );
+}
+
+/** @param {ReplicaRow[]} replicas */
+function createIndexRows(replicas) {
+  return listIndices(replicas).flatMap((index) => [
+    createElement('p', '', index),
+    createElement(
+      'div',
+      'replicas',
+      ...replicas.filter((replica) => replica.index === index).map(createReplica),
+    ),
+  ]);
+}
+
+/** @param {ReplicaRow} replica */
+function createReplica(replica) {
+  const role = replica.prirep === 'p' ? 'leader' : 'follower';
+  const state = replica.state.toLowerCase();
+  const element = createElement('span', `replica ${role} ${state}`, replica.shard);
+  const size = replica.docs === null ? '' : `, ${formatCount(Number(replica.docs))} documents`;
+  element.title = `${role}, ${state}, hashes ${replica.range}${size}`;
+  return element;
+}
+
+/**
+ * Leaves an unchanged list alone, because replacing its options would close it.
+ *
+ * @param {string[]} indices
+ */
+function updateIndexChoices(indices) {
+  for (const select of [getControl('search-index'), getControl('feed-index')]) {
+    if ([...select.children].map((option) => option.textContent).join() !== indices.join()) {
+      const selected = select.value;
+      select.replaceChildren(
+        ...indices.map((index) => new Option(index, index, false, index === selected)),
+      );
+    }
+  }
+}

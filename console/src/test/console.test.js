@@ -1,0 +1,206 @@
+// ConsoleIT starts the clusters, and describes them in CEDARLINE_FIXTURE.
+
+import assert from 'node:assert/strict';
+import { after, before, test } from 'node:test';
+import { launchBrowser } from './browser.js';
+
+/** @type {{securedUrl: string, adminKey: string, otherNodePid: number, openUrl: string}} */
+const fixture = JSON.parse(process.env.CEDARLINE_FIXTURE ?? '');
+
+const MARKUP = `<img src=x onerror="document.title='injected'"><script>document.title='injected'</script>`;
+const PASSWORD = 'pässword with ünïcode';
+
+/** @type {import('playwright-core').Browser} */
+let browser;
+
+/**
+ * @param {string} method
+ * @param {string} path
+ * @param {object | string} [body]
+ */
+async function sendRequest(method, path, body) {
+  const response = await fetch(fixture.securedUrl + path, {
+    method,
+    body: typeof body === 'object' ? JSON.stringify(body) : body,
+    headers: { 'content-type': 'application/json', authorization: `ApiKey ${fixture.adminKey}` },
+  });
+  const text = await response.text();
+  assert.ok(response.ok, `${method} ${path} returned ${text}`);
+  return JSON.parse(text);
+}
+
+/**
+ * Opens the console. The test fails on a script error, a violation of the content security policy,
+ * or a request to another origin.
+ *
+ * @param {import('node:test').TestContext} context
+ * @param {string} url
+ */
+async function openConsole(context, url) {
+  const page = await browser.newPage({ ignoreHTTPSErrors: true });
+  page.setDefaultTimeout(120_000);
+  /** @type {string[]} */
+  const problems = [];
+  page.on('pageerror', (error) => problems.push(error.message));
+  page.on('console', (message) => {
+    if (message.type() === 'error' && !message.text().startsWith('Failed to load resource')) {
+      problems.push(message.text());
+    }
+  });
+  page.on('request', (request) => {
+    if (new URL(request.url()).origin !== url) {
+      problems.push(request.url());
+    }
+  });
+  context.after(async () => {
+    await page.close();
+    assert.deepEqual(problems, []);
+  });
+  await page.goto(`${url}/_console`);
+  return page;
+}
+
+/** @typedef {import('playwright-core').Page} Page */
+
+/**
+ * @param {Page} page
+ * @param {string} user
+ * @param {string} secret
+ */
+async function signIn(page, user, secret) {
+  await page.fill('#user', user);
+  await page.fill('#secret', secret);
+  await page.click('#sign-in button');
+}
+
+/** @param {import('node:test').TestContext} context */
+async function openAsAdmin(context) {
+  const page = await openConsole(context, fixture.securedUrl);
+  await signIn(page, '', fixture.adminKey);
+  await waitForText(page, '#search-index option', 'listings');
+  return page;
+}
+
+/**
+ * @param {Page} page
+ * @param {string} selector
+ * @param {string | RegExp} hasText
+ */
+function waitForText(page, selector, hasText) {
+  return page.locator(selector, { hasText }).first().waitFor({ state: 'attached' });
+}
+
+/**
+ * @param {Page} page
+ * @param {string} query
+ */
+async function submitSearch(page, query) {
+  await page.fill('#query', query);
+  await page.press('#query', 'Enter');
+}
+
+before(async () => {
+  browser = await launchBrowser();
+  await sendRequest('PUT', '/_feed/audit', { index: 'listings' });
+  await sendRequest('PUT', '/_security/users/viewer', { password: PASSWORD, roles: ['monitor'] });
+  await sendRequest(
+    'PUT',
+    '/listings/_doc/L1',
+    '{"title":"red bicycle","serial":9007199254740993}',
+  );
+  await sendRequest('PUT', `/listings/_doc/${encodeURIComponent(MARKUP)}`, {
+    title: `lamp ${MARKUP}`,
+    '<b>name</b>': [MARKUP],
+  });
+  await sendRequest('POST', '/listings/_refresh');
+});
+
+after(() => browser.close());
+
+test('a cluster without authentication needs no sign-in', async (context) => {
+  const page = await openConsole(context, fixture.openUrl);
+  await waitForText(page, '#health', 'green');
+  await waitForText(page, '#consumer-list', 'No consumers');
+  assert.equal(await page.isVisible('#sign-in'), false);
+});
+
+test('the policy forbids inline scripts, other origins and markup from strings', async () => {
+  const response = await fetch(`${fixture.securedUrl}/_console`);
+  const policy = response.headers.get('content-security-policy') ?? '';
+  assert.match(policy, /^default-src 'none'; script-src 'self';/);
+  assert.match(policy, /frame-ancestors 'none'; require-trusted-types-for 'script'/);
+  assert.doesNotMatch(policy, /unsafe|\*|https?:/);
+});
+
+test('a user sees only what the role allows, and nothing is stored', async (context) => {
+  const page = await openConsole(context, fixture.securedUrl);
+  await signIn(page, 'viewer', 'wrong password');
+  await waitForText(page, '#sign-in .error', /./);
+  assert.equal(await page.isVisible('#dashboard'), false);
+
+  await signIn(page, 'viewer', PASSWORD);
+  await waitForText(page, '#principal', 'viewer (monitor)');
+  await waitForText(page, '#feed .error', 'requires role [admin]');
+  await submitSearch(page, 'bicycle');
+  await waitForText(page, '#search .error', 'requires role [read]');
+  assert.equal(
+    await page.evaluate('localStorage.length + sessionStorage.length + document.cookie'),
+    '0',
+  );
+  await page.click('#sign-out');
+  await page.locator('#sign-in').waitFor();
+});
+
+test('searches show hits, exact integers, errors and latency', async (context) => {
+  const page = await openAsAdmin(context);
+  await waitForText(page, '#search-chart', 'p99 –');
+  await submitSearch(page, 'bicycle');
+  await waitForText(page, '#hit-count', '1 found');
+  assert.deepEqual(await page.locator('#hits dd').allTextContents(), [
+    'red bicycle',
+    '9007199254740993',
+  ]);
+  await page.locator('#search-chart path[d^="M"]').first().waitFor({ state: 'attached' });
+  await submitSearch(page, '{"no_such_query": {}}');
+  await waitForText(page, '#search .error', 'no_such_query');
+});
+
+test('markup in ids, names, values and errors stays text', async (context) => {
+  const page = await openAsAdmin(context);
+  await submitSearch(page, 'lamp');
+  await waitForText(page, '#hits h3', MARKUP);
+  await waitForText(page, '#hits dd', `lamp ${MARKUP}`);
+  await waitForText(page, '#hits dt', '<b>name</b>');
+  await waitForText(page, '#events td', MARKUP);
+  assert.equal(await page.locator('main img, main script, main b').count(), 0);
+  await submitSearch(page, '{"<b>query</b>": {}}');
+  await waitForText(page, '#search .error', '<b>query</b>');
+  assert.equal(await page.title(), 'Cedarline');
+});
+
+test('the live view shows new events, and leaves consumers alone', async (context) => {
+  const page = await openAsAdmin(context);
+  await waitForText(page, '#write-chart', 'p99 –');
+  await sendRequest('PUT', '/listings/_doc/L2', { title: 'oak table', text: 'é'.repeat(1000) });
+  await waitForText(page, '#events tbody tr:first-child', /createclientL2.*oak table.*é…$/);
+  await page.locator('#write-chart path[d^="M"]').first().waitFor({ state: 'attached' });
+  await waitForText(page, '#consumer-list tr', 'auditrunninglistingsclientpull3');
+  await waitForText(page, '#lag-chart', /audit [1-9]/);
+
+  assert.equal((await sendRequest('GET', '/_feed')).consumers.length, 1);
+  assert.equal((await sendRequest('POST', '/_feed/audit/_read', {})).events.length, 3);
+});
+
+test('a split and a dead node show in tasks and shards', async (context) => {
+  const page = await openAsAdmin(context);
+  await sendRequest('POST', '/listings/_reshard', { number_of_shards: 4 });
+  await waitForText(page, '.task', 'reshard listingscompleted');
+  await waitForText(page, '#events tr', 'markerreshard');
+  await page.locator('#nodes .replica.started').nth(11).waitFor();
+  await page.locator('#nodes .replica.leader').nth(3).waitFor();
+
+  process.kill(fixture.otherNodePid, 'SIGKILL');
+  await waitForText(page, '.node', 'n2down');
+  await waitForText(page, '#health', 'yellow');
+  assert.equal(await page.locator('#nodes .replica.unassigned').count(), 4);
+});
