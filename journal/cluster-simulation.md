@@ -83,7 +83,7 @@ What the misses taught us:
 | f518ca5 | 1 to 108,000 | 7: 3 from [a move that spread a wrong value](expiry-and-repair.md), and the 4 stalls below |
 | 71282f5 | 1 to 108,000 | The same 4 stalls; no safety invariant failed |
 
-When the bug "repair keeps an extra document" was planted again shortly before 71282f5, seeds 1 to 300 missed it. `RepairTest` and `HousekeepingIT` cover that case; the simulator needs a more direct check.
+When the bug "repair keeps an extra document" was planted again shortly before 71282f5, seeds 1 to 300 missed it. `RepairTest` and `HousekeepingIT` cover that case; the simulator now has [a direct check](test-changes.md#the-four-gaps-closed).
 
 ## Two stalls of the suspect rule
 

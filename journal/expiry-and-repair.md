@@ -35,8 +35,7 @@ Slices adapt to about 20,000 keys. Replicas first return one sum of 64-bit hashe
 keys only if the sums differ. One hash with more than 100,000 keys (the outcomes of a very hot document)
 cannot be narrowed further; a difference there is counted as unresolved.
 
-What repair cannot undo: if a leader's store holds a wrong value with a valid checksum, and a client
-updates that document before the next round, the merged result is committed on every replica.
+[wrong-values.md](wrong-values.md) continues with what repair could not undo.
 
 ## A move made one wrong value the majority's
 

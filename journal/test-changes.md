@@ -66,7 +66,7 @@ failed start is not retried. Both pages now say so.
 Two seeds that stopped a node with a full disk were fixed in the product (625fd7c), with no change to
 the simulator. The other test changes only add regression tests.
 
-These gaps remain:
+These gaps remained, and are [closed below](#the-four-gaps-closed):
 
 | Test | Gap | Proposed fix |
 |---|---|---|
@@ -78,3 +78,24 @@ These gaps remain:
 ## Previous voters count as voters
 
 With [joint consensus](two-voters.md), a suspect also waits for a lost voter whose removal is logged but not yet final. Seeds 54 and 308 of the first 400 ended so, and the simulated operator did not override, because it looked only at the new voters. The three simulators now look for the lost voter among the previous voters too. Before, the group went on in that state, which is the second losing schedule in that entry. The safety checks are unchanged.
+
+A model that had not written that change reviewed it by reading. Accepted: `QuorumRules.isRecoveryQuorum` needs a quorum of each voter set, so the added stalls are required ones, and a membership has previous voters only between two and three.
+
+## The four gaps, closed
+
+Each stricter check was run against a planted bug. The old checks were not run against these.
+
+| Test | It now requires | Planted bug | Failed seeds |
+|---|---|---|---|
+| `Machine` | A start may fail on a full disk only without `log/reserve`. | The reserve is never deleted. | 12 of 400, first 13 |
+| `FeedChecker` | A `now` consumer gets no write that was acknowledged before its creation was requested. | `now` starts at the trim floor. | 21 of 49, first 3 |
+| `FeedChecker` | An `earliest` consumer gets every event above the floors seen at its creation. | A late `earliest` starts at the end. | 20 of 47, first 5 |
+| `RaftSimulation` | The excuse for a stall comes from the most up-to-date log. | A suspect waits for all its peers. | 20 of 266 |
+| `ClusterSimulation` | The override needs three minutes without a leader, at most four voters, and a voter that the fault removed. It fails if another group on that node is still suspect. | None: it failed without one, as below. | 3 of 3,000 |
+| `ClusterSimulation` | A repair restores exactly the earlier documents. One altered id was never written, and half the runs rebuild a disk first. | Repair keeps an extra document. | 4 of 100, first 25 |
+
+The last bug had been missed because nearly every id has a document or a tombstone, so no altered document was extra.
+
+The first 3,000 seeds then failed four times. Seed 818 was a [lost document](wrong-values.md). In 180, 1724 and 2323 the new check was wrong: it counted a replica as lost only if it had existed, but an index can be placed on a disk that is already gone, which is a [documented stall](../docs/recovery.md#the-price-of-the-suspect-rule). Such a replica now counts if its route names a disk that no longer exists; one that an intact disk fails to create still does not. That correction has had no second reader.
+
+`RepairTest.withoutAMajorityValueRepairOnlyReports` altered two of three stores, which repair now resolves. It alters all three, and a new test expects the correct value for two.

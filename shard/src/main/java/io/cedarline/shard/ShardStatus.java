@@ -1,6 +1,5 @@
 package io.cedarline.shard;
 
-import io.cedarline.common.id.ReplicaId;
 import io.cedarline.common.id.ShardId;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param cleanupPending whether this replica still has to drop a sibling's documents from its disk,
  *     or the shard still has to log {@code copy} events for a consumer that opted in
  * @param writeBlockReason why the leader refuses client writes, or null
- * @param comparedLearner on a leader, the learner that it has found equal to the voters
+ * @param lastComparedReplica the members up to this number have been compared since their copy
  */
 public record ShardStatus(
     ShardId shardId,
@@ -31,7 +30,7 @@ public record ShardStatus(
     @Nullable Repair repair,
     boolean cleanupPending,
     @Nullable String writeBlockReason,
-    @Nullable ReplicaId comparedLearner) {
+    long lastComparedReplica) {
 
   /**
    * Progress of a rollover on this replica.

@@ -7,19 +7,19 @@ import io.cedarline.raft.Membership;
 import io.cedarline.replication.ReplicaStatus;
 import java.util.List;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A group as its leader reports it.
  *
  * @param movable whether its replicas may move for the sake of balance
- * @param comparedLearner the learner that the leader has found equal to the voters
+ * @param lastComparedReplica the members up to this number have been compared since their copy
  */
 record LedGroup(
-    ReplicaStatus status,
-    int targetVoterCount,
-    boolean movable,
-    @Nullable ReplicaId comparedLearner) {
+    ReplicaStatus status, int targetVoterCount, boolean movable, long lastComparedReplica) {
+  boolean isCompared(ReplicaId member) {
+    return member.number() <= lastComparedReplica;
+  }
+
   ShardId getShardId() {
     return status.shardId();
   }

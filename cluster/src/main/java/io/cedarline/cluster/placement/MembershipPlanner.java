@@ -64,7 +64,11 @@ record MembershipPlanner(PlacementPlan plan, BiPredicate<ShardId, ReplicaId> los
                         ReplicaId::node, plan.replicaLoads.createOrder(group.getShardId()))
                     .thenComparingLong(voter -> -voter.number()))
             .orElseThrow();
-    if (!group.canRemove(surplus)) {
+    // A live voter may be the only one that holds a value which a copy has got wrong.
+    boolean awaitsComparison =
+        plan.getNode(surplus.node()).isLive()
+            && !group.getVoters().stream().allMatch(group::isCompared);
+    if (awaitsComparison || !group.canRemove(surplus)) {
       return;
     }
     if (surplus.node().equals(group.getLeaderNode())) {
@@ -88,10 +92,9 @@ record MembershipPlanner(PlacementPlan plan, BiPredicate<ShardId, ReplicaId> los
     }
     // A group that lacks a voter regains it first, and is compared afterwards.
     boolean awaitsComparison =
-        !group.getShardId().equals(ShardId.METADATA)
-            && group.getVoters().size() >= MIN_COMPARABLE_VOTER_COUNT
+        group.getVoters().size() >= MIN_COMPARABLE_VOTER_COUNT
             && group.getVoters().stream().allMatch(voter -> plan.getNode(voter.node()).isLive());
-    if (awaitsComparison && !learner.equals(group.comparedLearner())) {
+    if (awaitsComparison && !group.isCompared(learner)) {
       return;
     }
     long survivorCount =

@@ -133,7 +133,7 @@ final class PlacementController implements ClusterController {
                             leader.replica(),
                             voterCount,
                             movable,
-                            leader.shard() == null ? null : leader.shard().comparedLearner())));
+                            leader.shard() == null ? 0 : leader.shard().lastComparedReplica())));
       }
     }
     reports
@@ -146,7 +146,7 @@ final class PlacementController implements ClusterController {
                         leader.replica(),
                         computeMetadataVoterCount(state, leader.replica()),
                         true,
-                        null)));
+                        Long.MAX_VALUE)));
     return groups;
   }
 

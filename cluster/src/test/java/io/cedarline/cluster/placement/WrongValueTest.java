@@ -67,18 +67,16 @@ class WrongValueTest {
 
   @Test
   void learnerIsNotPromotedWhileAKeyIsUnresolved() {
-    overwrite(leader, "deleted", new StoredValue.Tombstone(1, 0));
-    overwrite(follower, "deleted", new StoredValue.Tombstone(2, 0));
+    overwrite(leader, "disputed", new StoredValue.Tombstone(1, 0));
+    overwrite(follower, "disputed", new StoredValue.Tombstone(2, 0));
     addNodes(cluster, 1);
     setReplicaCount(fixture, 3);
     cluster.runFor(Duration.ofMinutes(1));
     assertThat(getMembership().learners()).hasSize(1);
 
-    cluster.await(
-        TestDocuments.write(
-            fixture.getProcess(), TestDocuments.createIndexItem(INDEX, "deleted", "{}", "key")));
+    writeDisputedDocument();
     fixture.writeUntil(() -> getMembership().voters().size() == 4);
-    assertEveryNodeHolds("deleted", "{}");
+    assertEveryNodeHolds("disputed", "{}");
   }
 
   @Test
@@ -118,5 +116,31 @@ class WrongValueTest {
     assertThat(TestDocuments.getStatus(cluster.await(response))).isEqualTo(200);
     cluster.runFor(Duration.ofSeconds(30));
     assertEveryNodeHolds("a", source);
+  }
+
+  @Test
+  void healthyVoterIsNotRemovedUntilARebuiltReplicaIsCompared() {
+    SimulatedNode third =
+        cluster.getNodes().stream()
+            .filter(node -> !node.equals(leader) && !node.equals(follower))
+            .findFirst()
+            .orElseThrow();
+    overwrite(leader, "disputed", createDocument("{\"a\":1}"));
+    overwrite(third, "disputed", createDocument("{\"a\":2}"));
+    addNodes(cluster, 1);
+    follower.kill();
+    fixture.writeUntil(() -> !fixture.getRoutes().getFirst().getNodes().contains(follower.getId()));
+    setReplicaCount(fixture, 1);
+    cluster.runFor(Duration.ofMinutes(1));
+    assertThat(getMembership().voters()).hasSize(3);
+
+    writeDisputedDocument();
+    fixture.writeUntil(() -> getMembership().voters().size() == 2);
+  }
+
+  private void writeDisputedDocument() {
+    cluster.await(
+        TestDocuments.write(
+            fixture.getProcess(), TestDocuments.createIndexItem(INDEX, "disputed", "{}", "key")));
   }
 }

@@ -286,8 +286,7 @@ final class LocalReplica implements ShardReplica, ShardStateMachine.Observer {
 
   @Override
   public ShardStatus getStatus() {
-    return StatusReports.create(
-        context.getState(), machine.getViews(), writeBlockReason, machine.getComparedLearner());
+    return StatusReports.create(context.getState(), machine.getViews(), writeBlockReason);
   }
 
   private <T> CompletableFuture<T> callAtReadIndex(Supplier<CompletableFuture<T>> action) {

@@ -1,6 +1,5 @@
 package io.cedarline.shard.host;
 
-import io.cedarline.common.id.ReplicaId;
 import io.cedarline.common.runtime.NodeCounter;
 import io.cedarline.raft.LogEntry;
 import io.cedarline.replication.NotLeaderException;
@@ -60,7 +59,7 @@ final class ShardStateMachine implements StateMachine {
   private final SliceInspector inspector;
   private volatile ShardState state;
   private volatile @Nullable Leadership leadership;
-  private volatile @Nullable Repairer repairer;
+  private @Nullable Repairer repairer;
   private volatile @Nullable ShardUnavailableException closeCause;
 
   /** The store holds the effects of the log up to here, even after a crash. */
@@ -106,11 +105,6 @@ final class ShardStateMachine implements StateMachine {
 
   @Nullable Leadership getLeadership() {
     return leadership;
-  }
-
-  @Nullable ReplicaId getComparedLearner() {
-    Repairer current = repairer;
-    return current == null ? null : current.getComparedLearner();
   }
 
   /** Returns why the replica takes no more requests, or null while it is open. */

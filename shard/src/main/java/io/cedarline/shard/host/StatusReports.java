@@ -1,7 +1,6 @@
 package io.cedarline.shard.host;
 
 import io.cedarline.common.error.ErrorType;
-import io.cedarline.common.id.ReplicaId;
 import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.shard.ShardStatus;
 import io.cedarline.shard.state.Generations;
@@ -20,10 +19,7 @@ final class StatusReports {
   private StatusReports() {}
 
   static ShardStatus create(
-      ShardState state,
-      ReplicaViews views,
-      @Nullable String writeBlockReason,
-      @Nullable ReplicaId comparedLearner) {
+      ShardState state, ReplicaViews views, @Nullable String writeBlockReason) {
     IndexDefinition active = state.generations().active();
     ReplicaViews.Summary summary = views.getSummary();
     return new ShardStatus(
@@ -39,7 +35,7 @@ final class StatusReports {
         describeRepair(state),
         summary.cleanupPending() || !state.copyJobs().isEmpty(),
         writeBlockReason,
-        comparedLearner);
+        state.repair().lastComparedReplica());
   }
 
   private static ShardStatus.@Nullable Rollover describeRollover(

@@ -125,4 +125,7 @@ public sealed interface LogRecord {
 
   /** Repair {@code round} has compared every key below {@code nextHash}. */
   record RepairProgress(long round, long nextHash, long unresolvedCount) implements LogRecord {}
+
+  /** The members up to {@code replicaNumber} have been compared since they were copied. */
+  record ReplicaCompared(long replicaNumber) implements LogRecord {}
 }

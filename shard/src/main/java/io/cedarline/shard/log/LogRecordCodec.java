@@ -15,6 +15,7 @@ import io.cedarline.shard.log.LogRecord.DocumentEvent;
 import io.cedarline.shard.log.LogRecord.KeyOutcome;
 import io.cedarline.shard.log.LogRecord.Marker;
 import io.cedarline.shard.log.LogRecord.RepairProgress;
+import io.cedarline.shard.log.LogRecord.ReplicaCompared;
 import io.cedarline.shard.log.LogRecord.Restore;
 import io.cedarline.shard.log.LogRecord.RolloverProgress;
 import io.cedarline.shard.log.LogRecord.Trim;
@@ -58,6 +59,7 @@ final class LogRecordCodec {
         restore.change().key().write(output.writeByte(10));
         output.writeNullable(restore.change().value(), StoredValue::write);
       }
+      case ReplicaCompared compared -> output.writeByte(12).writeVarLong(compared.replicaNumber());
       case RepairProgress progress -> {
         output.writeByte(11).writeVarLong(progress.round()).writeVarLong(progress.nextHash());
         output.writeVarLong(progress.unresolvedCount());
@@ -98,6 +100,7 @@ final class LogRecordCodec {
       case 10 ->
           new Restore(new StoreChange(TableKey.read(input), input.readNullable(StoredValue::read)));
       case 11 -> new RepairProgress(input.readVarLong(), input.readVarLong(), input.readVarLong());
+      case 12 -> new ReplicaCompared(input.readVarLong());
       default -> throw new CorruptDataException("unknown log record tag " + tag);
     };
   }

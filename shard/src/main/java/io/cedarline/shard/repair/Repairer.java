@@ -47,7 +47,7 @@ public final class Repairer implements Job {
   public Repairer(Leadership leadership, Transport transport) {
     this.leadership = leadership;
     this.transport = transport;
-    this.copyComparison = new CopyComparison(leadership.context());
+    this.copyComparison = new CopyComparison(leadership);
     this.sliceSize =
         Math.ceilDiv(leadership.context().getShardId().range().size(), INITIAL_SLICE_COUNT);
   }
@@ -59,10 +59,7 @@ public final class Repairer implements Job {
       return repairNextSlice(
           Objects.requireNonNull(state.findRemainder(copyComparison.getNextHash())),
           copyComparison.getLearner(),
-          (nextHash, result) -> {
-            copyComparison.recordSlice(nextHash, result);
-            return CompletableFuture.completedFuture(null);
-          });
+          copyComparison::recordSlice);
     }
     ShardId remainder = state.findRemainder(state.repair().nextHash());
     if (remainder == null || leadership.context().isDiskFull()) {
@@ -89,11 +86,6 @@ public final class Repairer implements Job {
   /** Schedules a comparison, because this replica is the source of a copy. */
   public void handleExport() {
     copyComparison.handleExport();
-  }
-
-  /** Any thread. Returns the learner that this term has found equal to the voters, if any. */
-  public @Nullable ReplicaId getComparedLearner() {
-    return copyComparison.getComparedLearner();
   }
 
   private CompletableFuture<Duration> repairNextSlice(

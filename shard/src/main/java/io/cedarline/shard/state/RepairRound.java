@@ -9,14 +9,21 @@ import io.cedarline.common.id.HashRange;
  *
  * @param nextHash every key below this hash has been compared
  * @param lastRebuiltReplica the highest replica number whose rebuild marker is logged
+ * @param lastComparedReplica the highest replica number that has been compared since its copy
  */
 public record RepairRound(
-    long round, long nextHash, long repairedCount, long unresolvedCount, long lastRebuiltReplica) {
+    long round,
+    long nextHash,
+    long repairedCount,
+    long unresolvedCount,
+    long lastRebuiltReplica,
+    long lastComparedReplica) {
 
-  static final RepairRound NONE = new RepairRound(0, HashRange.HASH_COUNT, 0, 0, 0);
+  static final RepairRound NONE = new RepairRound(0, HashRange.HASH_COUNT, 0, 0, 0, 0);
 
   static RepairRound read(BinaryReader input) {
     return new RepairRound(
+        input.readVarLong(),
         input.readVarLong(),
         input.readVarLong(),
         input.readVarLong(),
@@ -27,17 +34,25 @@ public record RepairRound(
   void write(BinaryWriter output) {
     output.writeVarLong(round).writeVarLong(nextHash);
     output.writeVarLong(repairedCount).writeVarLong(unresolvedCount);
-    output.writeVarLong(lastRebuiltReplica);
+    output.writeVarLong(lastRebuiltReplica).writeVarLong(lastComparedReplica);
   }
 
   RepairRound start(long newRound) {
-    return newRound <= round ? this : new RepairRound(newRound, 0, 0, 0, lastRebuiltReplica);
+    return newRound <= round
+        ? this
+        : new RepairRound(newRound, 0, 0, 0, lastRebuiltReplica, lastComparedReplica);
   }
 
   RepairRound advance(long progressRound, long newNextHash) {
     return progressRound != round
         ? this
-        : new RepairRound(round, newNextHash, repairedCount, unresolvedCount, lastRebuiltReplica);
+        : new RepairRound(
+            round,
+            newNextHash,
+            repairedCount,
+            unresolvedCount,
+            lastRebuiltReplica,
+            lastComparedReplica);
   }
 
   RepairRound addCounts(long repaired, long unresolved) {
@@ -46,7 +61,8 @@ public record RepairRound(
         nextHash,
         repairedCount + repaired,
         unresolvedCount + unresolved,
-        lastRebuiltReplica);
+        lastRebuiltReplica,
+        lastComparedReplica);
   }
 
   RepairRound withoutCounts() {
@@ -55,6 +71,13 @@ public record RepairRound(
 
   RepairRound recordRebuild(long replicaNumber) {
     long highest = Math.max(lastRebuiltReplica, replicaNumber);
-    return new RepairRound(round, nextHash, repairedCount, unresolvedCount, highest);
+    return new RepairRound(
+        round, nextHash, repairedCount, unresolvedCount, highest, lastComparedReplica);
+  }
+
+  RepairRound recordComparison(long replicaNumber) {
+    long highest = Math.max(lastComparedReplica, replicaNumber);
+    return new RepairRound(
+        round, nextHash, repairedCount, unresolvedCount, lastRebuiltReplica, highest);
   }
 }

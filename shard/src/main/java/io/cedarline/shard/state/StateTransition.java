@@ -68,6 +68,8 @@ final class StateTransition {
             generations =
                 generations.advanceValidation(
                     progress.generation(), progress.nextHash(), progress.failure());
+        case LogRecord.ReplicaCompared compared ->
+            repair = repair.recordComparison(compared.replicaNumber());
         case LogRecord.Restore _ ->
             repair = repair.addCounts(ownsCounts && importPhase != ImportPhase.OPEN ? 1 : 0, 0);
         case LogRecord.RepairProgress progress ->

@@ -59,6 +59,7 @@ class ShardEntryTest {
         new LogRecord.CaptureSlice(new HashRange(1, 2)),
         new LogRecord.Restore(
             new StoreChange(TableKey.ofDocument(UUID_VALUE, "d"), new StoredValue.Tombstone(1, 2))),
+        new LogRecord.ReplicaCompared(4),
         new LogRecord.RepairProgress(1, 2, 3));
   }
 
@@ -66,7 +67,7 @@ class ShardEntryTest {
   void everyRecordTypeSurvivesARoundTrip() {
     byte[] encoded = encodeEveryRecordType();
     ShardEntry decoded = ShardEntry.CODEC.decode(encoded);
-    assertThat(decoded.records()).hasSize(14);
+    assertThat(decoded.records()).hasSize(15);
     assertThat(ShardEntry.CODEC.encode(decoded)).isEqualTo(encoded);
   }
 

@@ -1,5 +1,6 @@
 package io.cedarline.simulation.fault;
 
+import io.cedarline.cluster.state.ShardRoute;
 import io.cedarline.common.id.ReplicaId;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.simulation.InvariantViolation;
@@ -118,6 +119,9 @@ public final class DiskOverride {
   }
 
   private boolean isLost(ReplicaId voter, ShardId shardId) {
+    if (isAssignedToLostDisk(voter, shardId)) {
+      return true;
+    }
     boolean existed =
         formerReplicas.stream()
             .anyMatch(replica -> replica.id.equals(voter) && replica.shardId.overlaps(shardId));
@@ -129,5 +133,24 @@ public final class DiskOverride {
                         status.replicaId().equals(voter)
                             && status.state() != ReplicaState.FAILED
                             && LatestMembership.coversFirstHash(status.shardId(), shardId)));
+  }
+
+  /** An index can be placed on a disk whose loss the metadata has not yet noticed. */
+  private boolean isAssignedToLostDisk(ReplicaId voter, ShardId shardId) {
+    ShardRoute route = environment.getLatestState().routes().get(shardId);
+    if (route == null
+        || damagedMachine == null
+        || !voter.equals(new ReplicaId(damagedMachine.getId(), 0))) {
+      return false;
+    }
+    return route.initialMembers().stream()
+        .filter(member -> member.node().equals(voter.node()))
+        .anyMatch(
+            member ->
+                damagedMachine.isRetired()
+                    || !member
+                        .incarnation()
+                        .diskId()
+                        .equals(damagedMachine.getNode().getInfo().incarnation().diskId()));
   }
 }
