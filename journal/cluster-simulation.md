@@ -87,7 +87,7 @@ When the bug "repair keeps an extra document" was planted again shortly before 7
 
 ## Two stalls of the suspect rule
 
-Four seeds fail `PROGRESS_AFTER_HEALING` at f518ca5. Neither the product nor the simulator was changed for them; [recovery](../docs/recovery.md#the-price-of-the-suspect-rule) states both stalls.
+Four seeds fail `PROGRESS_AFTER_HEALING` at f518ca5. Neither the product nor the simulator was changed for them at the time; [suspect-stalls.md](suspect-stalls.md) has the later fixes.
 
 | Seeds | Symptom | Cause |
 |---|---|---|

@@ -8,14 +8,15 @@ import java.util.UUID;
  * One run of a node on one data directory.
  *
  * @param diskId changes when the data directory is emptied
+ * @param continuityId changes at every start that cannot prove the disk to be current
  * @param incarnationId changes at every start
  */
-public record DiskIncarnation(UUID diskId, UUID incarnationId) {
+public record DiskIncarnation(UUID diskId, UUID continuityId, UUID incarnationId) {
   public static DiskIncarnation read(BinaryReader input) {
-    return new DiskIncarnation(input.readUuid(), input.readUuid());
+    return new DiskIncarnation(input.readUuid(), input.readUuid(), input.readUuid());
   }
 
   public void write(BinaryWriter output) {
-    output.writeUuid(diskId).writeUuid(incarnationId);
+    output.writeUuid(diskId).writeUuid(continuityId).writeUuid(incarnationId);
   }
 }

@@ -20,14 +20,21 @@ public interface ReplicationHost {
   /**
    * Creates this node's member of a new group, in which every voter has the replica number 0. It is
    * safe to call repeatedly, and from stale metadata: nothing happens if the member exists or ever
-   * existed on this disk, or if {@code assignee} names another disk. If {@code assignee} names an
-   * earlier run on this disk, the member starts suspect. The first of {@code voters} campaigns at
-   * once.
+   * existed on this disk, or if {@code assignee} names another disk. If the disk may have been
+   * rolled back since {@code assignee}, the member starts suspect. The first of {@code voters}
+   * campaigns at once.
    *
    * @param assignee this node's {@link #getIncarnation} as known when the group was defined
    */
   CompletableFuture<Void> createInitialMember(
       ShardId shardId, List<NodeId> voters, DiskIncarnation assignee);
+
+  /**
+   * Like {@link #createInitialMember}, for a node that missed both the creation of a group and its
+   * split. {@code shardId} is a descendant of that group. The member is {@code COPYING} until any
+   * peer supplies a copy.
+   */
+  CompletableFuture<Void> createInheritedMember(ShardId shardId, DiskIncarnation assignee);
 
   /**
    * Asks {@code leader} to add this node as a learner under a new identity, and copies the group.
@@ -58,7 +65,10 @@ public interface ReplicationHost {
   /** Deletes every local replica of an index whose deletion is committed. */
   CompletableFuture<Void> deleteIndex(UUID indexUuid);
 
-  /** Declares that the disk lost nothing. Yields the groups whose replica was suspect. */
+  /**
+   * Declares that the disk lost nothing, also for initial members that this run creates later.
+   * Yields the groups whose replica was suspect.
+   */
   CompletableFuture<List<ShardId>> trustDisk();
 
   /** Returns the status of every local replica, ordered by shard id. */

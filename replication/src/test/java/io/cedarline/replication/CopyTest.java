@@ -8,12 +8,15 @@ import io.cedarline.raft.LogEntry;
 import io.cedarline.raft.Membership;
 import io.cedarline.raft.RaftConfig;
 import io.cedarline.replication.testing.TestNode;
+import io.cedarline.storage.disk.SimulatedDisk;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CopyTest extends ListClusterFixture {
   private static final int MEBIBYTE = 1 << 20;
@@ -224,5 +227,29 @@ class CopyTest extends ListClusterFixture {
     n0.getFactory().setExportPaddingBytes(2 * MEBIBYTE);
     cluster.awaitResult(n3.getHost().joinGroup(SHARD, n0.getId()));
     assertThat(n3.getFactory().getInstallCount()).isEqualTo(1);
+  }
+
+  /** After a reboot, a peer knows only its applied entries to be committed. */
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 0, 1})
+  void interruptedInstallCompletesWhileBothPeersAreSuspect(int rolledBackNodeIndex) {
+    n2.kill();
+    appendValues(SHARD, 2);
+    trimLog(SHARD);
+    List<SimulatedDisk> oldDisks = List.of(n0.getDisk().copy(), n1.getDisk().copy());
+    appendValues(SHARD, 5);
+    restart(n2);
+    cluster.runUntil(() -> n2.getFactory().getInstallCount() > 0);
+    List.of(n0, n1, n2).forEach(TestNode::losePower);
+    if (rolledBackNodeIndex >= 0) {
+      cluster.getNode(rolledBackNodeIndex).replaceDisk(oldDisks.get(rolledBackNodeIndex));
+    }
+    restart(n2);
+    assertThat(getStatus(n2, SHARD).state()).isEqualTo(ReplicaState.COPYING);
+
+    cluster.startAll();
+
+    appendValues(SHARD, 1);
+    List.of(n0, n1, n2).forEach(this::awaitAllValues);
   }
 }

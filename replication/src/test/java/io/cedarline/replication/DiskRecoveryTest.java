@@ -124,15 +124,63 @@ class DiskRecoveryTest extends ListClusterFixture {
     assertThat(n0.getLogStore().getGroups()).isEmpty();
   }
 
-  @Test
-  void initialMemberOfEarlierRunStartsSuspect() {
+  private void createMemberOnFourthNode(DiskIncarnation assignee) {
     List<NodeId> voters =
         List.of(n3.getId(), cluster.getNode(4).getId(), cluster.getNode(5).getId());
+    cluster.awaitResult(n3.getHost().createInitialMember(SHARD, voters, assignee));
+  }
+
+  private boolean isSuspectOnDisk(TestNode<ListStore> node) {
+    return node.getLogStore().getGroups().get(SHARD).getHardState().suspect();
+  }
+
+  @Test
+  void initialMemberStartsSuspectAfterRebootEvenIfTheProcessRestartsAgain() {
+    DiskIncarnation assignee = n3.getHost().getIncarnation();
+    n3.losePower();
+    restart(n3);
+    n3.kill();
+    restart(n3);
+
+    createMemberOnFourthNode(assignee);
+
+    assertThat(isSuspectOnDisk(n3)).isTrue();
+  }
+
+  @Test
+  void initialMemberThatAnOldDiskLacksStartsSuspect() {
+    DiskIncarnation assignee = n3.getHost().getIncarnation();
+    SimulatedDisk oldDisk = n3.getDisk().copy();
+    createMemberOnFourthNode(assignee);
+    n3.replaceDisk(oldDisk);
+    restart(n3);
+
+    createMemberOnFourthNode(assignee);
+
+    assertThat(isSuspectOnDisk(n3)).isTrue();
+  }
+
+  @Test
+  void initialMemberIsNotSuspectAfterProcessRestart() {
     DiskIncarnation assignee = n3.getHost().getIncarnation();
     n3.kill();
     restart(n3);
-    cluster.awaitResult(n3.getHost().createInitialMember(SHARD, voters, assignee));
-    assertThat(n3.getLogStore().getGroups().get(SHARD).getHardState().suspect()).isTrue();
+
+    createMemberOnFourthNode(assignee);
+
+    assertThat(isSuspectOnDisk(n3)).isFalse();
+  }
+
+  @Test
+  void trustDiskCoversInitialMembersThatAreCreatedLater() {
+    DiskIncarnation assignee = n3.getHost().getIncarnation();
+    n3.losePower();
+    restart(n3);
+    cluster.awaitResult(n3.getHost().trustDisk());
+
+    createMemberOnFourthNode(assignee);
+
+    assertThat(isSuspectOnDisk(n3)).isFalse();
   }
 
   @Test

@@ -1,11 +1,13 @@
 package io.cedarline.cluster.index;
 
-import io.cedarline.cluster.metadata.MetadataCommand;
+import io.cedarline.cluster.metadata.PlacingCommand;
 import io.cedarline.cluster.placement.InitialPlacement;
 import io.cedarline.cluster.state.ClusterState;
 import io.cedarline.cluster.state.ClusterStateBuilder;
 import io.cedarline.cluster.state.IndexMetadata;
 import io.cedarline.cluster.state.IndexNames;
+import io.cedarline.cluster.state.NodeInfo;
+import io.cedarline.cluster.state.NodeMetadata;
 import io.cedarline.cluster.state.ShardRoute;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
@@ -14,13 +16,23 @@ import io.cedarline.common.index.IndexSettings;
 import java.util.List;
 
 /** Adds an index with a validated definition, places its shards and adds its aliases. */
-public record CreateIndex(IndexDefinition definition, List<AliasAction> aliases)
-    implements MetadataCommand {
+public record CreateIndex(
+    IndexDefinition definition, List<AliasAction> aliases, List<NodeInfo> respondingNodes)
+    implements PlacingCommand {
 
   static final ErrorType ALREADY_EXISTS = new ErrorType(400, "resource_already_exists_exception");
 
   /** Bounds what automatic creation can make every node hold. */
   private static final int MAX_REPLICAS_PER_NODE = 1100;
+
+  public CreateIndex(IndexDefinition definition, List<AliasAction> aliases) {
+    this(definition, aliases, List.of());
+  }
+
+  @Override
+  public CreateIndex withRespondingNodes(List<NodeInfo> nodes) {
+    return new CreateIndex(definition, aliases, nodes);
+  }
 
   @Override
   public ClusterState apply(ClusterState state, long epochMillis) {
@@ -38,8 +50,11 @@ public record CreateIndex(IndexDefinition definition, List<AliasAction> aliases)
     IndexMetadata index = IndexMetadata.create(definition, epochMillis);
     IndexSettings settings = index.parseSettings();
     ClusterStateBuilder builder = state.toBuilder().putIndex(index);
+    int copyCount = settings.getReplicaCount() + 1;
+    List<NodeMetadata> candidates =
+        InitialPlacement.selectCandidates(state, respondingNodes, copyCount);
     InitialPlacement.placeIndex(
-            state, index.uuid(), settings.getShardCount(), settings.getReplicaCount() + 1)
+            state, candidates, index.uuid(), settings.getShardCount(), copyCount)
         .forEach(builder::putRoute);
     ClusterState created = builder.build();
     checkReplicaLimit(created);

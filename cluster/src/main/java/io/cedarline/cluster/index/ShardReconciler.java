@@ -105,9 +105,7 @@ public final class ShardReconciler {
       if (member.node().equals(localNode)
           && route.membership().isVoter(new ReplicaId(localNode, 0))
           && createdShards.add(route.shardId())) {
-        List<NodeId> voters = route.initialMembers().stream().map(InitialMember::node).toList();
-        replication
-            .createInitialMember(route.shardId(), voters, member.incarnation())
+        createMember(route, member)
             .whenCompleteAsync(
                 (_, failure) -> {
                   if (failure != null) {
@@ -118,6 +116,14 @@ public final class ShardReconciler {
                 loop);
       }
     }
+  }
+
+  private CompletableFuture<Void> createMember(ShardRoute route, InitialMember member) {
+    if (route.inherited()) {
+      return replication.createInheritedMember(route.shardId(), member.incarnation());
+    }
+    List<NodeId> voters = route.initialMembers().stream().map(InitialMember::node).toList();
+    return replication.createInitialMember(route.shardId(), voters, member.incarnation());
   }
 
   private void deleteIndex(UUID indexUuid) {

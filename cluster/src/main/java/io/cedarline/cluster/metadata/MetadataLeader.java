@@ -51,10 +51,12 @@ final class MetadataLeader {
   private final Supplier<ClusterState> localState;
   private final Consumer<ClusterSnapshot> controllers;
   private final NodeMonitor monitor;
+  private final NodeProbe probe;
   private final StatePublisher publisher;
   private final List<Request> queuedRequests = new ArrayList<>();
   private final List<Request> proposedRequests = new ArrayList<>();
 
+  private int probingCount;
   private boolean proposing;
   private boolean stopped;
 
@@ -71,6 +73,7 @@ final class MetadataLeader {
     this.localState = localState;
     this.controllers = controllers;
     monitor = new NodeMonitor(clock);
+    probe = new NodeProbe(transport);
     publisher = new StatePublisher(transport, group.getLoop(), image::getState);
   }
 
@@ -133,9 +136,28 @@ final class MetadataLeader {
   CompletableFuture<SubmissionResult> handleSubmission(
       Submission submission, MetadataCommand command) {
     LocalState.checkSameCluster(image.getState(), submission.known().clusterUuid());
-    if (queuedRequests.size() >= MAX_QUEUE_LENGTH) {
+    if (queuedRequests.size() + probingCount >= MAX_QUEUE_LENGTH) {
       throw new CedarlineException(
           ErrorType.REJECTED, MAX_QUEUE_LENGTH + " metadata commands are already waiting");
+    }
+    if (command instanceof PlacingCommand placing) {
+      probingCount++;
+      return probe
+          .findRespondingNodes(image.getState())
+          .thenComposeAsync(
+              nodes -> {
+                probingCount--;
+                return enqueueCommand(submission, placing.withRespondingNodes(nodes));
+              },
+              group.getLoop());
+    }
+    return enqueueCommand(submission, command);
+  }
+
+  private CompletableFuture<SubmissionResult> enqueueCommand(
+      Submission submission, MetadataCommand command) {
+    if (stopped) {
+      throw createNotLeaderError();
     }
     Request request = new Request(submission, command, new CompletableFuture<>());
     queuedRequests.add(request);

@@ -3,6 +3,7 @@ package io.cedarline.cluster.placement;
 import io.cedarline.cluster.metadata.MetadataClient;
 import io.cedarline.cluster.state.ClusterState;
 import io.cedarline.cluster.state.InitialMember;
+import io.cedarline.cluster.state.NodeInfo;
 import io.cedarline.cluster.state.NodeMetadata;
 import io.cedarline.cluster.state.ShardRoute;
 import io.cedarline.common.error.CedarlineException;
@@ -10,6 +11,7 @@ import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.id.ShardId;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -65,11 +67,9 @@ public final class InitialPlacement {
   private final List<Row> rows = new ArrayList<>();
   private final int nodeCount;
 
-  private InitialPlacement(ClusterState state) {
+  private InitialPlacement(ClusterState state, Collection<NodeMetadata> candidates) {
     Map<NodeId, Slot> slots = new TreeMap<>();
-    state.nodes().values().stream()
-        .filter(NodeMetadata::acceptsReplicas)
-        .forEach(node -> slots.put(node.id(), new Slot(node)));
+    candidates.forEach(node -> slots.put(node.id(), new Slot(node)));
     state.routes().values().forEach(route -> countExistingRoute(route, slots));
     Map<Integer, List<Slot>> slotsByRow = new TreeMap<>();
     slots.values().stream()
@@ -96,10 +96,42 @@ public final class InitialPlacement {
     }
   }
 
+  /**
+   * Returns the nodes that may hold a new index. A replica that is assigned to a replaced disk is
+   * never created, so each node must have just confirmed its disk. A slow response must not reduce
+   * the shards to a minority of the replicas that they would otherwise get.
+   */
+  public static List<NodeMetadata> selectCandidates(
+      ClusterState state, List<NodeInfo> respondingNodes, int copyCount) {
+    List<NodeMetadata> candidates = new ArrayList<>();
+    List<NodeId> silentNodes = new ArrayList<>();
+    for (NodeMetadata node : state.nodes().values()) {
+      if (node.acceptsReplicas()) {
+        respondingNodes.stream()
+            .filter(info -> info.id().equals(node.id()))
+            .findFirst()
+            .ifPresentOrElse(
+                info -> candidates.add(node.withInfo(info)), () -> silentNodes.add(node.id()));
+      }
+    }
+    int expectedCount = Math.min(copyCount, candidates.size() + silentNodes.size());
+    if (!silentNodes.isEmpty() && 2 * candidates.size() <= expectedCount) {
+      throw new CedarlineException(
+          MetadataClient.NO_LEADER,
+          "cannot place a majority of %d replicas: nodes %s do not respond"
+              .formatted(expectedCount, silentNodes));
+    }
+    return candidates;
+  }
+
   /** Returns the routes of a new index. With fewer nodes than copies, each node gets one copy. */
   public static List<ShardRoute> placeIndex(
-      ClusterState state, UUID indexUuid, int shardCount, int copyCount) {
-    InitialPlacement placement = new InitialPlacement(state);
+      ClusterState state,
+      Collection<NodeMetadata> candidates,
+      UUID indexUuid,
+      int shardCount,
+      int copyCount) {
+    InitialPlacement placement = new InitialPlacement(state, candidates);
     if (placement.nodeCount == 0) {
       throw new CedarlineException(
           MetadataClient.NO_LEADER, "no node accepts replicas: all are down or draining");

@@ -19,6 +19,10 @@ public record NodeMetadata(NodeInfo info, int row, boolean live, boolean drainin
     return live && !draining;
   }
 
+  public NodeMetadata withInfo(NodeInfo newInfo) {
+    return new NodeMetadata(newInfo, row, live, draining);
+  }
+
   public NodeMetadata withLive(boolean newLive) {
     return new NodeMetadata(info, row, newLive, draining);
   }

@@ -10,14 +10,16 @@ import java.util.List;
  * Where a group was last known to be. The group's own log is the authority, so a route may lag.
  *
  * @param membershipIndex the log index at which {@code membership} was known to be committed
- * @param initialMembers the members that create the group, the intended leader first; empty after a
- *     split, or once all of them have been removed
+ * @param initialMembers the members that create the group, the intended leader first; empty once
+ *     all of them have been removed
+ * @param inherited whether {@code initialMembers} created an ancestor of this group
  */
 public record ShardRoute(
     ShardId shardId,
     Membership membership,
     long membershipIndex,
-    List<InitialMember> initialMembers) {
+    List<InitialMember> initialMembers,
+    boolean inherited) {
 
   public ShardRoute {
     initialMembers = List.copyOf(initialMembers);
@@ -27,7 +29,7 @@ public record ShardRoute(
     Membership membership =
         Membership.ofVoters(
             members.stream().map(member -> new ReplicaId(member.node(), 0)).toList());
-    return new ShardRoute(shardId, membership, 0, members);
+    return new ShardRoute(shardId, membership, 0, members, false);
   }
 
   /** Returns the nodes of the voters, then those of the learners. */
@@ -44,13 +46,13 @@ public record ShardRoute(
     boolean hasInitialMember =
         newMembership.voters().stream().anyMatch(voter -> voter.number() == 0);
     return new ShardRoute(
-        shardId, newMembership, index, hasInitialMember ? initialMembers : List.of());
+        shardId, newMembership, index, hasInitialMember ? initialMembers : List.of(), inherited);
   }
 
   /** Returns the routes that replace this one when the shard splits. */
   public List<ShardRoute> split() {
     return shardId.getChildren().stream()
-        .map(child -> new ShardRoute(child, membership, membershipIndex, List.of()))
+        .map(child -> new ShardRoute(child, membership, membershipIndex, initialMembers, true))
         .toList();
   }
 }

@@ -22,7 +22,8 @@ class NodeMonitorTest {
       new NodeMonitor(new SimulatedRuntime(scheduler, "leader").getClock());
 
   private void sendHeartbeat(String address, long diskNumber) {
-    DiskIncarnation incarnation = new DiskIncarnation(new UUID(0, diskNumber), new UUID(0, 0));
+    DiskIncarnation incarnation =
+        new DiskIncarnation(new UUID(0, diskNumber), new UUID(0, 0), new UUID(0, 0));
     monitor.recordReport(
         new NodeReport(new NodeInfo(NODE, address, "", null, incarnation), List.of(), List.of()));
   }

@@ -3,6 +3,7 @@ package io.cedarline.cluster.placement;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cedarline.cluster.state.ClusterState;
 import io.cedarline.cluster.state.ClusterStateBuilder;
@@ -29,7 +30,7 @@ class InitialPlacementTest {
     ClusterState state = ClusterState.EMPTY;
     for (int i = 0; i < nodeCount; i++) {
       NodeInfo info =
-          new NodeInfo(new NodeId("n" + i), "", "", null, new DiskIncarnation(INDEX, INDEX));
+          new NodeInfo(new NodeId("n" + i), "", "", null, new DiskIncarnation(INDEX, INDEX, INDEX));
       state =
           state.toBuilder()
               .putNode(
@@ -52,7 +53,8 @@ class InitialPlacementTest {
   void productionLayoutSpreadsAFailedNodeOverEightOthers() {
     ClusterState state = createState(48);
 
-    List<ShardRoute> routes = InitialPlacement.placeIndex(state, INDEX, 64, 3);
+    List<ShardRoute> routes =
+        InitialPlacement.placeIndex(state, state.nodes().values(), INDEX, 64, 3);
 
     for (NodeId node : state.nodes().keySet()) {
       List<ShardRoute> held =
@@ -71,7 +73,8 @@ class InitialPlacementTest {
       @ForAll @IntRange(min = 1, max = 7) int copyCount) {
     ClusterState state = createState(nodeCount);
 
-    List<ShardRoute> routes = InitialPlacement.placeIndex(state, INDEX, shardCount, copyCount);
+    List<ShardRoute> routes =
+        InitialPlacement.placeIndex(state, state.nodes().values(), INDEX, shardCount, copyCount);
 
     int placedCount = Math.min(copyCount, nodeCount);
     assertThat(routes).hasSize(shardCount);
@@ -100,7 +103,13 @@ class InitialPlacementTest {
 
     for (int i = 1; i <= 6; i++) {
       ClusterStateBuilder builder = state.toBuilder();
-      InitialPlacement.placeIndex(state, new UUID(1, i), 1, 3).forEach(builder::putRoute);
+      InitialPlacement.placeIndex(
+              state,
+              InitialPlacement.selectCandidates(state, listNodes(state), 3),
+              new UUID(1, i),
+              1,
+              3)
+          .forEach(builder::putRoute);
       state = builder.build();
     }
 
@@ -112,5 +121,22 @@ class InitialPlacementTest {
         .containsExactly(3L, 3L, 3L, 3L, 3L, 3L, 0L);
     assertThat(countPerNode(state.nodes().keySet(), getLeaders(routes)))
         .containsExactly(1L, 1L, 1L, 1L, 1L, 1L, 0L);
+  }
+
+  private static List<NodeInfo> listNodes(ClusterState state) {
+    return state.nodes().values().stream().map(NodeMetadata::info).toList();
+  }
+
+  @Test
+  void silentNodesGetNoReplicasAndMustLeaveAMajority() {
+    ClusterState state = createState(5);
+    List<NodeInfo> nodes = listNodes(state);
+
+    assertThat(InitialPlacement.selectCandidates(state, nodes.subList(1, 5), 3))
+        .map(NodeMetadata::info)
+        .isEqualTo(nodes.subList(1, 5));
+    assertThat(InitialPlacement.selectCandidates(state, nodes.subList(3, 5), 3)).hasSize(2);
+    assertThatThrownBy(() -> InitialPlacement.selectCandidates(state, nodes.subList(4, 5), 3))
+        .hasMessageContaining("[n0, n1, n2, n3] do not respond");
   }
 }

@@ -16,9 +16,8 @@ class LateInitialMemberTest {
   void memberThatMissedTheCreationCreatesItsReplicaAfterAMembershipChange() {
     SimulatedCluster cluster = SimulatedCluster.start(1, 4);
     SimulatedNode late = cluster.getNode(3);
-    late.kill();
     IndexMetadata index =
-        cluster.createIndex("items", "{\"settings\": {\"number_of_replicas\": 3}}");
+        cluster.createIndexWithout(late, "items", "{\"settings\": {\"number_of_replicas\": 3}}");
     ShardRoute route = cluster.getState().getRoutes(index.uuid()).getFirst();
     ReplicaId lateMember = new ReplicaId(late.getId(), 0);
     assertThat(route.membership().voters()).contains(lateMember);

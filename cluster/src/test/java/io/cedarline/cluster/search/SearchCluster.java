@@ -128,7 +128,7 @@ final class SearchCluster implements AutoCloseable {
   }
 
   void publishState(int generation, boolean split) {
-    DiskIncarnation disk = new DiskIncarnation(new UUID(0, 0), new UUID(0, 0));
+    DiskIncarnation disk = new DiskIncarnation(new UUID(0, 0), new UUID(0, 0), new UUID(0, 0));
     NavigableMap<NodeId, NodeMetadata> members = new TreeMap<>();
     for (int i = 0; i < nodes.size(); i++) {
       NodeInfo info = new NodeInfo(nodes.get(i).id, "", "", null, disk);

@@ -168,6 +168,20 @@ public final class SimulatedCluster {
     return createIndex(name, "{\"settings\": {\"number_of_shards\": " + shardCount + "}}");
   }
 
+  /** Creates an index with replicas on {@code node}, which is killed before it hears of them. */
+  public IndexMetadata createIndexWithout(SimulatedNode node, String name, String bodyJson) {
+    getNetwork()
+        .setDropFilter(
+            packet -> {
+              boolean isProbe = packet.rpcName().equals("metadata.discover");
+              return packet.target().equals(node.getId()) && !isProbe;
+            });
+    IndexMetadata index = createIndex(name, bodyJson);
+    node.kill();
+    getNetwork().setDropFilter(_ -> false);
+    return index;
+  }
+
   public static ObjectNode parseJson(String json) {
     return Json.parseObject(json.getBytes(UTF_8), ErrorType.PARSING, "test input");
   }

@@ -7,6 +7,8 @@ import io.cedarline.common.id.ShardId;
 import io.cedarline.common.runtime.EventLoop;
 import io.cedarline.common.runtime.SerialExecutor;
 import io.cedarline.common.runtime.WorkerPool;
+import io.cedarline.raft.LogPosition;
+import io.cedarline.replication.copy.CopyProtocol.BeginRequest;
 import io.cedarline.replication.group.NodeContext;
 import io.cedarline.storage.disk.Disk;
 import java.nio.file.Path;
@@ -69,9 +71,14 @@ public final class CopyClient {
 
   /**
    * Downloads a copy, and passes it to {@code installer} on the loop, where the future completes.
+   *
+   * @param committed an entry that is known to be committed; the copy fails if the source lacks it
    */
   public CompletableFuture<Void> copyGroup(
-      NodeId source, ShardId shardId, Function<StagedCopy, CompletableFuture<Void>> installer) {
+      NodeId source,
+      ShardId shardId,
+      LogPosition committed,
+      Function<StagedCopy, CompletableFuture<Void>> installer) {
     if (!canCopy(shardId)) {
       return CompletableFuture.failedFuture(
           new CedarlineException(
@@ -85,7 +92,13 @@ public final class CopyClient {
       deletion.cancel();
     }
     CopyDownload download =
-        new CopyDownload(context, loop, source, shardId, groupDirectory, cancelled::get);
+        new CopyDownload(
+            context,
+            loop,
+            source,
+            new BeginRequest(shardId, committed),
+            groupDirectory,
+            cancelled::get);
     return CompletableFuture.supplyAsync(download::start, cleaner)
         .thenCompose(Function.identity())
         .thenComposeAsync(

@@ -11,6 +11,7 @@ import io.cedarline.common.runtime.WorkerPool;
 import io.cedarline.common.transport.Rpc;
 import io.cedarline.common.transport.TransportException;
 import io.cedarline.replication.copy.CopyManifest.FileEntry;
+import io.cedarline.replication.copy.CopyProtocol.BeginRequest;
 import io.cedarline.replication.copy.CopyProtocol.ChunkRequest;
 import io.cedarline.replication.group.NodeContext;
 import java.nio.file.Path;
@@ -34,6 +35,7 @@ final class CopyDownload {
   private final EventLoop timerLoop;
   private final Executor background;
   private final NodeId source;
+  private final BeginRequest beginRequest;
   private final ShardId shardId;
   private final Path groupDirectory;
   private final BooleanSupplier cancelled;
@@ -43,13 +45,14 @@ final class CopyDownload {
       NodeContext context,
       EventLoop timerLoop,
       NodeId source,
-      ShardId shardId,
+      BeginRequest beginRequest,
       Path groupDirectory,
       BooleanSupplier cancelled) {
     this.context = context;
     this.timerLoop = timerLoop;
     this.source = source;
-    this.shardId = shardId;
+    this.beginRequest = beginRequest;
+    shardId = beginRequest.shardId();
     this.groupDirectory = groupDirectory;
     this.cancelled = cancelled;
     background = context.runtime().getExecutor(WorkerPool.BACKGROUND);
@@ -62,7 +65,7 @@ final class CopyDownload {
 
   private void pollManifest() {
     continueWith(
-        sendRequest(CopyProtocol.BEGIN, shardId, 1),
+        sendRequest(CopyProtocol.BEGIN, beginRequest, 1),
         manifest ->
             manifest.ifPresentOrElse(
                 this::startFiles, () -> timerLoop.schedule(POLL_INTERVAL, this::pollManifest)));

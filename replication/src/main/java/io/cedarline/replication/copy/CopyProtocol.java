@@ -6,6 +6,7 @@ import io.cedarline.common.codec.Empty;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.transport.Lane;
 import io.cedarline.common.transport.Rpc;
+import io.cedarline.raft.LogPosition;
 import io.cedarline.storage.disk.Disk;
 import io.cedarline.storage.disk.DiskFile;
 import java.nio.file.Path;
@@ -16,14 +17,22 @@ import java.util.zip.CRC32C;
 final class CopyProtocol {
   static final int CHUNK_BYTES = 1 << 20;
 
+  /** {@code committed} is an entry that the sender knows to be committed; the copy includes it. */
+  record BeginRequest(ShardId shardId, LogPosition committed) {}
+
   record ChunkRequest(long sessionId, int fileIndex, long offset) {}
 
   /** Starts or resumes the sender's session for a group. Empty while the export is running. */
-  static final Rpc<ShardId, Optional<CopyManifest>> BEGIN =
+  static final Rpc<BeginRequest, Optional<CopyManifest>> BEGIN =
       new Rpc<>(
           "replication/copy/begin",
           Lane.COPY,
-          new Codec<>(ShardId::write, ShardId::read),
+          new Codec<>(
+              (request, output) -> {
+                request.shardId().write(output);
+                request.committed().write(output);
+              },
+              input -> new BeginRequest(ShardId.read(input), LogPosition.read(input))),
           new Codec<>(
               (manifest, output) ->
                   output.writeNullable(manifest.orElse(null), CopyManifest::write),

@@ -9,7 +9,9 @@ import io.cedarline.common.runtime.Clock;
 import io.cedarline.common.runtime.EventLoop;
 import io.cedarline.common.runtime.Futures;
 import io.cedarline.common.runtime.WorkerPool;
+import io.cedarline.raft.LogPosition;
 import io.cedarline.replication.copy.CopyManifest.FileEntry;
+import io.cedarline.replication.copy.CopyProtocol.BeginRequest;
 import io.cedarline.replication.copy.CopyProtocol.ChunkRequest;
 import io.cedarline.replication.group.NodeContext;
 import io.cedarline.storage.disk.Disk;
@@ -23,7 +25,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.BiFunction;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,9 +48,16 @@ public final class CopyServer {
   private final Executor background;
   private final RandomGenerator random;
   private final Path directory;
-  private final BiFunction<ShardId, Path, CompletableFuture<ReplicaExport>> exporter;
+  private final Exporter exporter;
   private final Map<Long, Session> sessions = new TreeMap<>();
   private long nextChunkNanos;
+
+  /** Exports a local replica, up to {@code committed} at least. */
+  @FunctionalInterface
+  public interface Exporter {
+    CompletableFuture<ReplicaExport> exportReplica(
+        ShardId shardId, LogPosition committed, Path directory);
+  }
 
   private final class Session {
     final long id = random.nextLong();
@@ -60,12 +68,16 @@ public final class CopyServer {
     final CompletableFuture<CopyManifest> manifest;
     long lastRequestNanos = clock.getNanoTime();
 
-    Session(NodeId target, ShardId shardId) {
+    Session(NodeId target, BeginRequest request) {
       this.target = target;
-      this.shardId = shardId;
+      shardId = request.shardId();
       export =
           CompletableFuture.runAsync(this::createDirectories, background)
-              .thenComposeAsync(_ -> exporter.apply(shardId, sessionDirectory), loop);
+              .thenComposeAsync(
+                  _ ->
+                      exporter.exportReplica(
+                          request.shardId(), request.committed(), sessionDirectory),
+                  loop);
       manifest = export.thenApplyAsync(this::createManifest, background);
     }
 
@@ -92,11 +104,7 @@ public final class CopyServer {
   }
 
   /** {@code exporter} is called on {@code loop}, with a directory that has both subdirectories. */
-  public CopyServer(
-      NodeContext context,
-      EventLoop loop,
-      Path directory,
-      BiFunction<ShardId, Path, CompletableFuture<ReplicaExport>> exporter) {
+  public CopyServer(NodeContext context, EventLoop loop, Path directory, Exporter exporter) {
     this.context = context;
     this.loop = loop;
     this.directory = directory;
@@ -122,13 +130,15 @@ public final class CopyServer {
         });
   }
 
-  private CompletableFuture<Optional<CopyManifest>> beginSession(NodeId target, ShardId shardId) {
+  private CompletableFuture<Optional<CopyManifest>> beginSession(
+      NodeId target, BeginRequest request) {
+    ShardId shardId = request.shardId();
     Session session =
         sessions.values().stream()
             .filter(
                 candidate -> candidate.target.equals(target) && candidate.shardId.equals(shardId))
             .findFirst()
-            .orElseGet(() -> createSession(target, shardId));
+            .orElseGet(() -> createSession(target, request));
     session.lastRequestNanos = clock.getNanoTime();
     if (!session.manifest.isDone()) {
       return CompletableFuture.completedFuture(Optional.empty());
@@ -142,7 +152,7 @@ public final class CopyServer {
     return session.manifest.thenApply(Optional::of);
   }
 
-  private Session createSession(NodeId target, ShardId shardId) {
+  private Session createSession(NodeId target, BeginRequest request) {
     if (sessions.size() >= MAX_SESSION_COUNT) {
       throw new CedarlineException(
           ErrorType.REJECTED, "the node already serves " + MAX_SESSION_COUNT + " copies");
@@ -150,7 +160,7 @@ public final class CopyServer {
     if (context.logStore().getUsableBytes() == 0) {
       throw new CedarlineException(ErrorType.REJECTED, "the disk of the copy's source is full");
     }
-    Session session = new Session(target, shardId);
+    Session session = new Session(target, request);
     sessions.put(session.id, session);
     expireIfIdle(session);
     return session;

@@ -1,6 +1,8 @@
 package io.cedarline.replication.group;
 
 import io.cedarline.common.codec.CorruptDataException;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.runtime.Futures;
 import io.cedarline.raft.LogPosition;
 import io.cedarline.raft.RaftNode;
@@ -16,7 +18,16 @@ import java.util.concurrent.CompletableFuture;
  */
 record ReplicaExporter(Replica replica, RaftNode raft, GroupLog log, LogRetention retention) {
 
-  CompletableFuture<ReplicaExport> exportReplica(StateMachine stateMachine, Path directory) {
+  /**
+   * After a restart, the commit index can be below {@code committed}, and it does not rise without
+   * a leader. The election may in turn be waiting for the target of this copy.
+   */
+  CompletableFuture<ReplicaExport> exportReplica(
+      StateMachine stateMachine, LogPosition committed, Path directory) {
+    if (!raft.commitIfPresent(committed)) {
+      throw new CedarlineException(
+          ErrorType.REJECTED, "the replica of [" + log.getShardId() + "] lacks " + committed);
+    }
     CompletableFuture<Long> stateExport =
         stateMachine.exportCopy(directory.resolve(CopyManifest.STATE_DIRECTORY));
     long baseIndex = log.getFirstIndex() - 1;

@@ -58,8 +58,9 @@ public final class ReplicaHandle {
     return composeOnLoop(() -> membershipChanger.changeMembership(expected, updated));
   }
 
-  public CompletableFuture<ReplicaExport> exportReplica(Path directory) {
-    return composeOnLoop(() -> exporter.exportReplica(replica.requireStateMachine(), directory));
+  public CompletableFuture<ReplicaExport> exportReplica(LogPosition committed, Path directory) {
+    return composeOnLoop(
+        () -> exporter.exportReplica(replica.requireStateMachine(), committed, directory));
   }
 
   public CompletableFuture<List<ReadIndexAge>> measureReadIndexAges() {

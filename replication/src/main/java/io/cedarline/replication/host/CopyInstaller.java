@@ -17,9 +17,10 @@ import io.cedarline.replication.copy.StagedCopy;
 import io.cedarline.replication.group.NodeContext;
 import io.cedarline.storage.log.GroupLog;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -31,6 +32,9 @@ final class CopyInstaller {
   private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
+  /** A source that fails is skipped for a while, so that another peer gets its turn. */
+  private record Attempt(NodeId source, ShardId shardId) {}
+
   private final NodeContext context;
   private final EventLoop controlLoop;
   private final ReplicaTable table;
@@ -38,7 +42,7 @@ final class CopyInstaller {
   private final ReplicaLifecycle lifecycle;
   private final CopyClient client;
   private final Function<ShardId, StateMachineFactory> factories;
-  private final Set<ShardId> recentlyFailed = new TreeSet<>();
+  private final Set<Attempt> recentlyFailed = new HashSet<>();
 
   CopyInstaller(
       NodeContext context,
@@ -77,6 +81,7 @@ final class CopyInstaller {
                       client.copyGroup(
                           leader,
                           shardId,
+                          LogPosition.START,
                           copy ->
                               installCopy(shardId, shardId, replicaId, HardState.INITIAL, copy)));
             },
@@ -96,11 +101,13 @@ final class CopyInstaller {
    * descendant. Does nothing if that is not possible now; the source keeps sending messages.
    */
   void startCatchUp(NodeId source, ShardId shardId, ReplicaId member) {
-    if (!client.canCopy(shardId) || recentlyFailed.contains(shardId)) {
+    Attempt attempt = new Attempt(source, shardId);
+    if (!client.canCopy(shardId) || recentlyFailed.contains(attempt)) {
       return;
     }
+    LogPosition committed = findVacancy(shardId).map(Vacancy::committed).orElse(LogPosition.START);
     client
-        .copyGroup(source, shardId, copy -> replaceOwner(shardId, member, copy))
+        .copyGroup(source, shardId, committed, copy -> replaceOwner(shardId, member, copy))
         .whenCompleteAsync(
             (_, failure) -> {
               if (failure != null) {
@@ -109,8 +116,8 @@ final class CopyInstaller {
                     shardId,
                     source,
                     Futures.unwrap(failure).toString());
-                recentlyFailed.add(shardId);
-                controlLoop.schedule(RETRY_DELAY, () -> recentlyFailed.remove(shardId));
+                recentlyFailed.add(attempt);
+                controlLoop.schedule(RETRY_DELAY, () -> recentlyFailed.remove(attempt));
               }
             },
             controlLoop);
@@ -135,10 +142,10 @@ final class CopyInstaller {
     Vacancy vacancy = createVacancy(slot);
     LogPosition lastPosition = copy.getManifest().lastPosition();
     if (slot.shardId.equals(shardId)
-        && (lastPosition.index() < vacancy.minimumIndex() || holdsEntry(slot, lastPosition))) {
+        && (lastPosition.index() < vacancy.committed().index() || holdsEntry(slot, lastPosition))) {
       return CompletableFuture.completedFuture(null);
     }
-    List<Vacancy> vacancies = vacancy.splitTowards(shardId, lastPosition.index());
+    List<Vacancy> vacancies = vacancy.splitTowards(shardId, lastPosition);
     return registry
         .replaceVacancies(slot.shardId, vacancies)
         .thenCompose(
@@ -148,15 +155,18 @@ final class CopyInstaller {
         .thenComposeAsync(_ -> registry.replaceVacancies(shardId, List.of()), controlLoop);
   }
 
+  private Optional<Vacancy> findVacancy(ShardId shardId) {
+    return registry.getVacancies().stream()
+        .filter(vacancy -> vacancy.shardId().equals(shardId))
+        .findFirst();
+  }
+
   private Vacancy createVacancy(ReplicaSlot slot) {
     if (slot.replica == null) {
-      return registry.getVacancies().stream()
-          .filter(vacancy -> vacancy.shardId().equals(slot.shardId))
-          .findFirst()
-          .orElseThrow();
+      return findVacancy(slot.shardId).orElseThrow();
     }
     GroupLog log = slot.replica.getGroupLog();
-    return new Vacancy(slot.shardId, slot.replicaId, log.getHardState(), log.getFirstIndex());
+    return new Vacancy(slot.shardId, slot.replicaId, log.getHardState(), LogPosition.START);
   }
 
   private static boolean holdsEntry(ReplicaSlot slot, LogPosition position) {
@@ -164,8 +174,9 @@ final class CopyInstaller {
       return false;
     }
     GroupLog log = slot.replica.getGroupLog();
-    return position.index() <= log.getLastIndex()
-        && log.getTerm(position.index()) == position.term();
+    return position.index() < log.getFirstIndex()
+        || (position.index() <= log.getLastIndex()
+            && log.getTerm(position.index()) == position.term());
   }
 
   /** Any thread. The log comes last, because a group exists from the moment that it has one. */

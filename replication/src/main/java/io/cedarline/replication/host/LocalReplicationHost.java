@@ -62,6 +62,9 @@ public final class LocalReplicationHost implements ReplicationHost {
 
   private volatile @Nullable Factories factories;
 
+  /** Whether the operator has vouched for the disk in this run. The control loop owns it. */
+  private boolean diskTrusted;
+
   /** {@code directory} must be on the file system of the log and the state, for hard links. */
   public LocalReplicationHost(
       NodeRuntime runtime,
@@ -74,7 +77,10 @@ public final class LocalReplicationHost implements ReplicationHost {
     context = new NodeContext(runtime, transport, disk, logStore, settings);
     RandomGenerator random = runtime.createRandom();
     incarnation =
-        new DiskIncarnation(logStore.getDiskId(), new UUID(random.nextLong(), random.nextLong()));
+        new DiskIncarnation(
+            logStore.getDiskId(),
+            logStore.getContinuityId(),
+            new UUID(random.nextLong(), random.nextLong()));
     controlLoop = runtime.createEventLoop("replication-control");
     registry = new ReplicaRegistry(context, directory.resolve("registry"));
     router = new MessageRouter(table, controlLoop, this::handleUnroutedMessage);
@@ -85,7 +91,8 @@ public final class LocalReplicationHost implements ReplicationHost {
             context,
             controlLoop,
             directory.resolve("outgoing"),
-            (shardId, target) -> table.requireReplica(shardId).getHandle().exportReplica(target));
+            (shardId, committed, target) ->
+                table.requireReplica(shardId).getHandle().exportReplica(committed, target));
     copyClient = new CopyClient(context, controlLoop, directory.resolve("incoming"));
     installer =
         new CopyInstaller(
@@ -188,8 +195,24 @@ public final class LocalReplicationHost implements ReplicationHost {
     boolean mayRepeatBootstrap =
         shardId.equals(ShardId.METADATA)
             && context.logStore().getDiskStatus() == DiskStatus.SUSPECT;
-    boolean suspect = mayRepeatBootstrap || !assignee.equals(incarnation);
-    return runOnControlLoop(() -> lifecycle.createInitialMember(shardId, voters, suspect));
+    return runOnControlLoop(
+        () ->
+            lifecycle.createInitialMember(
+                shardId, voters, mayRepeatBootstrap || mayHaveLostData(assignee)));
+  }
+
+  @Override
+  public CompletableFuture<Void> createInheritedMember(ShardId shardId, DiskIncarnation assignee) {
+    if (!assignee.diskId().equals(incarnation.diskId())) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return runOnControlLoop(
+        () -> lifecycle.createInheritedMember(shardId, mayHaveLostData(assignee)));
+  }
+
+  /** Unless the disk was rolled back, a member that it has no record of never existed. */
+  private boolean mayHaveLostData(DiskIncarnation assignee) {
+    return !diskTrusted && !assignee.continuityId().equals(incarnation.continuityId());
   }
 
   @Override
@@ -246,6 +269,7 @@ public final class LocalReplicationHost implements ReplicationHost {
   public CompletableFuture<List<ShardId>> trustDisk() {
     return runOnControlLoop(
         () -> {
+          diskTrusted = true;
           registry.trustVacancies();
           return Futures.collectAll(
                   table.getSlots().stream().map(LocalReplicationHost::trustSlot).toList())

@@ -9,6 +9,7 @@ import io.cedarline.common.runtime.EventLoop;
 import io.cedarline.common.runtime.Futures;
 import io.cedarline.common.runtime.WorkerPool;
 import io.cedarline.raft.HardState;
+import io.cedarline.raft.LogPosition;
 import io.cedarline.raft.Membership;
 import io.cedarline.replication.ReplicaState;
 import io.cedarline.replication.StateMachineFactory;
@@ -160,13 +161,30 @@ final class ReplicaLifecycle implements ReplicaListener {
     return !closed && !table.hasOverlap(shardId) && !registry.isIndexDeleted(shardId.indexUuid());
   }
 
+  private boolean canCreateInitialMember(ShardId shardId) {
+    return isAvailable(shardId) && !registry.wasInitialMemberDeleted(shardId);
+  }
+
+  /** The member has no log and has never voted, so it is a vacancy that accepts any copy. */
+  CompletableFuture<Void> createInheritedMember(ShardId shardId, boolean suspect) {
+    if (!canCreateInitialMember(shardId)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    ReplicaId replicaId = new ReplicaId(context.transport().getLocalNode(), INITIAL_REPLICA_NUMBER);
+    Vacancy vacancy =
+        new Vacancy(shardId, replicaId, HardState.INITIAL.withSuspect(suspect), LogPosition.START);
+    ReplicaSlot slot = ReplicaSlot.ofInactive(shardId, replicaId, ReplicaState.COPYING);
+    table.addSlot(slot);
+    return runOperation(slot, () -> registry.replaceVacancies(shardId, List.of(vacancy)));
+  }
+
   CompletableFuture<Void> createInitialMember(
       ShardId shardId, List<NodeId> voters, boolean suspect) {
     NodeId localNode = context.transport().getLocalNode();
     if (!voters.contains(localNode)) {
       throw new IllegalArgumentException("voters " + voters + " lack the local node " + localNode);
     }
-    if (!isAvailable(shardId) || registry.wasInitialMemberDeleted(shardId)) {
+    if (!canCreateInitialMember(shardId)) {
       return CompletableFuture.completedFuture(null);
     }
     ReplicaId replicaId = new ReplicaId(localNode, INITIAL_REPLICA_NUMBER);

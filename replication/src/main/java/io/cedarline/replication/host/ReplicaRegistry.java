@@ -24,7 +24,7 @@ import java.util.concurrent.Executor;
  * overlaps it. The control loop owns the state; each future completes once its change is durable.
  */
 final class ReplicaRegistry {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   /** The content of the file: three lists, in this order. */
   private record Content(

@@ -20,6 +20,7 @@ public final class DurableLogStore implements LogStore {
 
   private final Disk.Lock directoryLock;
   private final UUID diskId;
+  private final UUID continuityId;
   private final DiskStatus diskStatus;
   private final DiskReserve reserve;
   private final LogExecutors executors;
@@ -37,6 +38,7 @@ public final class DurableLogStore implements LogStore {
         LogRecovery.recover(directory, marker.read(), options, runtime.createRandom());
     Incarnation incarnation = recovery.incarnation();
     diskId = incarnation.diskId();
+    continuityId = incarnation.continuityId();
     diskStatus = recovery.status();
     reserve = new DiskReserve(directory, options.reserveBytes());
     reserve.prepareStart();
@@ -95,6 +97,11 @@ public final class DurableLogStore implements LogStore {
   @Override
   public UUID getDiskId() {
     return diskId;
+  }
+
+  @Override
+  public UUID getContinuityId() {
+    return continuityId;
   }
 
   @Override

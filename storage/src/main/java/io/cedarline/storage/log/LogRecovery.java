@@ -38,10 +38,12 @@ record LogRecovery(
     if (directory.disk().exists(directory.getWalPath())) {
       throw new CorruptDataException("[" + manifestFile.path() + "] is missing");
     }
+    UUID diskId = generateUuid(random);
+    UUID incarnationId = generateUuid(random);
     return new LogRecovery(
         new GroupRegistry(new SegmentTable(directory, 1), options.segmentBytes()),
         0,
-        new Incarnation(generateUuid(random), 1, generateUuid(random), null),
+        new Incarnation(diskId, incarnationId, 1, incarnationId, null),
         DiskStatus.EMPTY);
   }
 
@@ -79,7 +81,12 @@ record LogRecovery(
     return new LogRecovery(
         registry,
         replay.lastSequence(),
-        new Incarnation(previous.diskId(), number, incarnationId, predecessorId.orElse(null)),
+        new Incarnation(
+            previous.diskId(),
+            predecessorId.isPresent() ? previous.continuityId() : incarnationId,
+            number,
+            incarnationId,
+            predecessorId.orElse(null)),
         predecessorId.isPresent() ? DiskStatus.CURRENT : DiskStatus.SUSPECT);
   }
 

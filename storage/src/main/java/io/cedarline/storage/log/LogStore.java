@@ -25,6 +25,9 @@ public interface LogStore extends AutoCloseable {
   /** Returns the id that was generated when the directory was empty. */
   UUID getDiskId();
 
+  /** Returns an id that changes at every opening whose status is not {@link DiskStatus#CURRENT}. */
+  UUID getContinuityId();
+
   DiskStatus getDiskStatus();
 
   /** Returns all groups, including those with {@link GroupLog#isCorrupt}. */

@@ -11,7 +11,7 @@ import java.util.List;
  */
 record Manifest(
     Incarnation incarnation, long sequence, List<GroupImage> groups, List<SegmentInfo> segments) {
-  static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 2;
   static final Codec<Manifest> CODEC = new Codec<>(Manifest::write, Manifest::read);
 
   private static Manifest read(BinaryReader input) {

@@ -1,0 +1,34 @@
+package io.cedarline.cluster.metadata;
+
+import io.cedarline.cluster.metadata.MetadataProtocol.StateVersion;
+import io.cedarline.cluster.state.ClusterState;
+import io.cedarline.cluster.state.NodeInfo;
+import io.cedarline.cluster.state.NodeMetadata;
+import io.cedarline.common.runtime.Futures;
+import io.cedarline.common.transport.Transport;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Asks the live nodes for their current disk and run. Thread-safe. */
+record NodeProbe(Transport transport) {
+  private static final Duration TIMEOUT = Duration.ofSeconds(1);
+
+  /** Never fails: a node that does not answer within the timeout is left out. */
+  CompletableFuture<List<NodeInfo>> findRespondingNodes(ClusterState state) {
+    return Futures.collectAll(
+            state.nodes().values().stream()
+                .filter(NodeMetadata::live)
+                .map(node -> probeNode(node, StateVersion.of(state)))
+                .toList())
+        .thenApply(answers -> answers.stream().flatMap(Optional::stream).toList());
+  }
+
+  private CompletableFuture<Optional<NodeInfo>> probeNode(NodeMetadata node, StateVersion known) {
+    return transport
+        .request(node.id(), MetadataProtocol.DISCOVER, known, TIMEOUT)
+        .handle(
+            (answer, failure) -> failure == null ? Optional.of(answer.node()) : Optional.empty());
+  }
+}

@@ -1,0 +1,133 @@
+package io.cedarline.cluster.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cedarline.cluster.simulation.SimulatedCluster;
+import io.cedarline.cluster.simulation.SimulatedNode;
+import io.cedarline.cluster.simulation.TestDocuments;
+import io.cedarline.cluster.state.IndexMetadata;
+import io.cedarline.common.id.ShardId;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Shards that are created around wipes and reboots accept writes without an operator. */
+class NewShardStallTest {
+  private static final String INDEX = "items";
+  private static final String EIGHT_SHARDS = "{\"settings\": {\"number_of_shards\": 8}}";
+
+  private static CompletableFuture<Boolean> startCreation(SimulatedNode node) {
+    return node.getProcess()
+        .getIndices()
+        .createIndex(INDEX, SimulatedCluster.parseJson(EIGHT_SHARDS), SimulatedCluster.TIMEOUT);
+  }
+
+  private static void assertWritesSucceed(SimulatedCluster cluster, SimulatedNode node) {
+    for (int i = 0; i < 40; i++) {
+      String id = "d" + i;
+      assertThat(
+              TestDocuments.getStatus(
+                  cluster.await(
+                      TestDocuments.write(
+                          node.getProcess(), TestDocuments.createIndexItem(INDEX, id, "{}", id)))))
+          .isEqualTo(200);
+    }
+  }
+
+  private static List<SimulatedNode> listNodesWithoutMetadata(SimulatedCluster cluster) {
+    return cluster.getNodes().stream()
+        .filter(
+            node ->
+                !cluster
+                    .getState()
+                    .routes()
+                    .get(ShardId.METADATA)
+                    .getNodes()
+                    .contains(node.getId()))
+        .toList();
+  }
+
+  @Test
+  void creationThatWaitedForTheMetadataGroupIgnoresOutdatedDisks() {
+    SimulatedCluster cluster = SimulatedCluster.start(1, 3);
+    List<SimulatedNode> rebooted = cluster.getNodes().subList(0, 2);
+    cluster.getNode(2).kill();
+    cluster.getNode(2).wipeDisk();
+    rebooted.forEach(SimulatedNode::losePower);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.runFor(Duration.ofSeconds(2));
+    cluster.getNetwork().setDropFilter(packet -> packet.rpcName().contains("metadata.heartbeat"));
+    CompletableFuture<Boolean> creation = startCreation(rebooted.getFirst());
+    cluster.runFor(Duration.ofSeconds(2));
+
+    rebooted.forEach(node -> cluster.await(node.getProcess().getReplication().trustDisk()));
+    cluster
+        .getScheduler()
+        .runUntil(
+            () ->
+                rebooted
+                    .getFirst()
+                    .getProcess()
+                    .getMetadata()
+                    .getState()
+                    .indices()
+                    .containsKey(INDEX));
+    cluster.getNetwork().setDropFilter(_ -> false);
+
+    assertThat(cluster.await(creation)).isTrue();
+    assertWritesSucceed(cluster, rebooted.getFirst());
+  }
+
+  @Test
+  void shardIsNotPlacedOnTwoNodesThatWereJustWiped() {
+    SimulatedCluster cluster = SimulatedCluster.start(1, 3);
+    List<SimulatedNode> wiped = List.of(cluster.addNode(null), cluster.addNode(null));
+    cluster.awaitAllNodes();
+    assertThat(listNodesWithoutMetadata(cluster)).isEqualTo(wiped);
+    wiped.forEach(SimulatedNode::kill);
+    wiped.forEach(SimulatedNode::wipeDisk);
+
+    CompletableFuture<Boolean> creation = startCreation(cluster.getNode(0));
+    cluster.runFor(Duration.ofSeconds(1));
+    wiped.forEach(SimulatedNode::start);
+
+    assertThat(cluster.await(creation)).isTrue();
+    assertWritesSucceed(cluster, cluster.getNode(0));
+  }
+
+  @Test
+  void memberThatMissedCreationAndSplitEndsTheWaitOfARebootedPeer() {
+    SimulatedCluster cluster = SimulatedCluster.start(1, 3);
+    SimulatedNode leader = cluster.awaitLeader(ShardId.METADATA);
+    List<SimulatedNode> others =
+        cluster.getNodes().stream().filter(node -> !node.equals(leader)).toList();
+    SimulatedNode late = others.getLast();
+    IndexMetadata index =
+        cluster.createIndexWithout(late, INDEX, "{\"settings\": {\"number_of_shards\": 1}}");
+    assertThat(cluster.getState().getRoutes(index.uuid()).getFirst().getNodes())
+        .contains(late.getId());
+    cluster.await(leader.getProcess().getTasks().startReshard(INDEX, 2, SimulatedCluster.TIMEOUT));
+    cluster.awaitState(state -> state.getRoutes(index.uuid()).size() == 2);
+
+    others.getFirst().losePower();
+    others.forEach(SimulatedNode::start);
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertWritesSucceed(cluster, leader);
+  }
+
+  @Test
+  void shardThatIsCreatedWhileAWipedNodeIsDownSurvivesAReboot() {
+    SimulatedCluster cluster = SimulatedCluster.start(1, 3);
+    SimulatedNode rebooted = cluster.getNode(1);
+    cluster.getNode(2).kill();
+    cluster.getNode(2).wipeDisk();
+    assertThat(cluster.await(startCreation(cluster.getNode(0)))).isTrue();
+
+    rebooted.losePower();
+    rebooted.start();
+
+    assertWritesSucceed(cluster, cluster.getNode(0));
+  }
+}
