@@ -14,8 +14,8 @@ import io.cedarline.common.runtime.NodeCounters;
 import io.cedarline.common.runtime.NodeRuntime;
 import io.cedarline.search.detail.HitRenderer;
 import io.cedarline.search.execution.Hit;
-import io.cedarline.search.execution.LuceneExecutor;
 import io.cedarline.search.execution.QueryResult;
+import io.cedarline.search.execution.SearchExecutor;
 import io.cedarline.search.execution.SearchTarget;
 import io.cedarline.search.fetch.SourceFilter;
 import io.cedarline.search.mapping.IndexSchema;
@@ -41,6 +41,7 @@ final class NodeSearcher {
   private final MetadataClient metadata;
   private final ViewLeases leases;
   private final Clock clock;
+  private final SearchExecutor executor;
   private final NodeCounters counters;
 
   NodeSearcher(
@@ -53,6 +54,7 @@ final class NodeSearcher {
     this.pinnedViews = pinnedViews;
     this.metadata = metadata;
     this.leases = leases;
+    executor = new SearchExecutor(Runtime.getRuntime().maxMemory() * 2 / 5, runtime.getCounters());
     clock = runtime.getClock();
     counters = runtime.getCounters();
   }
@@ -76,7 +78,7 @@ final class NodeSearcher {
       }
       long startCpuNanos = clock.getThreadCpuNanos();
       QueryResult result =
-          LuceneExecutor.execute(
+          executor.execute(
               request.search(),
               chooseSchema(views),
               targets,

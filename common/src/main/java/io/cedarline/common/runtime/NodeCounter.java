@@ -11,6 +11,10 @@ public enum NodeCounter {
   SEARCHES("Searches that this node coordinated, including those answered from its cache."),
   SEARCH_QUERIES("Query phases that this node ran on its own replicas."),
   SEARCH_QUERY_CPU_NANOS("CPU time of those query phases, without fetching."),
+  SEARCH_QUERY_FALLBACKS(
+      "Query phases that used Lucene's scorers, because of their query or sort."),
+  SEARCH_MEMORY_FALLBACKS(
+      "Query phases that used Lucene's scorers, because the heap was too small."),
   SINK_FAILURES("Append requests to sinks that failed or timed out.");
 
   private final String description;

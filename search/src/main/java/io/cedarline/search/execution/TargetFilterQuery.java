@@ -1,10 +1,13 @@
 package io.cedarline.search.execution;
 
 import io.cedarline.common.id.HashRange;
+import io.cedarline.search.column.ColumnCondition;
+import io.cedarline.search.column.ValuePredicate;
 import io.cedarline.search.mapping.MetadataFields;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.apache.lucene.document.LongPoint;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.ConstantScoreWeight;
@@ -21,11 +24,22 @@ import org.jspecify.annotations.Nullable;
  * Applies each target's own hash filter to its segments. One filter for all would not do: just
  * after a split, a parent's reader and a child's can hold the same document.
  */
-final class TargetFilterQuery extends Query {
+final class TargetFilterQuery extends Query implements ColumnCondition {
   private final List<SearchTarget> targets;
 
   TargetFilterQuery(List<SearchTarget> targets) {
     this.targets = targets;
+  }
+
+  @Override
+  public String getField() {
+    return MetadataFields.ROUTING_HASH;
+  }
+
+  @Override
+  public ValuePredicate getPredicate(int targetIndex) {
+    HashRange range = Objects.requireNonNullElse(targets.get(targetIndex).filter(), HashRange.ALL);
+    return new ValuePredicate.Range(range.start(), range.end() - 1);
   }
 
   @Override

@@ -3,6 +3,8 @@ package io.cedarline.search.mapping;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
+import io.cedarline.search.column.ColumnQuery;
+import io.cedarline.search.column.ValuePredicate;
 import io.cedarline.search.parse.JsonOptions;
 import java.util.List;
 import org.apache.lucene.index.Term;
@@ -86,6 +88,11 @@ public abstract sealed class FieldType
     if (!indexed) {
       throw createError("cannot search on field [" + name + "], because it is not indexed");
     }
+  }
+
+  /** Attaches {@code predicate}, which is equivalent to {@code query}, if there are doc values. */
+  final Query addPredicate(Query query, ValuePredicate predicate) {
+    return hasDocValues ? new ColumnQuery(name, predicate, query) : query;
   }
 
   final void requireSearchable() {

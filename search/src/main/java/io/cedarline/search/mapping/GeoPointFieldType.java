@@ -2,6 +2,8 @@ package io.cedarline.search.mapping;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.common.error.CedarlineException;
+import io.cedarline.search.column.GeoBox;
+import io.cedarline.search.column.GeoCircle;
 import io.cedarline.search.parse.JsonOptions;
 import java.util.List;
 import java.util.function.Supplier;
@@ -25,16 +27,21 @@ public final class GeoPointFieldType extends FieldType {
   public Query createDistanceQuery(GeoPoint center, double meters) {
     double latitude = center.latitude();
     double longitude = center.longitude();
-    return selectQuery(
-        () -> LatLonPoint.newDistanceQuery(getName(), latitude, longitude, meters),
-        () -> LatLonDocValuesField.newSlowDistanceQuery(getName(), latitude, longitude, meters));
+    Query query =
+        selectQuery(
+            () -> LatLonPoint.newDistanceQuery(getName(), latitude, longitude, meters),
+            () ->
+                LatLonDocValuesField.newSlowDistanceQuery(getName(), latitude, longitude, meters));
+    return addPredicate(query, GeoCircle.create(latitude, longitude, meters));
   }
 
   /** A box whose {@code west} is greater than its {@code east} crosses the date line. */
   public Query createBoundingBoxQuery(double south, double north, double west, double east) {
-    return selectQuery(
-        () -> LatLonPoint.newBoxQuery(getName(), south, north, west, east),
-        () -> LatLonDocValuesField.newSlowBoxQuery(getName(), south, north, west, east));
+    Query query =
+        selectQuery(
+            () -> LatLonPoint.newBoxQuery(getName(), south, north, west, east),
+            () -> LatLonDocValuesField.newSlowBoxQuery(getName(), south, north, west, east));
+    return addPredicate(query, GeoBox.fromDegrees(south, north, west, east));
   }
 
   private Query selectQuery(Supplier<Query> pointQuery, Supplier<Query> docValuesQuery) {

@@ -2,6 +2,7 @@ package io.cedarline.search.mapping;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.LongNode;
+import io.cedarline.search.column.ValuePredicate;
 import io.cedarline.search.parse.JsonOptions;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -86,7 +87,9 @@ public abstract sealed class NumericFieldType extends FieldType
     Query setQuery =
         isIndexed()
             ? createIndexSetQuery(encoded)
-            : SortedNumericDocValuesField.newSlowSetQuery(getName(), encoded);
+            : addPredicate(
+                SortedNumericDocValuesField.newSlowSetQuery(getName(), encoded),
+                new ValuePredicate.AnyOf(encoded));
     return new ConstantScoreQuery(union.add(setQuery, Occur.SHOULD).build());
   }
 
@@ -95,7 +98,9 @@ public abstract sealed class NumericFieldType extends FieldType
     if (range.minimum() > range.maximum()) {
       return new MatchNoDocsQuery("the range is empty");
     }
-    return isIndexed() ? createIndexRangeQuery(range) : createDocValuesQuery(range);
+    return isIndexed()
+        ? createIndexRangeQuery(range)
+        : addPredicate(createDocValuesQuery(range), range);
   }
 
   private Query createDocValuesQuery(EncodedRange range) {
@@ -103,13 +108,20 @@ public abstract sealed class NumericFieldType extends FieldType
         getName(), range.minimum(), range.maximum());
   }
 
+  private Query addPredicate(Query query, EncodedRange range) {
+    return addPredicate(query, new ValuePredicate.Range(range.minimum(), range.maximum()));
+  }
+
   Query createIndexRangeQuery(EncodedRange range) {
     Query query = LongPoint.newRangeQuery(getName(), range.minimum(), range.maximum());
-    return hasDocValues() ? new IndexOrDocValuesQuery(query, createDocValuesQuery(range)) : query;
+    return hasDocValues()
+        ? addPredicate(new IndexOrDocValuesQuery(query, createDocValuesQuery(range)), range)
+        : query;
   }
 
   Query createIndexSetQuery(long[] encoded) {
-    return LongPoint.newSetQuery(getName(), encoded);
+    return addPredicate(
+        LongPoint.newSetQuery(getName(), encoded), new ValuePredicate.AnyOf(encoded));
   }
 
   IndexableField createIndexField(long encoded) {

@@ -88,7 +88,7 @@ class ExhaustiveComparisonTest {
     // Lucene skips no document while it counts all matches.
     SearchRequest exhaustive =
         SearchRequest.parse(body.deepCopy().put("track_total_hits", true), TestShards.NOW_MILLIS);
-    QueryResult expected = shards.search(exhaustive, targets);
+    QueryResult expected = shards.searchWithLucene(exhaustive, targets);
 
     QueryResult actual = shards.search(request, targets);
 

@@ -189,7 +189,11 @@ class SearchExamplesTest {
   @Test
   void reportsTimeout() {
     SearchRequest request = SearchRequest.parse(parseJson("{}"), 0);
-    assertThat(LuceneExecutor.execute(request, SCHEMA, shards.getTargets(), () -> true).timedOut())
+    assertThat(
+            shards
+                .getExecutor()
+                .execute(request, SCHEMA, shards.getTargets(), () -> true)
+                .timedOut())
         .isTrue();
   }
 

@@ -5,6 +5,8 @@ import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.RoutingHash;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.json.Json;
+import io.cedarline.common.runtime.NodeCounter;
+import io.cedarline.common.runtime.NodeCounters;
 import io.cedarline.search.index.LuceneOptions;
 import io.cedarline.search.index.LuceneSearchIndexStore;
 import io.cedarline.search.index.SearchIndex;
@@ -26,10 +28,17 @@ final class TestShards implements AutoCloseable {
   private final List<HashRange> ranges;
   private final List<SearchIndex> indices = new ArrayList<>();
   private final List<SearchReader> readers = new ArrayList<>();
+  private final NodeCounters counters = new NodeCounters();
+  private final SearchExecutor executor;
   private long sequence;
 
   TestShards(Path directory, IndexSchema schema, int shardCount) {
+    this(directory, schema, shardCount, 256 << 20);
+  }
+
+  TestShards(Path directory, IndexSchema schema, int shardCount, long residentBytes) {
     this.schema = schema;
+    executor = new SearchExecutor(residentBytes, counters);
     ranges = HashRange.ALL.divide(shardCount);
     LuceneSearchIndexStore store = new LuceneSearchIndexStore(directory, LuceneOptions.DEFAULT);
     for (HashRange range : ranges) {
@@ -69,7 +78,19 @@ final class TestShards implements AutoCloseable {
   }
 
   QueryResult search(SearchRequest request, List<SearchTarget> targets) {
-    return LuceneExecutor.execute(request, schema, targets, () -> false);
+    return executor.execute(request, schema, targets, () -> false);
+  }
+
+  QueryResult searchWithLucene(SearchRequest request, List<SearchTarget> targets) {
+    return executor.execute(request, schema, targets, () -> false, false);
+  }
+
+  SearchExecutor getExecutor() {
+    return executor;
+  }
+
+  long getCount(NodeCounter counter) {
+    return counters.getValue(counter);
   }
 
   QueryResult search(String body) {

@@ -8,8 +8,6 @@ import io.cedarline.search.aggregation.AggregationCollector;
 import io.cedarline.search.aggregation.Aggregations;
 import io.cedarline.search.compile.CompileContext;
 import io.cedarline.search.compile.QueryCompiler;
-import io.cedarline.search.mapping.IndexSchema;
-import io.cedarline.search.query.QueryLimits;
 import io.cedarline.search.query.QueryNode;
 import io.cedarline.search.query.QueryParser;
 import io.cedarline.search.request.Collapse;
@@ -19,42 +17,27 @@ import io.cedarline.search.sort.SortClause;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.function.Supplier;
-import org.apache.lucene.index.IndexReader;
-import org.apache.lucene.index.MultiReader;
-import org.apache.lucene.index.QueryTimeout;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
-import org.apache.lucene.search.Collector;
-import org.apache.lucene.search.CollectorManager;
 import org.apache.lucene.search.FieldDoc;
-import org.apache.lucene.search.FuzzyTermsEnum;
 import org.apache.lucene.search.IndexSearcher;
-import org.apache.lucene.search.MultiCollector;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.ScoreDoc;
 import org.apache.lucene.search.Sort;
 import org.apache.lucene.search.TopDocs;
-import org.apache.lucene.search.TopFieldCollector;
-import org.apache.lucene.search.TopFieldCollectorManager;
 import org.apache.lucene.search.TopScoreDocCollectorManager;
-import org.apache.lucene.search.TotalHitCountCollector;
-import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Runs a search with Lucene's own scorers and collectors, on the calling thread. All targets form
- * one reader, so they share term statistics and one top-k threshold. Its result is the reference
- * for any specialised executor.
- */
-public final class LuceneExecutor {
+/** One search on one node: compiles it, and runs its passes. The searching thread owns it. */
+final class SearchExecution {
   private final SearchRequest request;
   private final List<SearchTarget> targets;
   private final CompileContext context;
   private final IndexSearcher searcher;
   private final QueryCompiler compiler;
+  private final Evaluator evaluator;
 
   /**
    * Whether the tie-break alone decides the order. Lucene cannot skip documents by score when all
@@ -62,10 +45,14 @@ public final class LuceneExecutor {
    */
   private final boolean allHitsTie;
 
-  private record Aggregated(byte[] partialResult, int matchCount) {}
+  private record Aggregated(byte[] partialResult, long matchCount) {}
 
-  private LuceneExecutor(
-      SearchRequest request, List<SearchTarget> targets, CompileContext context) {
+  SearchExecution(
+      SearchRequest request,
+      List<SearchTarget> targets,
+      CompileContext context,
+      Evaluator evaluator) {
+    this.evaluator = evaluator;
     this.request = request;
     this.targets = targets;
     this.context = context;
@@ -75,31 +62,10 @@ public final class LuceneExecutor {
   }
 
   /**
-   * Searches {@code targets}, which are shards of one index, until {@code timeout} says to stop.
-   */
-  public static QueryResult execute(
-      SearchRequest request, IndexSchema schema, List<SearchTarget> targets, QueryTimeout timeout) {
-    IndexReader[] readers = targets.stream().map(SearchTarget::reader).toArray(IndexReader[]::new);
-    try (MultiReader reader = new MultiReader(readers, false)) {
-      IndexSearcher searcher = new IndexSearcher(reader);
-      searcher.setQueryCache(null);
-      searcher.setTimeout(timeout);
-      CompileContext context = new CompileContext(schema, searcher, request.nowMillis());
-      return new LuceneExecutor(request, targets, context).search();
-    } catch (IndexSearcher.TooManyClauses _) {
-      throw QueryLimits.createTooManyClausesError();
-    } catch (TooComplexToDeterminizeException | FuzzyTermsEnum.FuzzyTermsException e) {
-      throw CompileContext.createComplexityError(e);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  /**
    * Aggregations visit every match without scores, and hits are scored but skip most matches, so
    * they take one pass each.
    */
-  private QueryResult search() throws IOException {
+  QueryResult search() throws IOException {
     Query query = compileMainQuery();
     QueryNode postFilter = request.postFilter();
     Query hitQuery =
@@ -110,13 +76,13 @@ public final class LuceneExecutor {
 
     Aggregations aggregations = request.aggregations();
     Aggregated aggregated = aggregations == null ? null : aggregate(aggregations, query);
-    Integer knownCount = aggregated != null && postFilter == null ? aggregated.matchCount() : null;
+    Long knownCount = aggregated != null && postFilter == null ? aggregated.matchCount() : null;
     int countLimit = knownCount != null ? 0 : Math.max(0, request.totalHitsLimit());
 
     long matchCount;
     List<Hit> hits = List.of();
     if (request.getTopHitCount() == 0) {
-      matchCount = knownCount != null ? knownCount : countMatches(hitQuery, countLimit);
+      matchCount = knownCount != null ? knownCount : evaluator.countMatches(hitQuery, countLimit);
     } else {
       int hitCount = Math.clamp(searcher.getIndexReader().maxDoc(), 1, request.getTopHitCount());
       TopDocs top = findTopDocuments(hitQuery, sort.getSort(), hitCount, after, countLimit);
@@ -129,7 +95,7 @@ public final class LuceneExecutor {
         maxScore,
         hits,
         aggregated == null ? null : aggregated.partialResult(),
-        searcher.timedOut());
+        evaluator.hasTimedOut());
   }
 
   private TopDocs findTopDocuments(
@@ -137,13 +103,12 @@ public final class LuceneExecutor {
       throws IOException {
     Collapse collapse = request.collapse();
     if (collapse == null) {
-      return searcher.search(
-          query, new TopFieldCollectorManager(sort, hitCount, after, countLimit));
+      return evaluator.findTopHits(query, sort, hitCount, after, countLimit);
     }
     CollapsingCollector collector =
         new CollapsingCollector(
             CollapseKeys.compile(context, collapse.field()), sort, hitCount, after, countLimit);
-    collect(query, collector);
+    evaluator.collectMatches(query, collector);
     return collector.getTopGroups();
   }
 
@@ -185,44 +150,15 @@ public final class LuceneExecutor {
                     () ->
                         new QueryCompiler(context.withLevel(level))
                             .compile(QueryParser.parse(json))));
-    TotalHitCountCollector counter = new TotalHitCountCollector();
-    collect(query, MultiCollector.wrap(collector, counter));
-    return new Aggregated(collector.finish(), counter.getTotalHits());
-  }
-
-  /** A searcher without an executor has one slice, so it asks for one collector. */
-  private void collect(Query query, Collector collector) throws IOException {
-    searcher.search(
-        query,
-        new CollectorManager<Collector, Collector>() {
-          @Override
-          public Collector newCollector() {
-            return collector;
-          }
-
-          @Override
-          public Collector reduce(Collection<Collector> collectors) {
-            return collector;
-          }
-        });
-  }
-
-  private long countMatches(Query query, int countLimit) throws IOException {
-    if (countLimit == SearchRequest.EXACT_TOTAL_HITS) {
-      return searcher.count(query);
-    }
-    // In index order, collection stops as soon as the count exceeds the limit.
-    return searcher
-        .search(query, new TopFieldCollectorManager(Sort.INDEXORDER, 1, countLimit))
-        .totalHits
-        .value();
+    long matchCount = evaluator.collectMatches(query, collector);
+    return new Aggregated(collector.finish(), matchCount);
   }
 
   private List<Hit> createHits(ScoreDoc[] documents, LuceneSort sort, Query query)
       throws IOException {
     int scoreClause = allHitsTie ? -1 : request.findScoreClause();
     if (allHitsTie || (scoreClause < 0 && request.trackScores())) {
-      TopFieldCollector.populateScores(documents, searcher, query);
+      evaluator.populateScores(query, documents);
     }
     List<Hit> hits = new ArrayList<>(documents.length);
     for (ScoreDoc document : documents) {

@@ -1,0 +1,245 @@
+package io.cedarline.search.batch;
+
+import io.cedarline.common.runtime.NodeCounter;
+import io.cedarline.search.mapping.IndexSchema;
+import io.cedarline.search.resident.NotResidentException;
+import io.cedarline.search.resident.ResidentView;
+import io.cedarline.search.resident.Segment;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.apache.lucene.index.QueryTimeout;
+import org.apache.lucene.search.Collector;
+import org.apache.lucene.search.FieldDoc;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.ScoreDoc;
+import org.apache.lucene.search.Sort;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The entry point of this package, for one search. Queries must be rewritten. Each method reports
+ * that it has done nothing if the query or sort is unsupported, or its data does not fit in memory.
+ */
+public final class BatchSearcher {
+  /** A larger cover is scanned in windows, because its tiers would be too many and too small. */
+  private static final int MAX_TIERED_SET_COUNT = 16;
+
+  /** Reading a match from Lucene's points costs as much as testing this many candidates. */
+  private static final int POINT_MATCH_COST = 6;
+
+  /** The same for starting to read the points of one segment. */
+  private static final int POINT_SEGMENT_COST = 8192;
+
+  private final ResidentView view;
+  private final IndexSearcher searcher;
+  private final Scanner scanner;
+  private final FilterPlanner filters;
+  private final ScorerPlanner scorers;
+  private final IdentityHashMap<Query, AndFilter> conjunctions = new IdentityHashMap<>();
+  private final Map<ColumnFilter, SetFilter> materializedFilters = new HashMap<>();
+  private @Nullable NodeCounter fallbackCause;
+
+  /** {@code searcher} must have the same segments as {@code view}. */
+  public BatchSearcher(
+      ResidentView view, IndexSchema schema, IndexSearcher searcher, QueryTimeout timeout) {
+    this.view = view;
+    this.searcher = searcher;
+    scanner = new Scanner(timeout);
+    filters = new FilterPlanner(view, schema, searcher);
+    scorers = new ScorerPlanner(view, filters);
+  }
+
+  /** Returns the counter for the reason why some pass was left to Lucene, if one was. */
+  public Optional<NodeCounter> getFallbackCause() {
+    return Optional.ofNullable(fallbackCause);
+  }
+
+  private void recordFallback(RuntimeException cause) {
+    fallbackCause =
+        cause instanceof NotResidentException
+            ? NodeCounter.SEARCH_MEMORY_FALLBACKS
+            : NodeCounter.SEARCH_QUERY_FALLBACKS;
+  }
+
+  public boolean hasTimedOut() {
+    return scanner.hasTimedOut();
+  }
+
+  /** Returns the first {@code hitCount} matches after {@code after}, without scores. */
+  public Optional<FieldDoc[]> findTopHits(
+      Query query, Sort sort, int hitCount, @Nullable FieldDoc after) throws IOException {
+    try {
+      List<SortKeys.Key> keys = SortKeys.plan(sort, view);
+      ScorerPlanner.Plan plan = sort.needsScores() ? scorers.plan(query) : null;
+      // A new conjunction shares the scorers' sets, which an earlier pass may not have.
+      AndFilter filter = plan == null ? getConjunction(query) : filters.planConjunction(query);
+      TopHits hits = new TopHits(keys, plan == null ? null : plan.scorer(), hitCount, after);
+      AndFilter prefilter = plan == null ? filter : plan.prefilter();
+      if (keys.getFirst() instanceof SortKeys.Value value) {
+        searchByValue(filter, prefilter, value, hits, hitCount);
+      } else if (plan != null && keys.getFirst().equals(SortKeys.Score.BEST_FIRST)) {
+        searchByScore(chooseCover(filter, Long.MAX_VALUE), plan, hits);
+      } else {
+        scanSegments(chooseCover(filter, Long.MAX_VALUE), prefilter, hits);
+      }
+      conjunctions.put(query, filter);
+      return Optional.of(hits.drainHits());
+    } catch (UnsupportedSearchException | NotResidentException e) {
+      recordFallback(e);
+      return Optional.empty();
+    }
+  }
+
+  private void searchByValue(
+      AndFilter filter, AndFilter prefilter, SortKeys.Value key, TopHits hits, int hitCount)
+      throws IOException {
+    List<SetFilter> cover = chooseCover(filter, hitCount);
+    if (cover.size() <= MAX_TIERED_SET_COUNT
+        && !materializedFilters.containsValue(cover.getFirst())) {
+      new TierSearch(view, scanner, prefilter, hits).searchByValue(cover, key.order());
+    } else {
+      scanSegments(cover, prefilter, hits);
+    }
+  }
+
+  private void searchByScore(List<SetFilter> unordered, ScorerPlanner.Plan plan, TopHits hits)
+      throws IOException {
+    // Rare terms score high. Common ones come last, where they can be skipped.
+    List<SetFilter> cover = new ArrayList<>(unordered);
+    cover.sort(Comparator.comparingLong(SetFilter::estimateCount));
+    for (int rank = 0; rank < cover.size(); rank++) {
+      cover.get(rank).coverRank = rank;
+    }
+    try {
+      if (cover.size() <= MAX_TIERED_SET_COUNT) {
+        new TierSearch(view, scanner, plan.prefilter(), hits)
+            .searchByScore(cover, plan.scorer(), filters);
+        return;
+      }
+      for (Segment segment : view.getSegments()) {
+        scanner.scanSets(
+            segment, cover, plan.prefilter(), new MaxScoreConsumer(segment, plan.scorer(), hits));
+      }
+    } finally {
+      cover.forEach(set -> set.coverRank = SetFilter.NOT_IN_COVER);
+    }
+  }
+
+  /** Returns the number of matches if it is at most {@code limit}, or else a higher lower bound. */
+  public OptionalLong countMatches(Query query, int limit) throws IOException {
+    try {
+      AndFilter filter = getConjunction(query);
+      MatchCounter counter = new MatchCounter(limit);
+      scanSegments(chooseCover(filter, limit), filter, counter);
+      return OptionalLong.of(counter.getCount());
+    } catch (UnsupportedSearchException | NotResidentException e) {
+      recordFallback(e);
+      return OptionalLong.empty();
+    }
+  }
+
+  /** Passes every match to {@code collector}, in document order, and returns their number. */
+  public OptionalLong collectMatches(Query query, Collector collector) throws IOException {
+    ScorerPlanner.Plan plan;
+    AndFilter filter;
+    List<SetFilter> cover;
+    try {
+      plan = collector.scoreMode().needsScores() ? scorers.plan(query) : null;
+      filter = getConjunction(query);
+      cover = chooseCover(filter, Long.MAX_VALUE);
+    } catch (UnsupportedSearchException | NotResidentException e) {
+      recordFallback(e);
+      return OptionalLong.empty();
+    }
+    long matchCount = 0;
+    for (Segment segment : view.getSegments()) {
+      CollectorAdapter adapter =
+          new CollectorAdapter(
+              collector,
+              searcher.getLeafContexts().get(segment.index()),
+              plan == null ? null : plan.scorer());
+      scanner.scanSets(segment, cover, plan == null ? filter : plan.prefilter(), adapter);
+      matchCount += adapter.finish();
+    }
+    return OptionalLong.of(matchCount);
+  }
+
+  /** Sets the scores of {@code hits}, which match {@code query}. Returns false if it has not. */
+  public boolean populateScores(Query query, ScoreDoc[] hits) throws IOException {
+    Scorer scorer;
+    try {
+      scorer = scorers.plan(query).scorer();
+    } catch (UnsupportedSearchException | NotResidentException e) {
+      recordFallback(e);
+      return false;
+    }
+    ScoreDoc[] ascending = hits.clone();
+    Arrays.sort(ascending, Comparator.comparingInt(hit -> hit.doc));
+    Scratch scratch = Scratch.getForCurrentThread();
+    int next = 0;
+    for (Segment segment : view.getSegments()) {
+      while (next < hits.length && ascending[next].doc < segment.getEnd()) {
+        Batch batch = new Batch(segment, scratch, new int[] {ascending[next].doc - segment.base()});
+        batch.setCount(1);
+        ScoreSums scores = scratch.acquireSums(1);
+        scorer.addScores(batch, scores);
+        ascending[next++].score = (float) scores.sums[0];
+        scratch.release(scores);
+      }
+    }
+    return true;
+  }
+
+  private AndFilter getConjunction(Query query) throws IOException {
+    AndFilter filter = conjunctions.get(query);
+    if (filter == null) {
+      filter = filters.planConjunction(query);
+      conjunctions.put(query, filter);
+    }
+    return filter;
+  }
+
+  /** Returns the sets to take candidates from, if the scan can stop after some of the matches. */
+  private List<SetFilter> chooseCover(AndFilter filter, long neededMatchCount) throws IOException {
+    List<SetFilter> cover = filter.findCover();
+    long candidateCount = cover.isEmpty() ? view.getMaxDoc() : AndFilter.countDocuments(cover);
+    long fixedCost = (long) POINT_SEGMENT_COST * view.getSegments().size();
+    if (candidateCount > fixedCost) {
+      double scannedShare = Math.min(1, neededMatchCount / (filter.estimateCount() + 1.0));
+      for (Filter clause : filter.getRequired()) {
+        if (clause instanceof ColumnFilter column
+            && fixedCost + POINT_MATCH_COST * column.estimateCount()
+                < scannedShare * candidateCount) {
+          return List.of(materialize(column));
+        }
+      }
+    }
+    return cover.isEmpty() ? List.of(filters.planAllDocuments()) : cover;
+  }
+
+  private SetFilter materialize(ColumnFilter column) throws IOException {
+    SetFilter set = materializedFilters.get(column);
+    if (set == null) {
+      set = filters.materialize(column);
+      materializedFilters.put(column, set);
+    }
+    return set;
+  }
+
+  private void scanSegments(List<SetFilter> cover, AndFilter filter, Scanner.Consumer consumer)
+      throws IOException {
+    for (Segment segment : view.getSegments()) {
+      if (!scanner.scanSets(segment, cover, filter, consumer)) {
+        return;
+      }
+    }
+  }
+}

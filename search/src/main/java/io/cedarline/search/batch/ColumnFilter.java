@@ -1,0 +1,108 @@
+package io.cedarline.search.batch;
+
+import io.cedarline.search.column.ColumnCondition;
+import io.cedarline.search.column.ValuePredicate;
+import io.cedarline.search.resident.NumericColumn;
+import io.cedarline.search.resident.PerSegment;
+import io.cedarline.search.resident.ResidentView;
+import io.cedarline.search.resident.Segment;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import org.apache.lucene.search.Query;
+
+/** Matches the documents with a value that passes a predicate. */
+final class ColumnFilter implements Filter {
+  private final Query query;
+  private final ColumnCondition condition;
+  private final ResidentView view;
+  private final PerSegment<NumericColumn> columns;
+  private long estimatedCount = -1;
+
+  /** {@code query} and {@code condition} are two views of one object. */
+  ColumnFilter(Query query, ColumnCondition condition, ResidentView view) throws IOException {
+    this.query = query;
+    this.condition = condition;
+    this.view = view;
+    columns = view.getNumbers(condition.getField());
+  }
+
+  Query getQuery() {
+    return query;
+  }
+
+  @Override
+  public long estimateCount() {
+    if (estimatedCount < 0) {
+      Segment largest =
+          view.getSegments().stream().max(Comparator.comparingInt(Segment::maxDoc)).orElseThrow();
+      ValuePredicate predicate = condition.getPredicate(largest.targetIndex());
+      long[] sample = Objects.requireNonNull(columns.get(largest)).getSample();
+      int matchCount = 0;
+      for (long value : sample) {
+        matchCount += predicate.test(value) ? 1 : 0;
+      }
+      estimatedCount = (2L * matchCount + 1) * view.getMaxDoc() / (2L * sample.length + 1);
+    }
+    return estimatedCount;
+  }
+
+  @Override
+  public List<SetFilter> findCover() {
+    return List.of();
+  }
+
+  @Override
+  public int selectSlots(Batch batch, int[] slots) {
+    NumericColumn column = Objects.requireNonNull(columns.get(batch.segment));
+    ValuePredicate predicate = condition.getPredicate(batch.segment.targetIndex());
+    int[] offsets = column.getOffsets();
+    if (offsets != null) {
+      return selectByAnyValue(predicate, column.getValues(), offsets, batch, slots);
+    }
+    return predicate instanceof ValuePredicate.Range range
+        ? selectInRange(range, column.getValues(), batch, slots)
+        : selectByValue(predicate, column.getValues(), batch, slots);
+  }
+
+  /** The commonest predicate has a loop of its own, without a call or a branch. */
+  private static int selectInRange(
+      ValuePredicate.Range range, long[] values, Batch batch, int[] slots) {
+    long width = range.maximum() - range.minimum();
+    int slotCount = 0;
+    for (int slot = 0; slot < batch.count; slot++) {
+      long distance = values[batch.documents[slot]] - range.minimum();
+      // The borrow of the unsigned subtraction width - distance.
+      long borrow = (~width & distance) | (~(width ^ distance) & (width - distance));
+      slots[slotCount] = slot;
+      slotCount += (int) (~borrow >>> 63);
+    }
+    return slotCount;
+  }
+
+  private static int selectByValue(
+      ValuePredicate predicate, long[] values, Batch batch, int[] slots) {
+    int slotCount = 0;
+    for (int slot = 0; slot < batch.count; slot++) {
+      slots[slotCount] = slot;
+      slotCount += predicate.test(values[batch.documents[slot]]) ? 1 : 0;
+    }
+    return slotCount;
+  }
+
+  private static int selectByAnyValue(
+      ValuePredicate predicate, long[] values, int[] offsets, Batch batch, int[] slots) {
+    int slotCount = 0;
+    for (int slot = 0; slot < batch.count; slot++) {
+      int doc = batch.documents[slot];
+      for (int i = offsets[doc]; i < offsets[doc + 1]; i++) {
+        if (predicate.test(values[i])) {
+          slots[slotCount++] = slot;
+          break;
+        }
+      }
+    }
+    return slotCount;
+  }
+}

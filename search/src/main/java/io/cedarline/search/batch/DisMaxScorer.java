@@ -1,0 +1,48 @@
+package io.cedarline.search.batch;
+
+import java.util.List;
+
+/** Takes the best clause's score, plus {@code tieBreaker} times those of the others. */
+record DisMaxScorer(List<Scorer> clauses, float tieBreaker) implements Scorer {
+  @Override
+  public void addScores(Batch batch, ScoreSums sums) {
+    Scratch scratch = batch.scratch;
+    ScoreSums best = scratch.acquireSums(batch.count);
+    ScoreSums others = scratch.acquireSums(batch.count);
+    for (Scorer clause : clauses) {
+      ScoreSums scores = scratch.acquireSums(batch.count);
+      clause.addScores(batch, scores);
+      // A clause that does not match has a score of zero, which changes neither part.
+      for (int slot = 0; slot < batch.count; slot++) {
+        others.sums[slot] += Math.min(best.sums[slot], scores.sums[slot]);
+        best.sums[slot] = Math.max(best.sums[slot], scores.sums[slot]);
+      }
+      for (int slot = 0; slot < batch.count; slot++) {
+        best.counts[slot] |= scores.counts[slot];
+      }
+      scratch.release(scores);
+    }
+    for (int slot = 0; slot < batch.count; slot++) {
+      sums.sums[slot] += combine(best.sums[slot], others.sums[slot]);
+      sums.counts[slot] += best.counts[slot];
+    }
+    scratch.release(others);
+    scratch.release(best);
+  }
+
+  private float combine(double bestScore, double otherSum) {
+    return (float) (bestScore + otherSum * tieBreaker);
+  }
+
+  @Override
+  public float computeMaxScore(ScoreLimits limits) {
+    float bestScore = NO_MATCH;
+    double otherSum = 0;
+    for (Scorer clause : clauses) {
+      float maxScore = clause.computeMaxScore(limits);
+      otherSum += Math.max(0, Math.min(bestScore, maxScore));
+      bestScore = Math.max(bestScore, maxScore);
+    }
+    return bestScore == NO_MATCH ? NO_MATCH : combine(bestScore, otherSum);
+  }
+}

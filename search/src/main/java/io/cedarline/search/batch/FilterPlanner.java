@@ -1,0 +1,219 @@
+package io.cedarline.search.batch;
+
+import io.cedarline.search.column.ColumnCondition;
+import io.cedarline.search.mapping.IndexSchema;
+import io.cedarline.search.mapping.TextFieldType;
+import io.cedarline.search.resident.DocumentSet;
+import io.cedarline.search.resident.PerSegment;
+import io.cedarline.search.resident.Postings;
+import io.cedarline.search.resident.ResidentView;
+import io.cedarline.search.resident.Segment;
+import io.cedarline.search.resident.SetKey;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.search.BooleanClause;
+import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.BoostQuery;
+import org.apache.lucene.search.ConstantScoreQuery;
+import org.apache.lucene.search.DisjunctionMaxQuery;
+import org.apache.lucene.search.FieldExistsQuery;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.MatchAllDocsQuery;
+import org.apache.lucene.search.MatchNoDocsQuery;
+import org.apache.lucene.search.MultiTermQuery;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.ScoreMode;
+import org.apache.lucene.search.SynonymQuery;
+import org.apache.lucene.search.TermInSetQuery;
+import org.apache.lucene.search.TermQuery;
+import org.apache.lucene.search.Weight;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefIterator;
+import org.jspecify.annotations.Nullable;
+
+/** Turns rewritten Lucene queries into filters, and loads the data that those read. */
+final class FilterPlanner {
+  /** A longer list of terms becomes one set, which is cached under the whole list. */
+  private static final int MAX_SEPARATE_TERMS = 32;
+
+  private final ResidentView view;
+  private final IndexSchema schema;
+  private final IndexSearcher searcher;
+
+  /** Each term has one filter, so that its scorers and the cover agree on what it is. */
+  private final Map<Term, SetFilter> termFilters = new HashMap<>();
+
+  private final Map<Term, ScoredTerm> scoredTerms = new HashMap<>();
+  private @Nullable SetFilter allDocuments;
+
+  /** A term that was loaded with its frequencies. */
+  record ScoredTerm(Term term, SetFilter filter, PerSegment<Postings> postings) {}
+
+  FilterPlanner(ResidentView view, IndexSchema schema, IndexSearcher searcher) {
+    this.schema = schema;
+    this.view = view;
+    this.searcher = searcher;
+  }
+
+  /** Returns the filter of {@code query}, with nested conjunctions flattened. */
+  AndFilter planConjunction(Query query) throws IOException {
+    Filter filter = plan(query);
+    return filter instanceof AndFilter conjunction
+        ? conjunction
+        : createConjunction(List.of(filter), List.of());
+  }
+
+  AndFilter createConjunction(List<Filter> required, List<Filter> excluded) {
+    List<Filter> allRequired = new ArrayList<>();
+    List<Filter> allExcluded = new ArrayList<>(excluded);
+    for (Filter filter : required) {
+      if (filter instanceof AndFilter nested) {
+        allRequired.addAll(nested.getRequired());
+        allExcluded.addAll(nested.getExcluded());
+      } else {
+        allRequired.add(filter);
+      }
+    }
+    return new AndFilter(allRequired, allExcluded, view.getMaxDoc());
+  }
+
+  Filter plan(Query query) throws IOException {
+    return switch (query) {
+      case TermQuery term -> planTerm(term.getTerm());
+      case BooleanQuery bool -> planBoolean(bool);
+      case ColumnCondition condition -> new ColumnFilter(query, condition, view);
+      case BoostQuery boost -> plan(boost.getQuery());
+      case ConstantScoreQuery constant -> plan(constant.getQuery());
+      case MatchAllDocsQuery _ -> createConjunction(List.of(), List.of());
+      case MatchNoDocsQuery _ -> planNoDocuments();
+      case DisjunctionMaxQuery disMax -> new OrFilter(planAll(disMax.getDisjuncts()), 1);
+      case SynonymQuery synonyms ->
+          new OrFilter(planAll(synonyms.getTerms().stream().map(TermQuery::new).toList()), 1);
+      case FieldExistsQuery _ -> planCachedMatches(query, query);
+      default -> planMultiTerm(query);
+    };
+  }
+
+  List<Filter> planAll(Iterable<? extends Query> queries) throws IOException {
+    List<Filter> filters = new ArrayList<>();
+    for (Query query : queries) {
+      filters.add(plan(query));
+    }
+    return filters;
+  }
+
+  private Filter planBoolean(BooleanQuery query) throws IOException {
+    List<Filter> required = new ArrayList<>();
+    List<Filter> excluded = new ArrayList<>();
+    List<Filter> optional = new ArrayList<>();
+    int minimumCount = getMinimumOptionalCount(query);
+    for (BooleanClause clause : query) {
+      if (clause.isRequired()) {
+        required.add(plan(clause.query()));
+      } else if (clause.isProhibited()) {
+        excluded.add(plan(clause.query()));
+      } else if (minimumCount > 0) {
+        optional.add(plan(clause.query()));
+      }
+    }
+    if (minimumCount > 0) {
+      required.add(new OrFilter(optional, minimumCount));
+    }
+    return required.size() == 1 && excluded.isEmpty()
+        ? required.getFirst()
+        : createConjunction(required, excluded);
+  }
+
+  /** Without a required clause, one optional clause must match. */
+  static int getMinimumOptionalCount(BooleanQuery query) {
+    boolean hasRequiredClause = query.clauses().stream().anyMatch(BooleanClause::isRequired);
+    return Math.max(query.getMinimumNumberShouldMatch(), hasRequiredClause ? 0 : 1);
+  }
+
+  private SetFilter planTerm(Term term) throws IOException {
+    // Other searches score the words of a text, so one copy serves both.
+    if (schema.findField(term.field()) instanceof TextFieldType) {
+      return planScoredTerm(term).filter();
+    }
+    SetFilter filter = termFilters.get(term);
+    if (filter == null) {
+      SetKey.TermDocuments key = new SetKey.TermDocuments(term);
+      filter = new SetFilter(key, view.getDocuments(key), view.getSegments());
+      termFilters.put(term, filter);
+    }
+    return filter;
+  }
+
+  /** Loads a term with its frequencies. Filters that are planned later share its documents. */
+  ScoredTerm planScoredTerm(Term term) throws IOException {
+    ScoredTerm scored = scoredTerms.get(term);
+    if (scored == null) {
+      SetKey.TermPostings key = new SetKey.TermPostings(term);
+      PerSegment<Postings> postings = view.getPostings(key);
+      scored = new ScoredTerm(term, new SetFilter(key, postings, view.getSegments()), postings);
+      scoredTerms.put(term, scored);
+      termFilters.put(term, scored.filter());
+    }
+    return scored;
+  }
+
+  @Nullable ScoredTerm findScoredTerm(SetFilter filter) {
+    return filter.getKey() instanceof SetKey.TermPostings key ? scoredTerms.get(key.term()) : null;
+  }
+
+  SetFilter planAllDocuments() throws IOException {
+    if (allDocuments == null) {
+      SetKey.AllDocuments key = new SetKey.AllDocuments();
+      allDocuments = new SetFilter(key, view.getDocuments(key), view.getSegments());
+    }
+    return allDocuments;
+  }
+
+  private SetFilter planNoDocuments() throws IOException {
+    SetKey.QueryMatches key = new SetKey.QueryMatches(MatchNoDocsQuery.INSTANCE);
+    return new SetFilter(key, view.getValues(key, _ -> null), view.getSegments());
+  }
+
+  private Filter planMultiTerm(Query query) throws IOException {
+    MultiTermQuery multiTerm = MultiTermQueries.unwrap(query);
+    if (!(multiTerm instanceof TermInSetQuery set && set.getTermsCount() <= MAX_SEPARATE_TERMS)) {
+      return planCachedMatches(multiTerm, query);
+    }
+    List<Filter> terms = new ArrayList<>();
+    BytesRefIterator iterator = set.getBytesRefIterator();
+    for (BytesRef term = iterator.next(); term != null; term = iterator.next()) {
+      terms.add(planTerm(new Term(set.getField(), term)));
+    }
+    return terms.size() == 1 ? terms.getFirst() : new OrFilter(terms, 1);
+  }
+
+  private SetFilter planCachedMatches(Query identity, Query query) throws IOException {
+    SetKey.QueryMatches key = new SetKey.QueryMatches(identity);
+    Weight weight = createWeight(query);
+    return new SetFilter(
+        key, view.getValues(key, segment -> collectMatches(weight, segment)), view.getSegments());
+  }
+
+  /** Finds the matches of {@code filter} through Lucene's points, for this search only. */
+  SetFilter materialize(ColumnFilter filter) throws IOException {
+    Weight weight = createWeight(filter.getQuery());
+    return new SetFilter(
+        new SetKey.QueryMatches(filter.getQuery()),
+        view.computeValues(segment -> collectMatches(weight, segment)),
+        view.getSegments());
+  }
+
+  private Weight createWeight(Query query) throws IOException {
+    return searcher.createWeight(query, ScoreMode.COMPLETE_NO_SCORES, 1);
+  }
+
+  private @Nullable DocumentSet collectMatches(Weight weight, Segment segment) throws IOException {
+    org.apache.lucene.search.Scorer matches =
+        weight.scorer(searcher.getLeafContexts().get(segment.index()));
+    return matches == null ? null : DocumentSet.collect(matches.iterator(), segment.maxDoc());
+  }
+}

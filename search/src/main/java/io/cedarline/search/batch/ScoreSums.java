@@ -1,0 +1,19 @@
+package io.cedarline.search.batch;
+
+import java.util.Arrays;
+
+/** For each slot of a batch, how many clauses matched and the sum of their scores. */
+final class ScoreSums {
+  final double[] sums = new double[Batch.CAPACITY];
+  final int[] counts = new int[Batch.CAPACITY];
+
+  void clear(int slotCount) {
+    Arrays.fill(sums, 0, slotCount, 0);
+    Arrays.fill(counts, 0, slotCount, 0);
+  }
+
+  void add(int slot, float score) {
+    sums[slot] += score;
+    counts[slot]++;
+  }
+}

@@ -1,0 +1,16 @@
+package io.cedarline.search.batch;
+
+/**
+ * Scores documents as Lucene's scorer for the same query does, with the same floating-point
+ * operations. Those are monotonic, so a bound needs no margin for rounding.
+ */
+sealed interface Scorer permits TermScorer, ConstantScorer, BooleanScorer, DisMaxScorer {
+  /** The bound of a scorer that cannot match. Scores are never negative. */
+  float NO_MATCH = -1;
+
+  /** Adds one score to {@code sums} for each match in a non-empty batch. */
+  void addScores(Batch batch, ScoreSums sums);
+
+  /** Returns the highest possible score within {@code limits}, or {@link #NO_MATCH}. */
+  float computeMaxScore(ScoreLimits limits);
+}

@@ -1,0 +1,147 @@
+package io.cedarline.search.batch;
+
+import io.cedarline.search.resident.ResidentView;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.lucene.index.TermStates;
+import org.apache.lucene.search.BooleanClause;
+import org.apache.lucene.search.BooleanClause.Occur;
+import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.BoostQuery;
+import org.apache.lucene.search.DisjunctionMaxQuery;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.SynonymQuery;
+import org.apache.lucene.search.TermQuery;
+
+/** Turns rewritten Lucene queries into scorers. */
+final class ScorerPlanner {
+  private static final float MAX_BOOST = 1e20f;
+
+  private final ResidentView view;
+  private final FilterPlanner filters;
+  private final Map<String, ScoredField> fields = new HashMap<>();
+
+  /**
+   * A query in two steps. A document matches if it passes {@code prefilter} and then {@code scorer}
+   * matches it. Disjunctions are left to the scorer, which finds their matches as it scores them.
+   */
+  record Plan(AndFilter prefilter, Scorer scorer) {}
+
+  ScorerPlanner(ResidentView view, FilterPlanner filters) {
+    this.view = view;
+    this.filters = filters;
+  }
+
+  Plan plan(Query query) throws IOException {
+    List<Filter> required = new ArrayList<>();
+    List<Filter> excluded = new ArrayList<>();
+    Scorer scorer = planRequired(query, 1, required, excluded);
+    return new Plan(filters.createConjunction(required, excluded), scorer);
+  }
+
+  /** Plans a query that every match satisfies, and moves its cheap conditions to the lists. */
+  private Scorer planRequired(
+      Query query, float boost, List<Filter> required, List<Filter> excluded) throws IOException {
+    return switch (query) {
+      case BoostQuery boosted ->
+          planRequired(boosted.getQuery(), multiplyBoost(boosted, boost), required, excluded);
+      case TermQuery term -> {
+        Scorer scorer = planTerm(term, boost, true);
+        required.add(filters.plan(term));
+        yield scorer;
+      }
+      case BooleanQuery bool -> {
+        List<Scorer> scorers = new ArrayList<>();
+        for (BooleanClause clause : bool) {
+          if (clause.occur() == Occur.MUST) {
+            scorers.add(planRequired(clause.query(), boost, required, excluded));
+          }
+        }
+        Scorer scorer = createBooleanScorer(bool, scorers, boost);
+        required.addAll(filters.planAll(bool.getClauses(Occur.FILTER)));
+        excluded.addAll(filters.planAll(bool.getClauses(Occur.MUST_NOT)));
+        yield scorer;
+      }
+      default -> {
+        Scorer scorer = planScorer(query, boost);
+        if (scorer instanceof ConstantScorer(Filter filter, float score)) {
+          required.add(filter);
+          yield new ConstantScorer(filters.createConjunction(List.of(), List.of()), score);
+        }
+        yield scorer;
+      }
+    };
+  }
+
+  private Scorer planScorer(Query query, float boost) throws IOException {
+    return switch (query) {
+      case BoostQuery boosted -> planScorer(boosted.getQuery(), multiplyBoost(boosted, boost));
+      case TermQuery term -> planTerm(term, boost, false);
+      case BooleanQuery bool -> planBoolean(bool, boost);
+      case DisjunctionMaxQuery disMax ->
+          new DisMaxScorer(
+              planScorers(disMax.getDisjuncts(), boost), disMax.getTieBreakerMultiplier());
+      case SynonymQuery _ -> throw new UnsupportedSearchException();
+      // Every other query that has a filter has a constant score.
+      default -> new ConstantScorer(filters.plan(query), boost);
+    };
+  }
+
+  /** The operators assume that no score overflows. */
+  private static float multiplyBoost(BoostQuery query, float boost) {
+    float product = query.getBoost() * boost;
+    if (product > MAX_BOOST) {
+      throw new UnsupportedSearchException();
+    }
+    return product;
+  }
+
+  private List<Scorer> planScorers(Iterable<Query> queries, float boost) throws IOException {
+    List<Scorer> scorers = new ArrayList<>();
+    for (Query query : queries) {
+      scorers.add(planScorer(query, boost));
+    }
+    return scorers;
+  }
+
+  private Scorer planBoolean(BooleanQuery query, float boost) throws IOException {
+    List<Scorer> required = planScorers(query.getClauses(Occur.MUST), boost);
+    List<Filter> included = filters.planAll(query.getClauses(Occur.FILTER));
+    List<Filter> excluded = filters.planAll(query.getClauses(Occur.MUST_NOT));
+    if (!included.isEmpty() || !excluded.isEmpty()) {
+      required.add(new ConstantScorer(filters.createConjunction(included, excluded), 0));
+    }
+    return createBooleanScorer(query, required, boost);
+  }
+
+  private Scorer createBooleanScorer(BooleanQuery query, List<Scorer> required, float boost)
+      throws IOException {
+    List<Scorer> optional = planScorers(query.getClauses(Occur.SHOULD), boost);
+    int minimumCount = FilterPlanner.getMinimumOptionalCount(query);
+    return required.size() == 1 && optional.isEmpty() && minimumCount == 0
+        ? required.getFirst()
+        : new BooleanScorer(required, optional, minimumCount);
+  }
+
+  private Scorer planTerm(TermQuery query, float boost, boolean prefiltered) throws IOException {
+    FilterPlanner.ScoredTerm term = filters.planScoredTerm(query.getTerm());
+    // Fuzzy and cross-field queries replace a term's document frequency.
+    TermStates blended = query.getTermStates();
+    long frequency = blended == null ? term.filter().estimateCount() : blended.docFreq();
+    ScoredField field = getField(query.getTerm().field());
+    return new TermScorer(
+        term.filter(), term.postings(), field, field.computeWeight(boost, frequency), prefiltered);
+  }
+
+  private ScoredField getField(String name) throws IOException {
+    ScoredField field = fields.get(name);
+    if (field == null) {
+      field = new ScoredField(name, view);
+      fields.put(name, field);
+    }
+    return field;
+  }
+}

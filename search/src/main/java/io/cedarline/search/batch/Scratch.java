@@ -1,0 +1,65 @@
+package io.cedarline.search.batch;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+
+/** The reusable buffers of one thread. Each holds one value for each slot of a full batch. */
+final class Scratch {
+  /** Deeply nested queries need more buffers at once, but those are not kept. */
+  private static final int MAX_POOLED_COUNT = 8;
+
+  private static final ThreadLocal<Scratch> INSTANCES = ThreadLocal.withInitial(Scratch::new);
+
+  private final Deque<int[]> intBuffers = new ArrayDeque<>();
+  private final Deque<ScoreSums> sumBuffers = new ArrayDeque<>();
+  private final char[] slotTable = new char[Window.SIZE];
+  private @Nullable Batch slotTableOwner;
+
+  static Scratch getForCurrentThread() {
+    return INSTANCES.get();
+  }
+
+  /** The contents are undefined. A buffer that is not released is left to the collector. */
+  int[] acquireInts() {
+    return intBuffers.isEmpty() ? new int[Batch.CAPACITY] : intBuffers.pop();
+  }
+
+  void release(int[] buffer) {
+    if (intBuffers.size() < MAX_POOLED_COUNT) {
+      intBuffers.push(buffer);
+    }
+  }
+
+  /** Returns sums whose first {@code slotCount} slots are zero. */
+  ScoreSums acquireSums(int slotCount) {
+    ScoreSums sums = sumBuffers.isEmpty() ? new ScoreSums() : sumBuffers.pop();
+    sums.clear(slotCount);
+    return sums;
+  }
+
+  void release(ScoreSums sums) {
+    if (sumBuffers.size() < MAX_POOLED_COUNT) {
+      sumBuffers.push(sums);
+    }
+  }
+
+  /**
+   * Returns the slot of each document of {@code batch}, at its distance from the first. The span
+   * must fit a window. Other elements hold arbitrary slots, so a reader must check the document.
+   */
+  char[] getSlotTable(Batch batch) {
+    if (!batch.equals(slotTableOwner)) {
+      int[] documents = batch.documents;
+      for (int slot = 0; slot < batch.count; slot++) {
+        slotTable[documents[slot] - documents[0]] = (char) slot;
+      }
+      slotTableOwner = batch;
+    }
+    return slotTable;
+  }
+
+  void invalidateSlotTable() {
+    slotTableOwner = null;
+  }
+}

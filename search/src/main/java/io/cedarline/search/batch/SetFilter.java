@@ -1,0 +1,168 @@
+package io.cedarline.search.batch;
+
+import io.cedarline.search.resident.DocumentSet;
+import io.cedarline.search.resident.PerSegment;
+import io.cedarline.search.resident.Segment;
+import io.cedarline.search.resident.SetKey;
+import io.cedarline.search.resident.SortedInts;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Matches the documents of a resident set, such as those of a term. */
+final class SetFilter implements Filter {
+  static final int NOT_IN_COVER = Integer.MAX_VALUE;
+
+  private final SetKey<?> key;
+  private final PerSegment<? extends DocumentSet> sets;
+  private final List<Segment> segments;
+  private long count = -1;
+
+  /** Where the last look-up in a set's array started; the next one is usually just after it. */
+  private int positionHint;
+
+  /** The index of this set in the cover of the running top-k search. */
+  int coverRank = NOT_IN_COVER;
+
+  SetFilter(SetKey<?> key, PerSegment<? extends DocumentSet> sets, List<Segment> segments) {
+    this.key = key;
+    this.sets = sets;
+    this.segments = segments;
+  }
+
+  SetKey<?> getKey() {
+    return key;
+  }
+
+  PerSegment<? extends DocumentSet> getSets() {
+    return sets;
+  }
+
+  @Nullable DocumentSet findSet(Segment segment) {
+    return sets.get(segment);
+  }
+
+  int getCount(Segment segment) {
+    DocumentSet set = sets.get(segment);
+    return set == null ? 0 : set.getCount();
+  }
+
+  /** The count is exact. */
+  @Override
+  public long estimateCount() {
+    if (count < 0) {
+      count = 0;
+      for (Segment segment : segments) {
+        count += getCount(segment);
+      }
+    }
+    return count;
+  }
+
+  @Override
+  public List<SetFilter> findCover() {
+    return List.of(this);
+  }
+
+  @Override
+  public boolean isUnionOfSets() {
+    return true;
+  }
+
+  @Override
+  public void addMatches(Window window) {
+    DocumentSet set = sets.get(window.segment);
+    if (set == null) {
+      return;
+    }
+    long[] target = window.words;
+    long[] words = set.getExactWords();
+    if (words != null) {
+      int firstWord = window.getFirstWord();
+      for (int i = 0; i < window.wordCount; i++) {
+        target[i] |= words[firstWord + i];
+      }
+      return;
+    }
+    int[] members = Objects.requireNonNull(set.getDocuments());
+    for (int i = seek(members, window.start); i < members.length && members[i] < window.end; i++) {
+      int bit = members[i] - window.start;
+      target[bit >>> 6] |= 1L << bit;
+    }
+  }
+
+  @Override
+  public int selectSlots(Batch batch, int[] slots) {
+    DocumentSet set = sets.get(batch.segment);
+    if (set == null) {
+      return 0;
+    }
+    if (equals(batch.source) || set.getCount() == batch.segment.maxDoc()) {
+      return batch.selectAll(slots);
+    }
+    int[] members = set.getDocuments();
+    if (members != null && hasFewerInSpan(members.length, batch)) {
+      return lookUpMembers(members, batch, slots);
+    }
+    long[] words = set.getWords();
+    int slotCount =
+        words == null ? batch.selectAll(slots) : probe(words, set.getShift(), batch, slots);
+    return members == null || slotCount == 0 || set.getExactWords() != null
+        ? slotCount
+        : retainMembers(members, batch.documents, slots, slotCount);
+  }
+
+  /** Returns whether looking up each member in the batch is likely faster than the reverse. */
+  private static boolean hasFewerInSpan(int memberCount, Batch batch) {
+    int span = batch.getSpan();
+    return span <= Window.SIZE
+        && batch.count >= Long.SIZE
+        && (long) memberCount * span < (long) batch.count * batch.segment.maxDoc();
+  }
+
+  private int lookUpMembers(int[] members, Batch batch, int[] slots) {
+    char[] slotTable = batch.scratch.getSlotTable(batch);
+    int[] documents = batch.documents;
+    int first = documents[0];
+    int last = documents[batch.count - 1];
+    int slotCount = 0;
+    for (int i = seek(members, first); i < members.length && members[i] <= last; i++) {
+      int slot = slotTable[members[i] - first];
+      slots[slotCount] = slot;
+      slotCount += slot < batch.count && documents[slot] == members[i] ? 1 : 0;
+    }
+    return slotCount;
+  }
+
+  /** Without a branch, the processor overlaps the cache misses of many documents. */
+  private static int probe(long[] words, int shift, Batch batch, int[] slots) {
+    int[] documents = batch.documents;
+    int slotCount = 0;
+    for (int slot = 0; slot < batch.count; slot++) {
+      int bit = documents[slot] >>> shift;
+      slots[slotCount] = slot;
+      slotCount += (int) (words[bit >>> 6] >>> bit) & 1;
+    }
+    return slotCount;
+  }
+
+  private int retainMembers(int[] members, int[] documents, int[] slots, int slotCount) {
+    int retainedCount = 0;
+    int position = seek(members, documents[slots[0]]);
+    for (int i = 0; i < slotCount; i++) {
+      int doc = documents[slots[i]];
+      position = SortedInts.advance(members, position, doc);
+      if (position == members.length) {
+        break;
+      }
+      slots[retainedCount] = slots[i];
+      retainedCount += members[position] == doc ? 1 : 0;
+    }
+    return retainedCount;
+  }
+
+  private int seek(int[] members, int target) {
+    positionHint = SortedInts.seek(members, positionHint, target);
+    return positionHint;
+  }
+}

@@ -1,0 +1,108 @@
+package io.cedarline.search.batch;
+
+import io.cedarline.search.mapping.MetadataFields;
+import io.cedarline.search.resident.NumericColumn;
+import io.cedarline.search.resident.PerSegment;
+import io.cedarline.search.resident.ResidentView;
+import io.cedarline.search.resident.Segment;
+import io.cedarline.search.resident.ValueOrder;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.apache.lucene.search.Sort;
+import org.apache.lucene.search.SortField;
+import org.apache.lucene.search.SortedNumericSelector;
+import org.apache.lucene.search.SortedNumericSortField;
+import org.apache.lucene.util.NumericUtils;
+
+/** A Lucene sort as keys of type long, of which lower ones come first. The id breaks ties. */
+final class SortKeys {
+  private SortKeys() {}
+
+  /** One sort field. */
+  sealed interface Key {
+    /** Writes the keys of {@code count} documents; {@code scores} holds their scores, if needed. */
+    void readKeys(Segment segment, int[] documents, float[] scores, int count, long[] keys);
+
+    long fromSortValue(Object value);
+
+    Object toSortValue(long key);
+  }
+
+  /** The score. */
+  record Score(boolean descending) implements Key {
+    static final Score BEST_FIRST = new Score(true);
+
+    long toKey(float score) {
+      long bits = NumericUtils.floatToSortableInt(score);
+      return descending ? ~bits : bits;
+    }
+
+    @Override
+    public void readKeys(Segment segment, int[] documents, float[] scores, int count, long[] keys) {
+      for (int i = 0; i < count; i++) {
+        keys[i] = toKey(scores[i]);
+      }
+    }
+
+    @Override
+    public long fromSortValue(Object value) {
+      return toKey((Float) value);
+    }
+
+    @Override
+    public Object toSortValue(long key) {
+      return NumericUtils.sortableIntToFloat((int) (descending ? ~key : key));
+    }
+  }
+
+  /** A value of a numeric field. */
+  record Value(ValueOrder order, PerSegment<NumericColumn> columns) implements Key {
+    @Override
+    public void readKeys(Segment segment, int[] documents, float[] scores, int count, long[] keys) {
+      order.readKeys(Objects.requireNonNull(columns.get(segment)), documents, count, keys);
+    }
+
+    @Override
+    public long fromSortValue(Object value) {
+      return order.flip((Long) value);
+    }
+
+    @Override
+    public Object toSortValue(long key) {
+      return order.flip(key);
+    }
+  }
+
+  /** Returns the keys of all fields of {@code sort} but the last, which is the ascending id. */
+  static List<Key> plan(Sort sort, ResidentView view) throws IOException {
+    SortField[] fields = sort.getSort();
+    SortField last = fields[fields.length - 1];
+    if (!MetadataFields.ID.equals(last.getField()) || last.getReverse()) {
+      throw new UnsupportedSearchException();
+    }
+    List<Key> keys = new ArrayList<>();
+    for (int i = 0; i < fields.length - 1; i++) {
+      keys.add(planKey(fields[i], view));
+    }
+    return keys;
+  }
+
+  private static Key planKey(SortField field, ResidentView view) throws IOException {
+    if (field.getType() == SortField.Type.SCORE) {
+      return new Score(!field.getReverse());
+    }
+    boolean usesMaximum = false;
+    if (field instanceof SortedNumericSortField numeric
+        && numeric.getNumericType() == SortField.Type.LONG) {
+      usesMaximum = numeric.getSelector() == SortedNumericSelector.Type.MAX;
+    } else if (field.getType() != SortField.Type.LONG) {
+      throw new UnsupportedSearchException();
+    }
+    return new Value(
+        new ValueOrder(
+            field.getField(), field.getReverse(), usesMaximum, (Long) field.getMissingValue()),
+        view.getNumbers(field.getField()));
+  }
+}

@@ -1,0 +1,166 @@
+package io.cedarline.search.batch;
+
+import io.cedarline.search.resident.FrequencyTiers;
+import io.cedarline.search.resident.PerSegment;
+import io.cedarline.search.resident.ResidentView;
+import io.cedarline.search.resident.Segment;
+import io.cedarline.search.resident.Tiers;
+import io.cedarline.search.resident.ValueOrder;
+import io.cedarline.search.resident.ValueTiers;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the best hits by visiting the tiers of a cover's sets, over all segments, in the order of
+ * the best key that each could hold. It stops at the first tier that cannot improve the hits.
+ */
+final class TierSearch {
+  private final ResidentView view;
+  private final Scanner scanner;
+  private final AndFilter filter;
+  private final TopHits hits;
+  private final PriorityQueue<Step> steps =
+      new PriorityQueue<>(Comparator.comparingLong(Step::bestKey));
+
+  /** Returns false if the search must end. */
+  @FunctionalInterface
+  private interface Action {
+    boolean run() throws IOException;
+  }
+
+  /** Work that can find no document whose first key is below {@code bestKey}. */
+  private record Step(long bestKey, Action action) {}
+
+  TierSearch(ResidentView view, Scanner scanner, AndFilter filter, TopHits hits) {
+    this.view = view;
+    this.scanner = scanner;
+    this.filter = filter;
+    this.hits = hits;
+  }
+
+  void searchByValue(List<SetFilter> cover, ValueOrder order) throws IOException {
+    for (SetFilter set : cover) {
+      PerSegment<ValueTiers> tiersBySegment =
+          view.getValueTiers(set.getKey(), set.getSets(), order);
+      for (Segment segment : view.getSegments()) {
+        ValueTiers tiers = tiersBySegment.get(segment);
+        if (tiers != null) {
+          addValueTier(segment, set, tiers, 0);
+        } else if (set.findSet(segment) != null) {
+          addStep(Long.MIN_VALUE, () -> scanSet(segment, set));
+        }
+      }
+    }
+    runSteps();
+  }
+
+  private void addValueTier(Segment segment, SetFilter set, ValueTiers tiers, int tier) {
+    addStep(
+        tiers.getMinKey(tier),
+        () -> {
+          if (tier == tiers.getTierCount()) {
+            return scanSet(segment, set);
+          }
+          addValueTier(segment, set, tiers, tier + 1);
+          return scanTier(segment, set, tiers, tier, null);
+        });
+  }
+
+  /**
+   * A document is accounted to the first set of the cover that holds it, so the bounds of a set's
+   * tiers leave out the scores of the sets before it.
+   */
+  void searchByScore(List<SetFilter> cover, Scorer scorer, FilterPlanner planner)
+      throws IOException {
+    for (SetFilter set : cover) {
+      ScoredSet scored = new ScoredSet(set, planner.findScoredTerm(set), scorer);
+      for (Segment segment : view.getSegments()) {
+        if (set.findSet(segment) != null) {
+          ScoreLimits limits = new ScoreLimits(segment, set.coverRank, null);
+          addScoreStep(scorer.computeMaxScore(limits), () -> scored.expand(segment));
+        }
+      }
+    }
+    runSteps();
+  }
+
+  /** A set of the cover. Its tiers are loaded only if the search gets to it. */
+  private final class ScoredSet {
+    private final SetFilter set;
+    private final FilterPlanner.@Nullable ScoredTerm term;
+    private final Scorer scorer;
+    private @Nullable PerSegment<FrequencyTiers> tiersBySegment;
+
+    ScoredSet(SetFilter set, FilterPlanner.@Nullable ScoredTerm term, Scorer scorer) {
+      this.set = set;
+      this.term = term;
+      this.scorer = scorer;
+    }
+
+    boolean expand(Segment segment) throws IOException {
+      if (term == null || set.getCount(segment) < Tiers.MIN_DOCUMENT_COUNT) {
+        return scanSet(segment, set);
+      }
+      if (tiersBySegment == null) {
+        tiersBySegment = view.getFrequencyTiers(term.term(), term.postings());
+      }
+      FrequencyTiers tiers = Objects.requireNonNull(tiersBySegment.get(segment));
+      for (int i = 0; i < tiers.getTierCount(); i++) {
+        int tier = i;
+        ScoreLimits.Tier limits =
+            new ScoreLimits.Tier(
+                set,
+                term.term().field(),
+                tiers.getMaxTermFrequency(tier),
+                tiers.getMaxFieldFrequency(tier),
+                tiers.getMinNorm(tier));
+        addScoreStep(
+            scorer.computeMaxScore(new ScoreLimits(segment, set.coverRank, limits)),
+            () -> scanTier(segment, set, tiers, tier, limits));
+      }
+      return true;
+    }
+  }
+
+  private void addScoreStep(float maxScore, Action action) {
+    if (maxScore != Scorer.NO_MATCH) {
+      addStep(SortKeys.Score.BEST_FIRST.toKey(maxScore), action);
+    }
+  }
+
+  private void addStep(long bestKey, Action action) {
+    if (hits.isCompetitive(bestKey)) {
+      steps.add(new Step(bestKey, action));
+    }
+  }
+
+  private void runSteps() throws IOException {
+    boolean continues = true;
+    while (continues && !steps.isEmpty()) {
+      Step step = steps.remove();
+      continues = hits.isCompetitive(step.bestKey()) && step.action().run();
+    }
+  }
+
+  private boolean scanSet(Segment segment, SetFilter set) throws IOException {
+    return scanner.scanSets(segment, List.of(set), filter, hits);
+  }
+
+  private boolean scanTier(
+      Segment segment, SetFilter set, Tiers tiers, int tier, ScoreLimits.@Nullable Tier limits)
+      throws IOException {
+    return scanner.scanArray(
+        segment,
+        tiers.getDocuments(),
+        tiers.getOffset(tier),
+        tiers.getOffset(tier + 1),
+        set,
+        limits,
+        filter,
+        hits);
+  }
+}

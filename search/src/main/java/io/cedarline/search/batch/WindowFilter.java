@@ -1,0 +1,67 @@
+package io.cedarline.search.batch;
+
+import io.cedarline.search.resident.DocumentSet;
+import io.cedarline.search.resident.Segment;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Splits a conjunction into what is applied to a window's words, and what is left for batches. */
+final class WindowFilter {
+  private final List<Filter> required = new ArrayList<>();
+  private final List<Filter> excluded = new ArrayList<>();
+  private final AndFilter remainder;
+  private final Window matches;
+
+  /** Every candidate will be in one of {@code sources}. */
+  WindowFilter(Segment segment, AndFilter filter, List<SetFilter> sources) {
+    List<Filter> otherRequired = new ArrayList<>();
+    List<Filter> otherExcluded = new ArrayList<>();
+    for (Filter clause : filter.getRequired()) {
+      if (!clause.isUnionOfSets()) {
+        otherRequired.add(clause);
+      } else if (!clause.findCover().containsAll(sources)) {
+        required.add(clause);
+      }
+    }
+    for (Filter clause : filter.getExcluded()) {
+      (clause.isUnionOfSets() ? excluded : otherExcluded).add(clause);
+    }
+    remainder = new AndFilter(otherRequired, otherExcluded, segment.maxDoc());
+    matches = new Window(segment);
+  }
+
+  /** Returns whether {@link #narrow} leaves only matches. */
+  boolean isExact() {
+    return remainder.getRequired().isEmpty() && remainder.getExcluded().isEmpty();
+  }
+
+  AndFilter getRemainder() {
+    return remainder;
+  }
+
+  void narrow(Window window) {
+    for (Filter clause : required) {
+      intersect(window, clause, 0);
+    }
+    for (Filter clause : excluded) {
+      intersect(window, clause, -1);
+    }
+  }
+
+  /** Keeps the candidates that match {@code clause}, or the others if {@code inversion} is -1. */
+  private void intersect(Window window, Filter clause, long inversion) {
+    DocumentSet set = clause instanceof SetFilter single ? single.findSet(window.segment) : null;
+    long[] words = set == null ? null : set.getExactWords();
+    int firstWord = window.getFirstWord();
+    if (words == null) {
+      matches.reset(window.start);
+      clause.addMatches(matches);
+      words = matches.words;
+      firstWord = 0;
+    }
+    long[] candidates = window.words;
+    for (int i = 0; i < window.wordCount; i++) {
+      candidates[i] &= words[firstWord + i] ^ inversion;
+    }
+  }
+}

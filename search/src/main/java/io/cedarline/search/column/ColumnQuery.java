@@ -1,0 +1,58 @@
+package io.cedarline.search.column;
+
+import java.io.IOException;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.QueryVisitor;
+import org.apache.lucene.search.ScoreMode;
+import org.apache.lucene.search.Weight;
+import org.jspecify.annotations.Nullable;
+
+/** A Lucene query together with the equivalent predicate, which Lucene's classes do not expose. */
+public final class ColumnQuery extends Query implements ColumnCondition {
+  private final String field;
+  private final ValuePredicate predicate;
+  private final Query equivalent;
+
+  public ColumnQuery(String field, ValuePredicate predicate, Query equivalent) {
+    this.field = field;
+    this.predicate = predicate;
+    this.equivalent = equivalent;
+  }
+
+  @Override
+  public String getField() {
+    return field;
+  }
+
+  @Override
+  public ValuePredicate getPredicate(int targetIndex) {
+    return predicate;
+  }
+
+  @Override
+  public Weight createWeight(IndexSearcher searcher, ScoreMode scoreMode, float boost)
+      throws IOException {
+    return searcher.rewrite(equivalent).createWeight(searcher, scoreMode, boost);
+  }
+
+  @Override
+  public void visit(QueryVisitor visitor) {
+    equivalent.visit(visitor);
+  }
+
+  @Override
+  public String toString(String defaultField) {
+    return equivalent.toString(defaultField);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof ColumnQuery query && equivalent.equals(query.equivalent);
+  }
+
+  @Override
+  public int hashCode() {
+    return equivalent.hashCode();
+  }
+}

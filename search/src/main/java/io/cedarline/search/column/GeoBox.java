@@ -1,0 +1,42 @@
+package io.cedarline.search.column;
+
+import static org.apache.lucene.geo.GeoEncodingUtils.encodeLatitude;
+import static org.apache.lucene.geo.GeoEncodingUtils.encodeLatitudeCeil;
+import static org.apache.lucene.geo.GeoEncodingUtils.encodeLongitude;
+import static org.apache.lucene.geo.GeoEncodingUtils.encodeLongitudeCeil;
+
+/**
+ * A box in Lucene's integer coordinates, with inclusive edges.
+ *
+ * @param crossesDateLine whether the box runs east from {@code west} through the date line
+ */
+public record GeoBox(int south, int north, int west, int east, boolean crossesDateLine)
+    implements ValuePredicate {
+  private static final GeoBox EMPTY = new GeoBox(1, 0, 1, 0, false);
+
+  /** Rounds as Lucene's box query does, in which 90 and 180 degrees lie above every point. */
+  public static GeoBox fromDegrees(double south, double north, double west, double east) {
+    if (south == 90 || (west == 180 && east == 180)) {
+      return EMPTY;
+    }
+    double westEdge = west == 180 ? -180 : west;
+    return new GeoBox(
+        encodeLatitudeCeil(south),
+        encodeLatitude(north),
+        encodeLongitudeCeil(westEdge),
+        encodeLongitude(east),
+        east < westEdge);
+  }
+
+  @Override
+  public boolean test(long point) {
+    int latitude = (int) (point >> 32);
+    int longitude = (int) point;
+    // Long differences avoid both overflow and branches that depend on the point.
+    long outsideLatitudes = ((long) latitude - south) | ((long) north - latitude);
+    long westOfBox = (long) longitude - west;
+    long eastOfBox = (long) east - longitude;
+    long outsideLongitudes = crossesDateLine ? westOfBox & eastOfBox : westOfBox | eastOfBox;
+    return (outsideLatitudes | outsideLongitudes) >= 0;
+  }
+}

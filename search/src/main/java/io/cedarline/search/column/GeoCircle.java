@@ -1,0 +1,44 @@
+package io.cedarline.search.column;
+
+import static org.apache.lucene.geo.GeoEncodingUtils.decodeLatitude;
+import static org.apache.lucene.geo.GeoEncodingUtils.decodeLongitude;
+import static org.apache.lucene.geo.GeoEncodingUtils.encodeLatitude;
+import static org.apache.lucene.geo.GeoEncodingUtils.encodeLongitude;
+
+import org.apache.lucene.geo.GeoUtils;
+import org.apache.lucene.geo.Rectangle;
+import org.apache.lucene.util.SloppyMath;
+
+/**
+ * The points within a distance of a center, by the formula of Lucene's distance query.
+ *
+ * @param maxSortKey the radius as a haversine sort key, which is cheaper than meters
+ */
+public record GeoCircle(double latitude, double longitude, double maxSortKey, GeoBox bounds)
+    implements ValuePredicate {
+
+  public static GeoCircle create(double latitude, double longitude, double meters) {
+    Rectangle box = Rectangle.fromPointDistance(latitude, longitude, meters);
+    return new GeoCircle(
+        latitude,
+        longitude,
+        GeoUtils.distanceQuerySortKey(meters),
+        new GeoBox(
+            encodeLatitude(box.minLat),
+            encodeLatitude(box.maxLat),
+            encodeLongitude(box.minLon),
+            encodeLongitude(box.maxLon),
+            box.crossesDateline()));
+  }
+
+  @Override
+  public boolean test(long point) {
+    return bounds.test(point)
+        && SloppyMath.haversinSortKey(
+                decodeLatitude((int) (point >> 32)),
+                decodeLongitude((int) point),
+                latitude,
+                longitude)
+            <= maxSortKey;
+  }
+}

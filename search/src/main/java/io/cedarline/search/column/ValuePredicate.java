@@ -1,0 +1,31 @@
+package io.cedarline.search.column;
+
+import java.util.Arrays;
+
+/** A condition on one encoded doc value of a numeric or geo field. Immutable. */
+public sealed interface ValuePredicate
+    permits ValuePredicate.Range, ValuePredicate.AnyOf, GeoBox, GeoCircle {
+  boolean test(long value);
+
+  /** Both bounds are inclusive, and {@code minimum <= maximum}. */
+  record Range(long minimum, long maximum) implements ValuePredicate {
+    @Override
+    public boolean test(long value) {
+      return Long.compareUnsigned(value - minimum, maximum - minimum) <= 0;
+    }
+  }
+
+  /** Holds for each of a set of values. */
+  final class AnyOf implements ValuePredicate {
+    private final long[] sortedValues;
+
+    public AnyOf(long[] values) {
+      sortedValues = Arrays.stream(values).sorted().toArray();
+    }
+
+    @Override
+    public boolean test(long value) {
+      return Arrays.binarySearch(sortedValues, value) >= 0;
+    }
+  }
+}

@@ -1,0 +1,30 @@
+package io.cedarline.search.execution;
+
+import java.io.IOException;
+import org.apache.lucene.search.Collector;
+import org.apache.lucene.search.FieldDoc;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.ScoreDoc;
+import org.apache.lucene.search.Sort;
+import org.apache.lucene.search.TopDocs;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Evaluates rewritten queries over the targets of one search. A count is exact if it is at most
+ * {@code countLimit}, and otherwise a lower bound above it. The searching thread owns an instance.
+ */
+interface Evaluator {
+  TopDocs findTopHits(
+      Query query, Sort sort, int hitCount, @Nullable FieldDoc after, int countLimit)
+      throws IOException;
+
+  long countMatches(Query query, int countLimit) throws IOException;
+
+  /** Passes every match to {@code collector}, and returns their number. */
+  long collectMatches(Query query, Collector collector) throws IOException;
+
+  /** Sets the scores of {@code hits}, which match {@code query}. */
+  void populateScores(Query query, ScoreDoc[] hits) throws IOException;
+
+  boolean hasTimedOut();
+}

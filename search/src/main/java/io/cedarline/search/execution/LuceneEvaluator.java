@@ -1,0 +1,66 @@
+package io.cedarline.search.execution;
+
+import io.cedarline.search.request.SearchRequest;
+import java.io.IOException;
+import java.util.Collection;
+import org.apache.lucene.search.Collector;
+import org.apache.lucene.search.CollectorManager;
+import org.apache.lucene.search.FieldDoc;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.MultiCollector;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.ScoreDoc;
+import org.apache.lucene.search.Sort;
+import org.apache.lucene.search.TopDocs;
+import org.apache.lucene.search.TopFieldCollector;
+import org.apache.lucene.search.TopFieldCollectorManager;
+import org.apache.lucene.search.TotalHitCountCollector;
+import org.jspecify.annotations.Nullable;
+
+/** Evaluates any query with Lucene's own scorers and collectors. It defines the right answer. */
+record LuceneEvaluator(IndexSearcher searcher) implements Evaluator {
+  @Override
+  public TopDocs findTopHits(
+      Query query, Sort sort, int hitCount, @Nullable FieldDoc after, int countLimit)
+      throws IOException {
+    return searcher.search(query, new TopFieldCollectorManager(sort, hitCount, after, countLimit));
+  }
+
+  @Override
+  public long countMatches(Query query, int countLimit) throws IOException {
+    if (countLimit == SearchRequest.EXACT_TOTAL_HITS) {
+      return searcher.count(query);
+    }
+    // In index order, collection stops as soon as the count exceeds the limit.
+    return findTopHits(query, Sort.INDEXORDER, 1, null, countLimit).totalHits.value();
+  }
+
+  /** A searcher without an executor has one slice, so it asks for one collector. */
+  @Override
+  public long collectMatches(Query query, Collector collector) throws IOException {
+    TotalHitCountCollector counter = new TotalHitCountCollector();
+    return searcher.search(
+        query,
+        new CollectorManager<Collector, Integer>() {
+          @Override
+          public Collector newCollector() {
+            return MultiCollector.wrap(collector, counter);
+          }
+
+          @Override
+          public Integer reduce(Collection<Collector> collectors) {
+            return counter.getTotalHits();
+          }
+        });
+  }
+
+  @Override
+  public void populateScores(Query query, ScoreDoc[] hits) throws IOException {
+    TopFieldCollector.populateScores(hits, searcher, query);
+  }
+
+  @Override
+  public boolean hasTimedOut() {
+    return searcher.timedOut();
+  }
+}

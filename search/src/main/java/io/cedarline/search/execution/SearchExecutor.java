@@ -1,0 +1,83 @@
+package io.cedarline.search.execution;
+
+import io.cedarline.common.runtime.NodeCounters;
+import io.cedarline.search.batch.BatchSearcher;
+import io.cedarline.search.compile.CompileContext;
+import io.cedarline.search.mapping.IndexSchema;
+import io.cedarline.search.query.QueryLimits;
+import io.cedarline.search.request.SearchRequest;
+import io.cedarline.search.resident.ResidentCache;
+import io.cedarline.search.resident.ResidentView;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import org.apache.lucene.index.DirectoryReader;
+import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.index.MultiReader;
+import org.apache.lucene.index.QueryTimeout;
+import org.apache.lucene.search.FuzzyTermsEnum;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
+
+/**
+ * Runs a node's searches, each on the calling thread. All targets of a search form one reader, so
+ * they share term statistics and one top-k threshold. Thread-safe.
+ */
+public final class SearchExecutor {
+  private final ResidentCache cache;
+  private final NodeCounters counters;
+
+  /** {@code residentBytes} bounds the heap that holds postings and columns between searches. */
+  public SearchExecutor(long residentBytes, NodeCounters counters) {
+    cache = new ResidentCache(residentBytes);
+    this.counters = counters;
+  }
+
+  /**
+   * Searches {@code targets}, which are shards of one index, until {@code timeout} says to stop.
+   */
+  public QueryResult execute(
+      SearchRequest request, IndexSchema schema, List<SearchTarget> targets, QueryTimeout timeout) {
+    // The cache follows each shard's newest reader, so an old one would reload its segments.
+    return execute(request, schema, targets, timeout, request.pointInTime() == null);
+  }
+
+  QueryResult execute(
+      SearchRequest request,
+      IndexSchema schema,
+      List<SearchTarget> targets,
+      QueryTimeout timeout,
+      boolean usesResidentData) {
+    List<DirectoryReader> readers =
+        targets.stream().map(target -> (DirectoryReader) target.reader()).toList();
+    try (MultiReader reader = new MultiReader(readers.toArray(IndexReader[]::new), false)) {
+      IndexSearcher searcher = new IndexSearcher(reader);
+      searcher.setQueryCache(null);
+      searcher.setTimeout(timeout);
+      CompileContext context = new CompileContext(schema, searcher, request.nowMillis());
+      LuceneEvaluator lucene = new LuceneEvaluator(searcher);
+      if (!usesResidentData || reader.maxDoc() == 0) {
+        return new SearchExecution(request, targets, context, lucene).search();
+      }
+      try (ResidentView view = cache.openView(readers)) {
+        BatchSearcher batches = new BatchSearcher(view, schema, searcher, timeout);
+        QueryResult result =
+            new SearchExecution(request, targets, context, new BatchEvaluator(batches, lucene))
+                .search();
+        batches.getFallbackCause().ifPresent(cause -> counters.add(cause, 1));
+        return result;
+      }
+    } catch (IndexSearcher.TooManyClauses _) {
+      throw QueryLimits.createTooManyClausesError();
+    } catch (TooComplexToDeterminizeException | FuzzyTermsEnum.FuzzyTermsException e) {
+      throw CompileContext.createComplexityError(e);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Returns the bytes of heap that hold postings and columns. */
+  public long getResidentBytes() {
+    return cache.getSizeBytes();
+  }
+}

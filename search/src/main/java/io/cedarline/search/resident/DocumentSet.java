@@ -1,0 +1,136 @@
+package io.cedarline.search.resident;
+
+import java.io.IOException;
+import java.util.Arrays;
+import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.util.Accountable;
+import org.apache.lucene.util.FixedBitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Documents of one segment, deleted ones included. Immutable.
+ *
+ * <p>A set that is not dense has an ascending array. A set that is not tiny has a bitmap, in which
+ * one bit covers {@code 2^shift} documents. With a shift of zero the bitmap is the set; otherwise
+ * it rejects most other documents before the array is searched.
+ */
+public class DocumentSet implements Accountable {
+  /** At this density, an array would be twice as large as the bitmap. */
+  private static final int MIN_DENSITY_WITHOUT_ARRAY = 16;
+
+  private static final int MIN_DENSITY_OF_EXACT_BITMAP = 128;
+  private static final int MIN_COUNT_WITH_BITMAP = 16;
+  private static final int MIN_COARSE_BITS_PER_DOCUMENT = 16;
+  private static final int OVERHEAD_BYTES = 80;
+
+  private final int count;
+  private final int shift;
+  private final int @Nullable [] documents;
+  private final long @Nullable [] words;
+
+  /** Takes ownership of {@code documents}, which ascend. */
+  DocumentSet(int[] documents, int maxDoc) {
+    count = documents.length;
+    this.documents = isDense(count, maxDoc) ? null : documents;
+    boolean exact = (long) count * MIN_DENSITY_OF_EXACT_BITMAP >= maxDoc;
+    shift =
+        exact
+            ? 0
+            : 31 - Integer.numberOfLeadingZeros(maxDoc / MIN_COARSE_BITS_PER_DOCUMENT / count);
+    if (!exact && count < MIN_COUNT_WITH_BITMAP) {
+      words = null;
+      return;
+    }
+    words = new long[((maxDoc - 1) >>> shift >>> 6) + 1];
+    for (int doc : documents) {
+      int bit = doc >>> shift;
+      words[bit >>> 6] |= 1L << bit;
+    }
+  }
+
+  /** Takes ownership of {@code bits}, which are dense. */
+  DocumentSet(FixedBitSet bits, int count) {
+    this.count = count;
+    shift = 0;
+    documents = null;
+    words = bits.getBits();
+  }
+
+  static boolean isDense(long count, int maxDoc) {
+    return count * MIN_DENSITY_WITHOUT_ARRAY >= maxDoc;
+  }
+
+  /** Returns the documents of a new {@code iterator}, or null if it has none. */
+  public static @Nullable DocumentSet collect(DocIdSetIterator iterator, int maxDoc)
+      throws IOException {
+    if (iterator.cost() * MIN_DENSITY_OF_EXACT_BITMAP < maxDoc) {
+      int[] documents = new int[(int) iterator.cost() + 1];
+      int count = 0;
+      while (iterator.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {
+        documents = count < documents.length ? documents : Arrays.copyOf(documents, 2 * count);
+        documents[count++] = iterator.docID();
+      }
+      return count == 0 ? null : new DocumentSet(Arrays.copyOf(documents, count), maxDoc);
+    }
+    FixedBitSet bits = new FixedBitSet(maxDoc);
+    bits.or(iterator);
+    int count = bits.cardinality();
+    if (count == 0) {
+      return null;
+    }
+    DocumentSet set = new DocumentSet(bits, count);
+    return isDense(count, maxDoc) ? set : new DocumentSet(set.toArray(), maxDoc);
+  }
+
+  /** Returns every document of a segment. */
+  static DocumentSet createFull(int maxDoc) {
+    FixedBitSet bits = new FixedBitSet(maxDoc);
+    bits.set(0, maxDoc);
+    return new DocumentSet(bits, maxDoc);
+  }
+
+  public final int getCount() {
+    return count;
+  }
+
+  /** Returns the ascending documents, or null if the set is dense. */
+  public final int @Nullable [] getDocuments() {
+    return documents;
+  }
+
+  /** Returns the bitmap, or null if the set is tiny. */
+  public final long @Nullable [] getWords() {
+    return words;
+  }
+
+  /** Returns the bitmap if it has one bit for each document, or else null. */
+  public final long @Nullable [] getExactWords() {
+    return shift == 0 ? words : null;
+  }
+
+  public final int getShift() {
+    return shift;
+  }
+
+  /** Returns the ascending documents, which the caller must not change. */
+  public final int[] toArray() {
+    if (documents != null) {
+      return documents;
+    }
+    int[] array = new int[count];
+    int length = 0;
+    for (int i = 0; words != null && i < words.length; i++) {
+      for (long word = words[i]; word != 0; word &= word - 1) {
+        array[length++] = (i << 6) + Long.numberOfTrailingZeros(word);
+      }
+    }
+    return array;
+  }
+
+  @Override
+  public long ramBytesUsed() {
+    return OVERHEAD_BYTES
+        + (documents == null ? 0 : (long) Integer.BYTES * documents.length)
+        + (words == null ? 0 : (long) Long.BYTES * words.length);
+  }
+}

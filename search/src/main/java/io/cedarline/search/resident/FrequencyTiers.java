@@ -1,0 +1,82 @@
+package io.cedarline.search.resident;
+
+import java.util.Arrays;
+
+/**
+ * A term's documents, grouped by what bounds their score: the term's frequency, the field's length,
+ * and the highest frequency of any term in the field. The last bounds the other terms of a query,
+ * and in a short field it is usually one, so that the bound is the score itself.
+ */
+public final class FrequencyTiers extends Tiers {
+  private static final int MAX_EXACT_NORM = 10;
+  private static final int NORM_CLASS_COUNT = 20;
+  private static final int NORMS_PER_CLASS = 6;
+
+  /** Frequency 1 with a field maximum of 1, 2 or more; then frequencies 2, 3, and more. */
+  private static final int FREQUENCY_CLASS_COUNT = 6;
+
+  private static final int LIMITS_PER_TIER = 3;
+
+  /** For each tier: the term's highest frequency, the field's highest, and the lowest norm. */
+  private final int[] limits;
+
+  private FrequencyTiers(int[] source, byte[] tierIndexes, int tierCount, int[] limits) {
+    super(source, tierIndexes, tierCount);
+    this.limits = limits;
+  }
+
+  static FrequencyTiers build(Postings postings, TextColumn column) {
+    int[] documents = postings.toArray();
+    int[] repeated = postings.getRepeatedDocuments();
+    byte[] tierIndexes = new byte[documents.length];
+    int[] tiersByClass = new int[NORM_CLASS_COUNT * FREQUENCY_CLASS_COUNT];
+    Arrays.fill(tiersByClass, -1);
+    int[] limits = new int[LIMITS_PER_TIER * tiersByClass.length];
+    int tierCount = 0;
+    int nextRepeated = 0;
+    for (int i = 0; i < documents.length; i++) {
+      int doc = documents[i];
+      boolean isRepeated = nextRepeated < repeated.length && repeated[nextRepeated] == doc;
+      int frequency = isRepeated ? postings.getRepeatedFrequencies()[nextRepeated++] : 1;
+      int fieldFrequency = column.getMaxFrequency(doc);
+      int norm = column.getNorm(doc);
+      int documentClass = classify(frequency, fieldFrequency, norm);
+      if (tiersByClass[documentClass] < 0) {
+        limits[LIMITS_PER_TIER * tierCount + 2] = norm;
+        tiersByClass[documentClass] = tierCount++;
+      }
+      tierIndexes[i] = (byte) tiersByClass[documentClass];
+      int offset = LIMITS_PER_TIER * tierIndexes[i];
+      limits[offset] = Math.max(limits[offset], frequency);
+      limits[offset + 1] = Math.max(limits[offset + 1], fieldFrequency);
+      limits[offset + 2] = Math.min(limits[offset + 2], norm);
+    }
+    return new FrequencyTiers(
+        documents, tierIndexes, tierCount, Arrays.copyOf(limits, LIMITS_PER_TIER * tierCount));
+  }
+
+  private static int classify(int frequency, int fieldFrequency, int norm) {
+    int normClass =
+        norm <= MAX_EXACT_NORM
+            ? norm
+            : Math.min(
+                MAX_EXACT_NORM + 1 + (norm - MAX_EXACT_NORM) / NORMS_PER_CLASS,
+                NORM_CLASS_COUNT - 1);
+    int frequencyClass =
+        frequency == 1 ? Math.min(fieldFrequency, 3) - 1 : Math.min(frequency, 4) + 1;
+    return normClass * FREQUENCY_CLASS_COUNT + frequencyClass;
+  }
+
+  public int getMaxTermFrequency(int tier) {
+    return limits[LIMITS_PER_TIER * tier];
+  }
+
+  /** Returns a bound on the frequency of any term of the field in the tier's documents. */
+  public int getMaxFieldFrequency(int tier) {
+    return limits[LIMITS_PER_TIER * tier + 1];
+  }
+
+  public int getMinNorm(int tier) {
+    return limits[LIMITS_PER_TIER * tier + 2];
+  }
+}

@@ -1,0 +1,114 @@
+package io.cedarline.search.resident;
+
+import static org.apache.lucene.search.DocIdSetIterator.NO_MORE_DOCS;
+
+import java.io.IOException;
+import java.util.Arrays;
+import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.index.TermsEnum;
+import org.apache.lucene.search.DocAndFloatFeatureBuffer;
+import org.apache.lucene.util.ArrayUtil;
+
+/**
+ * The documents of a scored term in one segment, and its frequencies. Most are one, so only the
+ * others are listed. Immutable.
+ */
+public final class Postings extends DocumentSet {
+  /** Frequencies from here on share one entry of {@link #minNorms}. */
+  private static final int TRACKED_FREQUENCY_COUNT = 8;
+
+  private static final int NO_NORM = 256;
+  private static final int[] NO_VALUES = new int[0];
+
+  private final int[] repeatedDocuments;
+  private final int[] repeatedFrequencies;
+  private final int maxFrequency;
+
+  /** At index f, the lowest norm of the documents with a frequency above f. */
+  private final short[] minNorms;
+
+  private Postings(
+      int[] documents,
+      int maxDoc,
+      int[] repeatedDocuments,
+      int[] repeatedFrequencies,
+      TextColumn column) {
+    super(documents, maxDoc);
+    this.repeatedDocuments = repeatedDocuments;
+    this.repeatedFrequencies = repeatedFrequencies;
+    maxFrequency = Arrays.stream(repeatedFrequencies).max().orElse(1);
+    minNorms = new short[Math.min(maxFrequency, TRACKED_FREQUENCY_COUNT)];
+    Arrays.fill(minNorms, (short) NO_NORM);
+    for (int doc : documents) {
+      minNorms[0] = (short) Math.min(minNorms[0], column.getNorm(doc));
+    }
+    for (int i = 0; i < repeatedDocuments.length; i++) {
+      int norm = column.getNorm(repeatedDocuments[i]);
+      for (int level = Math.min(repeatedFrequencies[i], minNorms.length) - 1; level > 0; level--) {
+        minNorms[level] = (short) Math.min(minNorms[level], norm);
+      }
+    }
+  }
+
+  /** Reads the term that {@code term} is positioned on. */
+  static Postings load(TermsEnum term, int maxDoc, TextColumn column) throws IOException {
+    int[] documents = new int[term.docFreq()];
+    int[] repeatedDocuments = NO_VALUES;
+    int[] repeatedFrequencies = NO_VALUES;
+    int count = 0;
+    int repeatedCount = 0;
+    DocAndFloatFeatureBuffer buffer = new DocAndFloatFeatureBuffer();
+    PostingsEnum postings = term.postings(null, PostingsEnum.FREQS);
+    postings.nextDoc();
+    while (postings.docID() != NO_MORE_DOCS) {
+      postings.nextPostings(NO_MORE_DOCS, buffer);
+      System.arraycopy(buffer.docs, 0, documents, count, buffer.size);
+      count += buffer.size;
+      for (int i = 0; i < buffer.size; i++) {
+        if (buffer.features[i] > 1) {
+          repeatedDocuments = ArrayUtil.grow(repeatedDocuments, repeatedCount + 1);
+          repeatedFrequencies = ArrayUtil.grow(repeatedFrequencies, repeatedCount + 1);
+          repeatedDocuments[repeatedCount] = buffer.docs[i];
+          repeatedFrequencies[repeatedCount++] = (int) buffer.features[i];
+        }
+      }
+    }
+    return new Postings(
+        documents,
+        maxDoc,
+        repeatedCount == 0 ? NO_VALUES : Arrays.copyOf(repeatedDocuments, repeatedCount),
+        repeatedCount == 0 ? NO_VALUES : Arrays.copyOf(repeatedFrequencies, repeatedCount),
+        column);
+  }
+
+  /** Returns the ascending documents in which the term occurs more than once. */
+  public int[] getRepeatedDocuments() {
+    return repeatedDocuments;
+  }
+
+  /** Returns the frequency in each of {@link #getRepeatedDocuments}. */
+  public int[] getRepeatedFrequencies() {
+    return repeatedFrequencies;
+  }
+
+  /**
+   * Returns the number of impacts: pairs of frequency and norm, in ascending order, such that no
+   * document has both a higher frequency and a lower norm than every pair.
+   */
+  public int getImpactCount() {
+    return minNorms.length;
+  }
+
+  public int getImpactFrequency(int impact) {
+    return impact == minNorms.length - 1 ? maxFrequency : impact + 1;
+  }
+
+  public int getImpactNorm(int impact) {
+    return minNorms[impact];
+  }
+
+  @Override
+  public long ramBytesUsed() {
+    return super.ramBytesUsed() + 64 + 2L * Integer.BYTES * repeatedDocuments.length;
+  }
+}

@@ -1,0 +1,100 @@
+package io.cedarline.search.resident;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.lucene.index.DirectoryReader;
+import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.store.Directory;
+import org.apache.lucene.util.Accountable;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's resident data. Columns live as long as their segment. Everything that is derived from a
+ * term or a query is evicted by frequency of use. Thread-safe.
+ */
+public final class ResidentCache {
+  private final MemoryBudget columnBudget;
+
+  /** Bounds what running searches have loaded, since the cache may not admit it. */
+  private final MemoryBudget loadBudget;
+
+  private final Cache<EntryKey, ShardEntry> entries;
+  private final Map<IndexReader.CacheKey, ShardSegments> shards = new ConcurrentHashMap<>();
+  private final Map<IndexReader.CacheKey, SegmentColumns> columns = new ConcurrentHashMap<>();
+
+  private record EntryKey(Directory shard, ResidentKey<?> key) {}
+
+  public ResidentCache(long maxBytes) {
+    columnBudget = new MemoryBudget(maxBytes * 3 / 8);
+    loadBudget = new MemoryBudget(maxBytes / 8);
+    entries =
+        Caffeine.newBuilder()
+            .maximumWeight(maxBytes / 2)
+            .weigher((EntryKey key, ShardEntry entry) -> entry.weigh(key.key()))
+            .executor(Runnable::run)
+            .build();
+  }
+
+  /** Returns a view of {@code readers}, which must stay open until the view is closed. */
+  public ResidentView openView(List<DirectoryReader> readers) {
+    return new ResidentView(this, readers.stream().map(this::getSegments).toList(), loadBudget);
+  }
+
+  /** Returns the bytes held for columns and for cached entries. */
+  public long getSizeBytes() {
+    return columnBudget.getReservedBytes()
+        + entries.policy().eviction().orElseThrow().weightedSize().orElseThrow();
+  }
+
+  private ShardSegments getSegments(DirectoryReader reader) {
+    IndexReader.CacheHelper helper = reader.getReaderCacheHelper();
+    ShardSegments known = shards.get(helper.getKey());
+    if (known != null) {
+      return known;
+    }
+    return shards.computeIfAbsent(
+        helper.getKey(),
+        _ -> {
+          helper.addClosedListener(shards::remove);
+          return new ShardSegments(reader, this::getColumns);
+        });
+  }
+
+  private SegmentColumns getColumns(LeafReader reader) {
+    IndexReader.CacheHelper helper = reader.getCoreCacheHelper();
+    return columns.computeIfAbsent(
+        helper.getKey(),
+        _ -> {
+          SegmentColumns created = new SegmentColumns(columnBudget);
+          helper.addClosedListener(
+              key -> {
+                columns.remove(key);
+                created.release();
+              });
+          return created;
+        });
+  }
+
+  /** Returns one value for each of {@code segments}, which are those of {@code shard}. */
+  <V extends Accountable> @Nullable Accountable[] getValues(
+      ShardSegments shard, List<Segment> segments, ResidentKey<V> key, SegmentLoader<V> loader)
+      throws IOException {
+    EntryKey entryKey = new EntryKey(shard.getDirectory(), key);
+    ShardEntry cached = entries.getIfPresent(entryKey);
+    ShardEntry entry = cached != null ? cached : entries.get(entryKey, _ -> new ShardEntry());
+    @Nullable Accountable[] values = entry.findValues(shard);
+    if (values != null) {
+      return values;
+    }
+    values = entry.updateValues(shard, segments, loader);
+    if (entry.hasWeightChanged()) {
+      entries.put(entryKey, entry);
+    }
+    return values;
+  }
+}

@@ -1,0 +1,18 @@
+package io.cedarline.search.resident;
+
+import org.apache.lucene.index.LeafReader;
+
+/**
+ * A segment within one search.
+ *
+ * @param index its position among the segments of all targets, as in Lucene's leaves
+ * @param base the number of documents in the segments before it
+ */
+public record Segment(
+    int index, int targetIndex, int base, int maxDoc, LeafReader reader, SegmentColumns columns) {
+
+  /** Returns the base of the next segment. */
+  public int getEnd() {
+    return base + maxDoc;
+  }
+}

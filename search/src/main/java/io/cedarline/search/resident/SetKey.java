@@ -1,0 +1,43 @@
+package io.cedarline.search.resident;
+
+import org.apache.lucene.index.Term;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.util.Accountable;
+import org.apache.lucene.util.RamUsageEstimator;
+
+/** Identifies a cached set of documents. */
+public sealed interface SetKey<S extends DocumentSet> extends ResidentKey<S> {
+  /** The documents of a term, without frequencies. */
+  record TermDocuments(Term term) implements SetKey<DocumentSet> {
+    @Override
+    public long estimateBytes() {
+      return term.ramBytesUsed();
+    }
+  }
+
+  /** The documents of a term, with what scoring it needs. */
+  record TermPostings(Term term) implements SetKey<Postings> {
+    @Override
+    public long estimateBytes() {
+      return term.ramBytesUsed();
+    }
+  }
+
+  /** The matches of a query that depends on nothing but the segment. */
+  record QueryMatches(Query query) implements SetKey<DocumentSet> {
+    @Override
+    public long estimateBytes() {
+      return query instanceof Accountable accountable
+          ? accountable.ramBytesUsed()
+          : RamUsageEstimator.QUERY_DEFAULT_RAM_BYTES_USED;
+    }
+  }
+
+  /** Every document. */
+  record AllDocuments() implements SetKey<DocumentSet> {
+    @Override
+    public long estimateBytes() {
+      return 0;
+    }
+  }
+}

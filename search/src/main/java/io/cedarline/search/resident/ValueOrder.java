@@ -1,0 +1,33 @@
+package io.cedarline.search.resident;
+
+/**
+ * An order of documents by a numeric field. It gives each document a key; lower keys come first.
+ *
+ * @param usesMaximum whether a document with several values sorts by its highest, or its lowest
+ * @param missingValue the value of a document without one
+ */
+public record ValueOrder(String field, boolean descending, boolean usesMaximum, long missingValue) {
+
+  /** Converts a value to its key, or a key to its value. */
+  public long flip(long value) {
+    return descending ? ~value : value;
+  }
+
+  /** Writes the keys of the first {@code count} of {@code documents}. */
+  public void readKeys(NumericColumn column, int[] documents, int count, long[] keys) {
+    long[] values = column.getValues();
+    int[] offsets = column.getOffsets();
+    long mask = flip(0);
+    if (offsets == null) {
+      for (int i = 0; i < count; i++) {
+        keys[i] = values[documents[i]] ^ mask;
+      }
+      return;
+    }
+    for (int i = 0; i < count; i++) {
+      int start = offsets[documents[i]];
+      int end = offsets[documents[i] + 1];
+      keys[i] = (start == end ? missingValue : values[usesMaximum ? end - 1 : start]) ^ mask;
+    }
+  }
+}
