@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.acceptance.fixture.CommandProcess;
 import io.cedarline.acceptance.fixture.TestCluster;
+import io.cedarline.cli.run.RunState;
 import io.cedarline.common.json.Json;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -12,26 +13,69 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class BenchIT {
   @RegisterExtension static final TestCluster cluster = new TestCluster(1);
 
-  @Test
-  void measuresAnExistingClusterAndDeletesItsIndex(@TempDir Path directory) throws Exception {
-    Path jsonFile = directory.resolve("report.json");
+  private static CommandProcess.Result runBench(Path directory, String... options)
+      throws Exception {
     List<String> arguments =
-        new ArrayList<>(
-            List.of("bench", "peak", "--listings=3000", "--warmup=1s", "--duration=2s"));
+        new ArrayList<>(List.of("bench", "--listings=3000", "--warmup=1s", "--duration=1s"));
     arguments.addAll(
-        List.of("--edit-rate=50", "--search-rate=10", "--concurrency=1", "--json=" + jsonFile));
+        List.of("--edit-rate=200", "--bulk-size=5", "--concurrency=1", "--checked-searches=100"));
+    arguments.add("--json=" + directory.resolve("report.json"));
     arguments.add("--url=" + cluster.getNode(0).getUrl());
     arguments.add("--pid=" + cluster.getNode(0).getPid());
     arguments.add("--queue-url=" + cluster.getQueue().getUrl());
-    CommandProcess.Result result = CommandProcess.runToExit(directory, arguments);
+    arguments.addAll(List.of(options));
+    return CommandProcess.runToExit(directory, arguments);
+  }
 
+  private static JsonNode runToReport(Path directory, String... options) throws Exception {
+    CommandProcess.Result result = runBench(directory, options);
     // An overloaded machine may shed a search, which gives 3. A wrong answer gives 1.
     assertThat(result.exitCode()).as(result.output()).isIn(0, 3);
-    JsonNode report = Json.MAPPER.readTree(jsonFile.toFile());
+    return Json.MAPPER.readTree(directory.resolve("report.json").toFile());
+  }
+
+  @Test
+  void continuesOnAKeptIndexUntilAnAnswerIsWrong(@TempDir Path directory) throws Exception {
+    Path stateFile = directory.resolve("state");
+    String state = "--state=" + stateFile;
+    JsonNode first = runToReport(directory, "churn", "--workload=browse", state, "--no-caches");
+    assertThat(first.at("/measured/figures/cpu_micros_per_search_with_edits/0").asDouble())
+        .isPositive();
+    assertThat(runBench(directory, "slice", state).output()).contains("the state file describes");
+
+    JsonNode second =
+        runToReport(
+            directory, "slice", "--workload=browse", state, "--per-kind=300ms", "--live-heap");
+    assertThat(second.at("/measured/load_seconds").isNull()).isTrue();
+    assertThat(second.at("/measured/figures/query_cpu_micros_per_search_brands/0").asDouble())
+        .isPositive();
+    assertThat(second.at("/measured/figures/live_heap_mib/0").asDouble()).isBetween(1.0, 384.0);
+
+    String index = RunState.read(stateFile).catalog().index();
+    cluster.getClient().send("PUT", "/" + index + "/_doc/foreign", "{}").checkSuccess();
+    assertThat(runBench(directory, "slice", "--workload=browse", state, "--rounds=0").output())
+        .contains("MISMATCH");
+    assertThat(stateFile).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"hot, fulltext", "churn, cjk"})
+  void checksOtherScenariosAndWorkloads(String scenario, String workload, @TempDir Path directory)
+      throws Exception {
+    JsonNode report = runToReport(directory, scenario, "--workload=" + workload);
+    assertThat(report.at("/reconciliation/saved_edit_count").asLong()).isPositive();
+    assertThat(report.at("/reconciliation/checked_search_count").asInt()).isEqualTo(100);
+  }
+
+  @Test
+  void measuresAnExistingClusterAndDeletesItsIndex(@TempDir Path directory) throws Exception {
+    JsonNode report = runToReport(directory, "peak", "--search-rate=10");
     long savedCount = report.at("/reconciliation/saved_edit_count").asLong();
     assertThat(savedCount).isPositive();
     assertThat(report.at("/reconciliation/feeds"))

@@ -8,16 +8,14 @@ import io.cedarline.cli.run.Engine;
 import io.cedarline.cli.run.ProcessUsage;
 import io.cedarline.cli.run.RunSettings;
 import io.cedarline.cli.run.RunSettings.Sink;
+import io.cedarline.cli.run.RunState;
 import io.cedarline.cli.run.Target;
 import io.cedarline.cli.run.TemporaryCluster;
 import io.cedarline.cli.run.TemporaryClusterOptions;
 import io.cedarline.cli.run.WorkloadRun;
 import io.cedarline.cli.support.ClusterAccess;
 import io.cedarline.cli.support.ClusterAccessOptions;
-import io.cedarline.cli.workload.Profile;
-import io.cedarline.cli.workload.Workload;
 import io.cedarline.client.http.ApiClient;
-import java.io.Closeable;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.lang.management.ManagementFactory;
@@ -26,11 +24,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -58,21 +53,15 @@ public final class BenchCommand implements Callable<Integer> {
   /** A client must leave a frozen node soon, if no write is to wait for more than a second. */
   private static final Duration FAILOVER_ATTEMPT_TIMEOUT = Duration.ofMillis(400);
 
-  private final String index = "bench-" + Long.toHexString(ThreadLocalRandom.current().nextLong());
+  /** Names a new index, and the consumers and topics of this run. */
+  private final String runName =
+      "bench-" + Long.toHexString(ThreadLocalRandom.current().nextLong());
 
   @Spec private CommandSpec command;
 
   @Mixin private ScenarioOptions options;
 
-  @Option(
-      names = "--workload",
-      paramLabel = "NAME",
-      defaultValue = "marketplace",
-      description = "The listings and searches: marketplace, fulltext, browse or cjk.")
-  private Profile profile;
-
-  @Option(names = "--seed", paramLabel = "N", description = "Default: a new one for every run.")
-  private @Nullable Long seed;
+  @Mixin private CatalogOptions catalog;
 
   @Option(
       names = "--checked-searches",
@@ -82,11 +71,15 @@ public final class BenchCommand implements Callable<Integer> {
   private int checkedSearchCount;
 
   @Option(
-      names = "--index-setting",
-      paramLabel = "KEY=VALUE",
-      showDefaultValue = Visibility.NEVER,
-      description = "A setting of the index. Repeatable.")
-  private Map<String, String> indexSettings = new LinkedHashMap<>();
+      names = "--no-caches",
+      description = "Turns result caches off, with the setting index.requests.cache.enable.")
+  private boolean disablesCaches;
+
+  @Option(
+      names = "--live-heap",
+      description =
+          "Measures the nodes' live heap after the last phase, with jcmd and a full collection.")
+  private boolean measuresLiveHeap;
 
   @Option(
       names = "--driver-threads",
@@ -144,8 +137,8 @@ public final class BenchCommand implements Callable<Integer> {
   }
 
   private Report runOnLocalCluster() throws IOException, InterruptedException {
-    if (queueUrl != null || !pids.isEmpty()) {
-      throw new IllegalArgumentException("--queue-url and --pid need --url");
+    if (queueUrl != null || !pids.isEmpty() || catalog.stateFile != null) {
+      throw new IllegalArgumentException("--queue-url, --pid and --state need --url");
     }
     Sizes sizes = options.getSizes(null);
     try (TemporaryCluster local =
@@ -178,6 +171,9 @@ public final class BenchCommand implements Callable<Integer> {
     if (!ProcessUsage.sample(pids).cpuTimeByPid().keySet().containsAll(pids)) {
       throw new IllegalArgumentException("--pid " + pids + " names a process that does not exist");
     }
+    if (measuresLiveHeap && pids.isEmpty()) {
+      throw new IllegalArgumentException("--live-heap with --url needs --pid");
+    }
     ClusterAccess access = accessOptions.createAccess(urls, queueUrl);
     ApiClient client = new ApiClient(urls, access.nodeSettings());
     Engine engine = Engine.detect(client);
@@ -187,9 +183,9 @@ public final class BenchCommand implements Callable<Integer> {
         throw new IllegalArgumentException("--url for a Cedarline cluster needs --queue-url");
       }
       new ApiClient(List.of(queueUrl), access.getQueueSettings())
-          .get("/topics/" + index)
+          .get("/topics/" + runName)
           .requireSuccess();
-      sinks = Sink.createAll(index + "-", queueUrl, queueUrl);
+      sinks = Sink.createAll(runName + "-", queueUrl, queueUrl);
     } else if (queueUrl != null || options.reshardCount != null) {
       throw new IllegalArgumentException("--queue-url and --reshard-to do not apply to OpenSearch");
     }
@@ -205,30 +201,37 @@ public final class BenchCommand implements Callable<Integer> {
   private Report runScenario(
       Target target, Sizes sizes, List<Sink> sinks, @Nullable TemporaryCluster local)
       throws IOException, InterruptedException {
+    RunState earlier = catalog.readState();
+    String index = earlier == null ? runName : earlier.catalog().index();
     RunSettings settings =
         new RunSettings(
-            new Workload(
-                Objects.requireNonNullElse(seed, Workload.createSeed()),
-                sizes.listingCount(),
-                profile,
-                false),
+            catalog.createWorkload(sizes.listingCount(), options.scenario == Scenario.HOT, earlier),
             index,
             sizes.shardCount(),
             sizes.getCopyCount() - 1,
-            indexSettings,
+            catalog.indexSettings,
             sinks,
             driverThreadCount,
             options.scenario == Scenario.FAILOVER ? FAILOVER_ATTEMPT_TIMEOUT : ATTEMPT_TIMEOUT,
             checkedSearchCount);
     getProgressOutput().printf("Index [%s], seed %d%n", index, settings.workload().seed());
-    try (WorkloadRun run = new WorkloadRun(target, settings, getProgressOutput());
-        Closeable _ = local == null ? run::deleteIndex : null) {
-      double loadSeconds = run.prepareIndex().toMillis() / 1000.0;
+    try (WorkloadRun run = new WorkloadRun(target, settings, earlier, getProgressOutput());
+        IndexLease lease = local == null ? new IndexLease(run, catalog.stateFile) : null) {
+      Report.Setup setup =
+          describeSetup(target.engine(), sizes.withShardCount(run.getShardCount()), settings);
+      Double loadSeconds = run.prepareIndex().map(load -> load.toMillis() / 1000.0).orElse(null);
+      if (disablesCaches) {
+        run.disableCaches();
+      }
       ScenarioRunner runner = new ScenarioRunner(options, sizes, run, local, getProgressOutput());
       runner.runScenario();
+      runner.getFigures().addMemory(run.getNodePids(), measuresLiveHeap);
       Reconciliation reconciliation = run.reconcile();
+      if (lease != null && reconciliation.isCorrect()) {
+        lease.keepIndex();
+      }
       return new Report(
-          describeSetup(target.engine(), sizes, settings),
+          setup,
           new Report.Measured(
               loadSeconds, runner.getResults(), runner.getFigures().getValuesByName()),
           reconciliation);
@@ -238,7 +241,9 @@ public final class BenchCommand implements Callable<Integer> {
   private Report.Setup describeSetup(Engine engine, Sizes sizes, RunSettings settings) {
     return new Report.Setup(
         options.scenario.name().toLowerCase(Locale.ROOT),
+        settings.workload().profile().name().toLowerCase(Locale.ROOT),
         engine.name().toLowerCase(Locale.ROOT),
+        disablesCaches,
         settings.workload().seed(),
         sizes.listingCount(),
         sizes.shardCount(),
@@ -247,7 +252,7 @@ public final class BenchCommand implements Callable<Integer> {
         sizes.nodeCount(),
         sizes.getFanOutNodeCount(),
         settings.sinks().size(),
-        indexSettings,
+        settings.indexSettings(),
         Runtime.getRuntime().availableProcessors(),
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize());
   }

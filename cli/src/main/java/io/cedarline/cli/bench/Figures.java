@@ -1,13 +1,20 @@
 package io.cedarline.cli.bench;
 
 import io.cedarline.cli.run.PhaseResult;
+import io.cedarline.cli.run.ProcessUsage;
+import io.cedarline.cli.workload.SearchKind;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalDouble;
+import org.jspecify.annotations.Nullable;
 
 /** The headline figures of a run, each with one value for every round. One thread owns it. */
 final class Figures {
+  private static final String HITS_SUFFIX = "_hits";
+
   private final Map<String, List<Double>> valuesByName = new LinkedHashMap<>();
 
   void add(String name, double value) {
@@ -23,18 +30,79 @@ final class Figures {
     }
   }
 
-  /** Adds the CPU cost of a search: that of {@code mixed}, less its edits at their own cost. */
+  /** Adds the CPU cost of a search, and what the nodes' counters say about it. */
   void addSearchCost(PhaseResult editsOnly, PhaseResult mixed) {
+    computeSearchMicros(editsOnly, mixed)
+        .ifPresent(
+            micros -> {
+              add("cpu_micros_per_search", micros);
+              add("searches_per_cpu_second", 1e6 / micros);
+            });
+    addQueryCost("", mixed);
+    mixed.searchCounters().keySet().stream()
+        .filter(name -> name.endsWith(HITS_SUFFIX))
+        .forEach(
+            name -> addHitRate(name.substring(0, name.length() - HITS_SUFFIX.length()), mixed));
+  }
+
+  void addKindCost(SearchKind kind, PhaseResult editsOnly, PhaseResult mixed) {
+    String suffix = "_" + kind.name();
+    computeSearchMicros(editsOnly, mixed)
+        .ifPresent(micros -> add("cpu_micros_per_search" + suffix, micros));
+    addQueryCost(suffix, mixed);
+  }
+
+  /** Adds the CPU cost of a search together with its share of the edits. */
+  void addMixCost(PhaseResult mixed) {
+    Double cpuSeconds = mixed.serverCpuSeconds();
+    if (cpuSeconds != null && mixed.searchCount() > 0) {
+      add("cpu_micros_per_search_with_edits", 1e6 * cpuSeconds / mixed.searchCount());
+    }
+  }
+
+  /** The resident memory is read first, because a full collection can shrink it. */
+  void addMemory(List<Long> nodePids, boolean includesLiveHeap) throws IOException {
+    ProcessUsage nodes = ProcessUsage.sample(nodePids);
+    addMebibytes("resident_mib", nodes.readResidentBytes());
+    addMebibytes("resident_with_files_mib", nodes.readResidentBytesWithFiles());
+    if (includesLiveHeap) {
+      addMebibytes("live_heap_mib", LiveHeap.measureBytes(nodePids));
+    }
+  }
+
+  private void addMebibytes(String name, @Nullable Long byteCount) {
+    if (byteCount != null) {
+      add(name, (double) byteCount / (1 << 20));
+    }
+  }
+
+  /** Returns the CPU time of {@code mixed}, less its edits at their own cost, for each search. */
+  private static OptionalDouble computeSearchMicros(PhaseResult editsOnly, PhaseResult mixed) {
     Double editCpuSeconds = editsOnly.serverCpuSeconds();
     Double mixedCpuSeconds = mixed.serverCpuSeconds();
-    if (editCpuSeconds != null
-        && mixedCpuSeconds != null
-        && editsOnly.editCount() > 0
-        && mixed.searchCount() > 0) {
-      double cpuSeconds =
-          mixedCpuSeconds - editCpuSeconds * mixed.editCount() / editsOnly.editCount();
-      add("cpu_micros_per_search", 1e6 * cpuSeconds / mixed.searchCount());
-      add("searches_per_cpu_second", mixed.searchCount() / cpuSeconds);
+    if (editCpuSeconds == null
+        || mixedCpuSeconds == null
+        || editsOnly.editCount() == 0
+        || mixed.searchCount() == 0) {
+      return OptionalDouble.empty();
+    }
+    double cpuSeconds =
+        mixedCpuSeconds - editCpuSeconds * mixed.editCount() / editsOnly.editCount();
+    return OptionalDouble.of(1e6 * cpuSeconds / mixed.searchCount());
+  }
+
+  private void addQueryCost(String suffix, PhaseResult phase) {
+    Double cpuSeconds = phase.searchCounters().get("search_query_cpu_seconds");
+    if (cpuSeconds != null && phase.searchCount() > 0) {
+      add("query_cpu_micros_per_search" + suffix, 1e6 * cpuSeconds / phase.searchCount());
+    }
+  }
+
+  private void addHitRate(String cache, PhaseResult phase) {
+    Double hitCount = phase.searchCounters().get(cache + HITS_SUFFIX);
+    Double missCount = phase.searchCounters().get(cache + "_misses");
+    if (hitCount != null && missCount != null && hitCount + missCount > 0) {
+      add(cache + "_hit_percent", 100 * hitCount / (hitCount + missCount));
     }
   }
 

@@ -26,7 +26,9 @@ record Report(Setup setup, Measured measured, Reconciliation reconciliation) {
   /** The machine's cores and memory are those that the driver sees. */
   record Setup(
       String scenario,
+      String workload,
       String engine,
+      boolean cachesDisabled,
       long seed,
       long listingCount,
       int shardCount,
@@ -39,8 +41,9 @@ record Report(Setup setup, Measured measured, Reconciliation reconciliation) {
       int machineCoreCount,
       long machineMemoryBytes) {}
 
+  /** {@code loadSeconds} is null if an earlier run loaded the index. */
   record Measured(
-      double loadSeconds, List<PhaseResult> phases, Map<String, List<Double>> figures) {}
+      @Nullable Double loadSeconds, List<PhaseResult> phases, Map<String, List<Double>> figures) {}
 
   int getExitCode() {
     if (!reconciliation.isCorrect()) {
@@ -69,8 +72,10 @@ record Report(Setup setup, Measured measured, Reconciliation reconciliation) {
           .append("A run with a wrong answer has no figures.\n")
           .toString();
     }
-    text.append(
-        formatText("Loaded %,.0f listings/s.%n%n", setup.listingCount() / measured.loadSeconds()));
+    Double loadSeconds = measured.loadSeconds();
+    if (loadSeconds != null) {
+      text.append(formatText("Loaded %,.0f listings/s.%n%n", setup.listingCount() / loadSeconds));
+    }
     measured.phases().forEach(phase -> text.append(formatPhase(phase)).append('\n'));
     text.append(reconciliation.toText()).append('\n');
     if (countFailures() > 0) {
@@ -83,11 +88,13 @@ record Report(Setup setup, Measured measured, Reconciliation reconciliation) {
 
   private String formatSetup() {
     return formatText(
-        "Scenario %s on %s, with synthetic data from seed %d%nListings: %,d (%,d per shard)."
+        "Scenario %s on %s%s, with synthetic %s data from seed %d%nListings: %,d (%,d per shard)."
             + " Shards: %d x %d copies. Nodes: %d. Sinks: %d.%nSearch fan-out: %d shards on at"
             + " least %d node(s). This machine: %d cores, %.0f GiB.%n",
         setup.scenario(),
         setup.engine(),
+        setup.cachesDisabled() ? " without result caches" : "",
+        setup.workload(),
         setup.seed(),
         setup.listingCount(),
         setup.listingsPerShard(),

@@ -4,6 +4,8 @@ package io.cedarline.cli.bench;
 enum Scenario {
   SLICE,
   EDITS,
+  HOT,
+  CHURN,
   PEAK,
   BACKLOG,
   FAILOVER;
@@ -16,6 +18,8 @@ enum Scenario {
     return switch (this) {
       case SLICE -> new Sizes(1, 4, 25_000_000, 1_875, 0, 100);
       case EDITS -> new Sizes(3, 8, 1_000_000, 0, 0, 100);
+      case HOT -> new Sizes(3, 8, 100_000, 5_000, 0, 1);
+      case CHURN -> new Sizes(1, 4, 2_000_000, 10_000, 0, 100);
       case PEAK -> PRODUCTION.scale(fraction);
       case BACKLOG -> new Sizes(3, 8, 1_000_000, 30_000, 200, 100);
       case FAILOVER -> new Sizes(3, 8, 1_000_000, 1_875, 500, 1);

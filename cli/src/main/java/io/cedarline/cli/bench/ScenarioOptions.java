@@ -10,7 +10,9 @@ import picocli.CommandLine.Parameters;
 
 /** The options that select and size a scenario, as a picocli mixin. */
 final class ScenarioOptions {
-  @Parameters(paramLabel = "SCENARIO", description = "slice, edits, peak, backlog or failover.")
+  @Parameters(
+      paramLabel = "SCENARIO",
+      description = "slice, edits, hot, churn, peak, backlog or failover.")
   Scenario scenario;
 
   @Option(names = "--listings", paramLabel = "N", description = "Default: the scenario's.")
@@ -59,6 +61,14 @@ final class ScenarioOptions {
   Duration duration;
 
   @Option(
+      names = "--per-kind",
+      paramLabel = "TIME",
+      converter = DurationConverter.class,
+      description =
+          "For slice and peak: adds a saturated phase of this duration for each search kind.")
+  @Nullable Duration kindDuration;
+
+  @Option(
       names = "--warmup",
       paramLabel = "TIME",
       defaultValue = "30s",
@@ -70,7 +80,7 @@ final class ScenarioOptions {
       names = "--rounds",
       paramLabel = "N",
       defaultValue = "1",
-      description = "How often the measured phases run.")
+      description = "How often the measured phases run. 0 only loads and checks the index.")
   int roundCount;
 
   @Option(
@@ -116,8 +126,15 @@ final class ScenarioOptions {
 
   /** Refuses now what would otherwise fail only after the load. */
   private void checkOptions(Sizes sizes) {
-    if (roundCount < 1 || duration.isZero() || (concurrency != null && concurrency < 1)) {
-      throw new IllegalArgumentException("--rounds, --duration and --concurrency must be above 0");
+    if (roundCount < 0 || (roundCount == 0 && reshardCount != null)) {
+      throw new IllegalArgumentException("--rounds must not be negative, or 0 with --reshard-to");
+    }
+    if (kindDuration != null
+        && (kindDuration.isZero() || (scenario != Scenario.SLICE && scenario != Scenario.PEAK))) {
+      throw new IllegalArgumentException("--per-kind must be above 0, and needs slice or peak");
+    }
+    if (duration.isZero() || (concurrency != null && concurrency < 1)) {
+      throw new IllegalArgumentException("--duration and --concurrency must be above 0");
     }
     if (reshardCount != null
         && (reshardCount <= sizes.shardCount()
@@ -131,9 +148,9 @@ final class ScenarioOptions {
       throw new IllegalArgumentException(
           "failover needs 3 or more nodes, but --nodes is " + sizes.nodeCount());
     }
-    if (scenario != Scenario.EDITS && sizes.editRate() == 0) {
+    if (scenario != Scenario.EDITS && scenario != Scenario.HOT && sizes.editRate() == 0) {
       throw new IllegalArgumentException(
-          "--edit-rate 0 needs the saturation phases of scenario edits");
+          "--edit-rate 0 needs the saturation phases of scenario edits or hot");
     }
     if (injectsFaults() && sizes.searchRate() == 0) {
       throw new IllegalArgumentException(

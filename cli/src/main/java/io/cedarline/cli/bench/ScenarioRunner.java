@@ -12,6 +12,7 @@ import io.cedarline.cli.run.WorkloadRun;
 import io.cedarline.cli.run.WorkloadRun.Activity;
 import io.cedarline.cli.support.ProgressBar;
 import io.cedarline.cli.traffic.Pace;
+import io.cedarline.cli.workload.SearchKind;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -25,6 +26,7 @@ final class ScenarioRunner {
   private static final int SEARCH_CONCURRENCY = 64;
   private static final int SINGLE_EDIT_CONCURRENCY = 512;
   private static final int BULK_CONCURRENCY = 32;
+  private static final int CHURN_EDITS_PER_SEARCH = 5;
 
   /** The share of the saturation rate at which latency is measured, unless a rate is given. */
   private static final double OPEN_LOOP_UTILIZATION = 0.5;
@@ -65,12 +67,17 @@ final class ScenarioRunner {
 
   void runScenario() throws IOException, InterruptedException {
     run.awaitIdleServer();
+    if (options.roundCount == 0) {
+      return;
+    }
     switch (options.scenario) {
       case SLICE, PEAK -> runSearchRounds();
       case EDITS -> {
         runEditRounds("single", 1, SINGLE_EDIT_CONCURRENCY);
         runEditRounds("bulk", sizes.bulkSize(), BULK_CONCURRENCY);
       }
+      case HOT -> runEditRounds("hot", sizes.bulkSize(), SINGLE_EDIT_CONCURRENCY);
+      case CHURN -> runChurnRounds();
       case BACKLOG -> runBacklogRounds();
       case FAILOVER -> runFailoverRounds();
     }
@@ -86,12 +93,14 @@ final class ScenarioRunner {
         new Phase("saturated searches", getEditPace(), sizes.bulkSize(), saturation, false);
     warmUp(saturated);
     for (int round = 0; round < options.roundCount; round++) {
-      PhaseResult editsOnly =
-          measurePhase(new Phase("edits only", getEditPace(), sizes.bulkSize(), null, false));
+      PhaseResult editsOnly = measureEditsOnly();
       PhaseResult mixed = measurePhase(saturated);
       figures.add("searches_per_second", mixed.getSearchesPerSecond());
       figures.addSearchCost(editsOnly, mixed);
       figures.addEditCost("", editsOnly);
+      if (options.kindDuration != null) {
+        measureKinds(saturated, editsOnly, options.kindDuration);
+      }
       double searchRate = selectRate(sizes.searchRate(), mixed.getSearchesPerSecond());
       PhaseResult openLoop = measurePhase(createMixedPhase("open loop", searchRate));
       Double cpuSeconds = openLoop.serverCpuSeconds();
@@ -104,6 +113,40 @@ final class ScenarioRunner {
             "extrapolated_production_searches_per_second_per_core", searchesPerCore * dataShare);
       }
     }
+  }
+
+  private void measureKinds(Phase saturated, PhaseResult editsOnly, Duration duration)
+      throws IOException, InterruptedException {
+    for (SearchKind kind : run.getWorkload().getSearchKinds()) {
+      Phase phase = saturated.restrictTo(kind);
+      figures.addKindCost(
+          kind, editsOnly, measurePhase(phase, run.createPause(phase.name(), duration)));
+    }
+  }
+
+  /** Both rates are fixed, so that two servers do the same work and differ only in its cost. */
+  private void runChurnRounds() throws IOException, InterruptedException {
+    double searchRate =
+        sizes.searchRate() > 0 ? sizes.searchRate() : sizes.editRate() / CHURN_EDITS_PER_SEARCH;
+    Phase mixed =
+        new Phase(
+            "edits and searches",
+            getEditPace(),
+            sizes.bulkSize(),
+            Pace.createOpenLoop(searchRate),
+            false);
+    warmUp(mixed);
+    for (int round = 0; round < options.roundCount; round++) {
+      PhaseResult editsOnly = measureEditsOnly();
+      PhaseResult result = measurePhase(mixed);
+      figures.addMixCost(result);
+      figures.addSearchCost(editsOnly, result);
+      figures.addEditCost("", editsOnly);
+    }
+  }
+
+  private PhaseResult measureEditsOnly() throws IOException, InterruptedException {
+    return measurePhase(new Phase("edits only", getEditPace(), sizes.bulkSize(), null, false));
   }
 
   private void runEditRounds(String name, int bulkSize, int defaultConcurrency)

@@ -42,6 +42,10 @@ record Sizes(
         bulkSize);
   }
 
+  Sizes withShardCount(int newShardCount) {
+    return new Sizes(nodeCount, newShardCount, listingCount, editRate, searchRate, bulkSize);
+  }
+
   int getCopyCount() {
     return Math.min(COPY_COUNT, nodeCount);
   }

@@ -102,7 +102,8 @@ public final class DemoCommand implements Callable<Integer> {
             ATTEMPT_TIMEOUT,
             CHECKED_SEARCH_COUNT);
     Target target = Target.ofLocalCluster(local.getCluster());
-    try (WorkloadRun run = new WorkloadRun(target, settings, command.commandLine().getErr())) {
+    try (WorkloadRun run =
+        new WorkloadRun(target, settings, null, command.commandLine().getErr())) {
       printLine(
           String.format(
               Locale.ROOT,

@@ -154,6 +154,9 @@ public final class CatalogReplay {
 
     private void applyChange(int ordinal, String operation, @Nullable Listing after) {
       listing = after;
+      if (ordinal < edits.getFirstOrdinal()) {
+        return;
+      }
       int fingerprint =
           FeedEvent.computeFingerprint(
               edits.getEventIdHash(ordinal), id, operation, sequence, version, after);

@@ -2,6 +2,9 @@ package io.cedarline.cli.reconciliation;
 
 import io.cedarline.cli.workload.Edit;
 import io.cedarline.cli.workload.Workload;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.UUID;
@@ -18,14 +21,47 @@ public final class EditLedger {
 
   private final Workload workload;
   private final UUID firstKey = UUID.randomUUID();
-  private final AtomicInteger editCount = new AtomicInteger();
+  private final int firstOrdinal;
+  private final AtomicInteger editCount;
   private final LongAdder savedCount = new LongAdder();
   private final LongColumn scheduledTimes = new LongColumn();
   private final LongColumn sequencesAndOutcomes = new LongColumn();
   private final LongColumn versionsAndEventIds = new LongColumn();
 
   public EditLedger(Workload workload) {
+    this(workload, 0);
+  }
+
+  private EditLedger(Workload workload, int firstOrdinal) {
     this.workload = workload;
+    this.firstOrdinal = firstOrdinal;
+    editCount = new AtomicInteger(firstOrdinal);
+  }
+
+  /** Returns a ledger that continues after the edits of earlier runs. */
+  public static EditLedger readAnswers(Workload workload, DataInput input) throws IOException {
+    EditLedger ledger = new EditLedger(workload, input.readInt());
+    for (int ordinal = 0; ordinal < ledger.firstOrdinal; ordinal++) {
+      ledger.sequencesAndOutcomes.set(ordinal, input.readLong());
+      ledger.versionsAndEventIds.set(ordinal, input.readLong());
+    }
+    return ledger;
+  }
+
+  /**
+   * Writes the number of edits, and for each its sequence and outcome, and version and event id.
+   */
+  public void writeAnswers(DataOutput output) throws IOException {
+    output.writeInt(getEditCount());
+    for (int ordinal = 0; ordinal < getEditCount(); ordinal++) {
+      output.writeLong(sequencesAndOutcomes.get(ordinal));
+      output.writeLong(versionsAndEventIds.get(ordinal));
+    }
+  }
+
+  /** Returns the ordinal of this run's first edit. Its feeds have no earlier one. */
+  int getFirstOrdinal() {
+    return firstOrdinal;
   }
 
   /** Registers the next edit before it is sent, and returns its ordinal. */
@@ -70,7 +106,7 @@ public final class EditLedger {
     long ordinal = parsed.getLeastSignificantBits() ^ firstKey.getLeastSignificantBits();
     boolean isRegistered =
         parsed.getMostSignificantBits() == firstKey.getMostSignificantBits()
-            && ordinal >= 0
+            && ordinal >= firstOrdinal
             && ordinal < editCount.get();
     return isRegistered ? OptionalInt.of((int) ordinal) : OptionalInt.empty();
   }
@@ -83,6 +119,7 @@ public final class EditLedger {
     return editCount.get();
   }
 
+  /** Counts the edits of this run only. */
   public long getSavedCount() {
     return savedCount.sum();
   }

@@ -35,7 +35,7 @@ public record Reconciliation(
       summaries.add(new FeedSummary(feed.getName(), feed.getEventCount(), defectCounts));
     }
     return new Reconciliation(
-        edits.getEditCount(),
+        edits.getEditCount() - edits.getFirstOrdinal(),
         edits.getSavedCount(),
         searches.getListingCount(),
         searches.getSearchCount(),

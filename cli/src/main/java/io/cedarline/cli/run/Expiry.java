@@ -30,14 +30,24 @@ final class Expiry {
   private final String index;
   private final Workload workload;
 
-  /** The time from a listing's creation to its expiry, such that listing 0 is due at the start. */
-  private final long lifetimeSeconds =
-      Math.max(0, (System.currentTimeMillis() - Workload.START_MILLIS) / 1000);
+  /** The time from a listing's creation to its expiry. */
+  private final long lifetimeSeconds;
 
-  Expiry(ApiClient client, String index, Workload workload) {
+  /** The listings that were created within {@code dueSeconds} of the first are due at the start. */
+  Expiry(ApiClient client, String index, Workload workload, long dueSeconds) {
     this.client = client;
     this.index = index;
     this.workload = workload;
+    lifetimeSeconds = Math.max(0, getCatalogAgeSeconds() - dueSeconds);
+  }
+
+  private static long getCatalogAgeSeconds() {
+    return (System.currentTimeMillis() - Workload.START_MILLIS) / 1000;
+  }
+
+  /** Returns the {@code dueSeconds} with which a later run continues. */
+  long getDueSeconds() {
+    return getCatalogAgeSeconds() - lifetimeSeconds;
   }
 
   void start() throws IOException {

@@ -10,6 +10,7 @@ import io.cedarline.client.http.ApiResponse;
 import io.cedarline.common.json.Json;
 import java.io.IOException;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** The blocking requests that a run makes to its index. Thread-safe. */
 public final class IndexClient {
@@ -37,6 +38,16 @@ public final class IndexClient {
     body.set("mappings", run.workload().createMappings());
     client.send("PUT", "/" + index, body.toString()).requireSuccess();
     awaitGreen();
+  }
+
+  void checkExistence() throws IOException {
+    client.get("/" + index).checkSuccess();
+  }
+
+  /** Both engines have this setting. Null restores the default. */
+  void setRequestCache(@Nullable Boolean enabled) throws IOException {
+    ObjectNode body = Json.MAPPER.createObjectNode().put("index.requests.cache.enable", enabled);
+    client.send("PUT", "/" + index + "/_settings", body.toString()).checkSuccess();
   }
 
   void deleteIndex() throws IOException {

@@ -1,6 +1,7 @@
 package io.cedarline.cli.run;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param searchCount the searches that succeeded on every shard
  * @param serverCpuSeconds includes the time until the edits were delivered and searchable; null if
  *     the processes are unknown or one was restarted
+ * @param searchCounters the increase of each of the nodes' search counters; empty if they have none
  */
 public record PhaseResult(
     String name,
@@ -26,6 +28,7 @@ public record PhaseResult(
     @Nullable Double queueCpuSeconds,
     @Nullable Double driverCpuSeconds,
     @Nullable Long serverResidentBytes,
+    Map<String, Double> searchCounters,
     List<LatencySummary> latencies) {
 
   public double getEditsPerSecond() {

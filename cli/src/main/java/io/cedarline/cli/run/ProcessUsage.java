@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The CPU time that some processes of this machine had used at one moment. */
 public record ProcessUsage(Map<Long, Duration> cpuTimeByPid) {
-  private static final String RESIDENT_MEMORY_FIELD = "RssAnon:";
 
   /** Leaves out a process that does not exist. */
   public static ProcessUsage sample(List<Long> pids) {
@@ -37,13 +36,22 @@ public record ProcessUsage(Map<Long, Duration> cpuTimeByPid) {
   }
 
   /** Returns the resident memory now, without mapped files. It is null except on Linux. */
-  @Nullable Long readResidentBytes() throws IOException {
+  public @Nullable Long readResidentBytes() throws IOException {
+    return sumStatusField("RssAnon:");
+  }
+
+  /** Returns the resident memory with mapped files, which the kernel may evict. */
+  public @Nullable Long readResidentBytesWithFiles() throws IOException {
+    return sumStatusField("VmRSS:");
+  }
+
+  private @Nullable Long sumStatusField(String field) throws IOException {
     long totalBytes = 0;
     for (long pid : cpuTimeByPid.keySet()) {
       Path statusFile = Path.of("/proc", Long.toString(pid), "status");
       for (String line :
           Files.exists(statusFile) ? Files.readAllLines(statusFile) : List.<String>of()) {
-        if (line.startsWith(RESIDENT_MEMORY_FIELD)) {
+        if (line.startsWith(field)) {
           totalBytes += Long.parseLong(line.replaceAll("\\D", "")) << 10;
         }
       }

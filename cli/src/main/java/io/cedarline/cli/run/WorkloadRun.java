@@ -24,6 +24,7 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -49,25 +50,56 @@ public final class WorkloadRun implements AutoCloseable {
   private final SearchTraffic searches;
   private final Findings findings = new Findings();
   private final List<Feed> feeds = new ArrayList<>();
+  private final RunState.Progress start;
   private @Nullable Expiry expiry;
+  private boolean cachesDisabled;
   private boolean indexExists;
   private int shardCount;
 
-  public WorkloadRun(Target target, RunSettings settings, PrintWriter progressOutput) {
+  /** Continues on the index of {@code earlier}, unless that is null. */
+  public WorkloadRun(
+      Target target, RunSettings settings, @Nullable RunState earlier, PrintWriter progressOutput)
+      throws IOException {
     this.target = target;
     this.settings = settings;
     this.progressOutput = progressOutput;
     workload = settings.workload();
     client = target.createClient();
     index = new IndexClient(client, settings.index());
+    if (earlier != null) {
+      checkContinuation(earlier.catalog(), RunState.Catalog.of(target.engine(), settings));
+      index.checkExistence();
+      indexExists = true;
+    }
+    start =
+        earlier == null ? new RunState.Progress(settings.shardCount(), 0, 0) : earlier.progress();
     driver =
         new Driver(target.urls(), target.access().nodeSettings(), settings.driverThreadCount());
     endpoint =
         new Endpoint(
             settings.index(), target.engine() == Engine.CEDARLINE, settings.attemptTimeout());
-    edits = new EditLedger(workload);
-    searches = new SearchTraffic(workload, endpoint);
-    shardCount = settings.shardCount();
+    edits = earlier == null ? new EditLedger(workload) : earlier.edits();
+    searches = new SearchTraffic(workload, endpoint, start.searchCount());
+    shardCount = start.shardCount();
+  }
+
+  private static void checkContinuation(RunState.Catalog earlier, RunState.Catalog requested) {
+    if (!earlier.equals(requested)) {
+      throw new IllegalArgumentException(
+          "the state file describes " + earlier + ", but the options give " + requested);
+    }
+  }
+
+  public Workload getWorkload() {
+    return workload;
+  }
+
+  public List<Long> getNodePids() {
+    return target.nodePids().get();
+  }
+
+  public int getShardCount() {
+    return shardCount;
   }
 
   public IndexClient getIndex() {
@@ -82,8 +114,7 @@ public final class WorkloadRun implements AutoCloseable {
     return edits.getSavedCount();
   }
 
-  /** Creates and loads the index, and then its consumers. Returns the duration of the load. */
-  public Duration prepareIndex() throws IOException, InterruptedException {
+  private Duration loadIndex() throws IOException, InterruptedException {
     index.createIndex(target.engine(), settings);
     indexExists = true;
     long startNanos = System.nanoTime();
@@ -92,17 +123,47 @@ public final class WorkloadRun implements AutoCloseable {
       new CatalogLoader(workload, settings.index(), progress::advance).loadCatalog(driver);
     }
     index.refreshIndex();
-    Duration loadDuration = Duration.ofNanos(System.nanoTime() - startNanos);
+    return Duration.ofNanos(System.nanoTime() - startNanos);
+  }
+
+  /**
+   * Loads the index and creates its consumers. Returns the duration of the load, which is empty if
+   * the run continues an earlier one.
+   */
+  public Optional<Duration> prepareIndex() throws IOException, InterruptedException {
+    Optional<Duration> loadDuration = indexExists ? Optional.empty() : Optional.of(loadIndex());
+    index.awaitGreen();
     for (RunSettings.Sink sink : settings.sinks()) {
       Feed feed = new Feed(sink, target.access(), client, edits, findings);
       feeds.add(feed);
       feed.createConsumer(settings.index());
     }
     if (target.engine() == Engine.CEDARLINE) {
-      expiry = new Expiry(client, settings.index(), workload);
+      expiry = new Expiry(client, settings.index(), workload, start.expirySeconds());
       expiry.start();
     }
     return loadDuration;
+  }
+
+  /** Turns the index's result caches off for the rest of the run. */
+  public void disableCaches() throws IOException {
+    index.setRequestCache(false);
+    cachesDisabled = true;
+  }
+
+  public void restoreCaches() throws IOException {
+    if (cachesDisabled) {
+      index.setRequestCache(null);
+    }
+  }
+
+  /** Call it after {@link #reconcile}. */
+  public RunState captureState() {
+    long expirySeconds = expiry == null ? 0 : expiry.getDueSeconds();
+    return new RunState(
+        RunState.Catalog.of(target.engine(), settings),
+        new RunState.Progress(shardCount, searches.getSentCount(), expirySeconds),
+        edits);
   }
 
   /** Waits for at most three minutes until the nodes' merges and compactions have died down. */
@@ -145,6 +206,7 @@ public final class WorkloadRun implements AutoCloseable {
     Measurements measurements = new Measurements(workload.getSearchKinds());
     feeds.forEach(feed -> feed.getReader().setMeasurements(measurements));
     List<Long> driverPids = List.of(ProcessHandle.current().pid());
+    SearchCounters countersBefore = SearchCounters.fetch(target.createNodeClients());
     ProcessUsage nodesBefore = ProcessUsage.sample(target.nodePids().get());
     ProcessUsage queueBefore = ProcessUsage.sample(target.queuePids().get());
     ProcessUsage driverBefore = ProcessUsage.sample(driverPids);
@@ -170,6 +232,7 @@ public final class WorkloadRun implements AutoCloseable {
         ProcessUsage.sample(target.queuePids().get()).computeCpuSecondsSince(queueBefore),
         ProcessUsage.sample(driverPids).computeCpuSecondsSince(driverBefore),
         nodesAfter.readResidentBytes(),
+        SearchCounters.fetch(target.createNodeClients()).subtract(countersBefore),
         LatencySummary.summarizeAll(measurements));
   }
 
@@ -184,7 +247,7 @@ public final class WorkloadRun implements AutoCloseable {
         new EditTraffic(endpoint, edits, measurements, probe)
             .start(driver, phase.editPace(), phase.bulkSize()));
     if (phase.searchPace() != null) {
-      generators.add(searches.start(driver, phase.searchPace(), measurements));
+      generators.add(searches.start(driver, phase.searchPace(), phase.searchKind(), measurements));
     }
     try {
       activity.perform();
@@ -252,16 +315,20 @@ public final class WorkloadRun implements AutoCloseable {
   private List<SearchAnswer> fetchAnswers() throws IOException {
     List<SearchAnswer> answers = new ArrayList<>();
     for (int i = 0; i < settings.checkedSearchCount(); i++) {
-      answers.add(index.fetchAnswer(workload.createSearch(workload.getFirstSequence() + i)));
+      answers.add(
+          index.fetchAnswer(
+              workload.createSearch(workload.getFirstSequence() + start.searchCount() + i)));
     }
     return answers;
   }
 
-  /** Deletes the consumers and the index that this run has created. */
-  public void deleteIndex() throws IOException {
+  public void deleteConsumers() throws IOException {
     for (Feed feed : feeds) {
       feed.deleteConsumer();
     }
+  }
+
+  public void deleteIndex() throws IOException {
     if (indexExists) {
       index.deleteIndex();
     }

@@ -2,6 +2,7 @@ package io.cedarline.cli.traffic;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.cedarline.cli.workload.Search;
+import io.cedarline.cli.workload.SearchKind;
 import io.cedarline.cli.workload.Workload;
 import io.cedarline.client.http.ApiResponse;
 import io.cedarline.common.json.Json;
@@ -25,10 +26,16 @@ public final class SearchTraffic {
   private final Endpoint endpoint;
   private final AtomicLong nextSequence;
 
-  public SearchTraffic(Workload workload, Endpoint endpoint) {
+  /** {@code earlierCount} searches were sent by earlier runs. */
+  public SearchTraffic(Workload workload, Endpoint endpoint, long earlierCount) {
     this.workload = workload;
     this.endpoint = endpoint;
-    nextSequence = new AtomicLong(workload.getFirstSequence());
+    nextSequence = new AtomicLong(workload.getFirstSequence() + earlierCount);
+  }
+
+  /** Includes the searches of earlier runs. */
+  public long getSentCount() {
+    return nextSequence.get() - workload.getFirstSequence();
   }
 
   /** Returns whether a search succeeded on every shard. */
@@ -44,17 +51,22 @@ public final class SearchTraffic {
         && shards.successful() == shards.total();
   }
 
-  public Generator start(Driver driver, Pace pace, Measurements measurements) {
+  /** {@code kind} is null for the workload's mix. */
+  public Generator start(
+      Driver driver, Pace pace, @Nullable SearchKind kind, Measurements measurements) {
     return new Generator(
         driver,
         pace,
-        (client, scheduledNanos) -> sendNextSearch(client, scheduledNanos, measurements),
+        (client, scheduledNanos) -> sendNextSearch(client, kind, scheduledNanos, measurements),
         measurements);
   }
 
   private CompletableFuture<Void> sendNextSearch(
-      LoopClient client, long scheduledNanos, Measurements measurements) {
-    Search search = workload.createSearch(nextSequence.getAndIncrement());
+      LoopClient client,
+      @Nullable SearchKind kind,
+      long scheduledNanos,
+      Measurements measurements) {
+    Search search = workload.createSearch(nextSequence.getAndIncrement(), kind);
     Request request = Request.createPost(endpoint.getSearchPath(), Json.toBytes(search.toJson()));
     CompletableFuture<ApiResponse> attempts = client.send(request, endpoint.attemptTimeout());
     for (int attempt = 1; attempt < MAX_ATTEMPTS; attempt++) {

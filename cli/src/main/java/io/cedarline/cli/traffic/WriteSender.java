@@ -109,7 +109,8 @@ final class WriteSender {
   }
 
   private static boolean isRetryable(int status, @Nullable String key) {
-    return status == 429 || status == 503 || (status == 504 && key != null);
+    // OpenSearch, which takes no keys, can exhaust retry_on_conflict on a hot listing.
+    return status == 429 || status == 503 || status == (key == null ? 409 : 504);
   }
 
   private boolean isPastDeadline() {

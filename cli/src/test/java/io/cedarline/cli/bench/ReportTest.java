@@ -25,14 +25,31 @@ class ReportTest {
         null,
         null,
         null,
+        Map.of(
+            "search_query_cpu_seconds", 2.0, "search_cache_hits", 1.0, "search_cache_misses", 3.0),
         List.of());
   }
 
   private static Report createReport(long wrongAnswerCount, long failureCount) {
     return new Report(
-        new Report.Setup("slice", "cedarline", 1, 100, 4, 25, 1, 1, 1, 4, Map.of(), 8, 1 << 30),
-        new Report.Measured(
+        new Report.Setup(
+            "slice",
+            "marketplace",
+            "cedarline",
+            false,
             1,
+            100,
+            4,
+            25,
+            1,
+            1,
+            1,
+            4,
+            Map.of(),
+            8,
+            1 << 30),
+        new Report.Measured(
+            1.0,
             List.of(createPhase(10, 10, 1, failureCount)),
             Map.of("searches_per_second", List.of(4321.0))),
         new Reconciliation(10, 10, 100, 5, List.of(), wrongAnswerCount, List.of()));
@@ -65,5 +82,8 @@ class ReportTest {
     Figures figures = new Figures();
     figures.addSearchCost(createPhase(1000, 0, 1, 0), createPhase(2000, 4000, 10, 0));
     assertThat(figures.getValuesByName().get("cpu_micros_per_search")).containsExactly(2000.0);
+    assertThat(figures.getValuesByName())
+        .containsEntry("query_cpu_micros_per_search", List.of(500.0))
+        .containsEntry("search_cache_hit_percent", List.of(25.0));
   }
 }
