@@ -136,9 +136,19 @@ public final class ClusterNode {
     reconciler = new ShardReconciler(info.id(), controlLoop, localState::get, replication, shards);
     DefinitionEditor editor = new DefinitionEditor(metadata, shortJobs);
 
+    search =
+        new SearchService(
+            runtime, transport, metadata, shards::acquireViews, config.maxInFlightWriteBytes() / 4);
     RefreshCoordinator refreshes =
         new RefreshCoordinator(
-            clock, timers, transport, router, replication, shards, metadata::getState);
+            clock,
+            timers,
+            transport,
+            router,
+            replication,
+            shards,
+            metadata::getState,
+            search::revokeCachedResults);
     indices = new MetadataIndexAdministration(clock, editor, router, refreshes::refresh);
     documents =
         new RoutedDocumentCoordinator(
@@ -147,7 +157,7 @@ public final class ClusterNode {
     feed =
         new FeedService(
             runtime, metadata, router, shards, ports.sinkClient(), config.maxInFlightWriteBytes());
-    search = new SearchService(runtime, transport, metadata, shards::acquireViews);
+
     backups = new BackupService(runtime, metadata, router, indices, documents);
     tasks = new TaskService(clock, timers, editor);
     metadataGroup.addController(new TaskController(clock, controlLoop, metadata, router));

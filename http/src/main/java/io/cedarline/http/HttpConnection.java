@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -46,6 +47,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   /** The estimated heap of a decoded request head. */
   private static final int MESSAGE_BYTES = 512;
+
+  /** A client that has left looks like one that has only ended its input, and still reads. */
+  private static final long HALF_CLOSURE_MILLIS = 500;
 
   /** What all connections of a server share. */
   record Services(
@@ -79,6 +83,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private boolean busy;
   private boolean draining;
   private boolean inputClosed;
+
+  /** Other threads read this. */
+  private volatile boolean clientGone;
 
   /** True while the rest of a refused request's body is being dropped. */
   private boolean discarding;
@@ -312,7 +319,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
           head.match()
               .route()
               .handler()
-              .handle(new RestRequest(head, body, executor, request.memory()));
+              .handle(new RestRequest(head, body, executor, request.memory(), () -> clientGone));
     } catch (RuntimeException | StackOverflowError e) {
       result = CompletableFuture.failedFuture(e);
     }
@@ -382,6 +389,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof ChannelInputShutdownEvent) {
       inputClosed = true;
+      channel
+          .eventLoop()
+          .schedule(() -> clientGone = true, HALF_CLOSURE_MILLIS, TimeUnit.MILLISECONDS);
       drainBacklog();
     } else if (event instanceof IdleStateEvent) {
       if (upload != null) {
@@ -394,6 +404,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
+    clientGone = true;
     dropUpload();
     backlog.forEach(ReferenceCountUtil::release);
     backlog.clear();

@@ -11,6 +11,7 @@ import io.cedarline.common.text.Utf8;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A complete, routed request. Immutable, provided that the body is not modified. */
@@ -19,8 +20,15 @@ public final class RestRequest {
   private final byte[] body;
   private final Executor executor;
   private final RequestMemory memory;
+  private final BooleanSupplier clientGone;
 
-  RestRequest(RequestHead head, byte[] body, Executor executor, RequestMemory memory) {
+  RestRequest(
+      RequestHead head,
+      byte[] body,
+      Executor executor,
+      RequestMemory memory,
+      BooleanSupplier clientGone) {
+    this.clientGone = clientGone;
     this.memory = memory;
     this.head = head;
     this.body = body;
@@ -61,6 +69,11 @@ public final class RestRequest {
           ErrorType.ILLEGAL_ARGUMENT, subject + " has more than one value");
     }
     return Utf8.decode(values.getFirst().getBytes(ISO_8859_1), ErrorType.ILLEGAL_ARGUMENT, subject);
+  }
+
+  /** Returns whether the client has closed its connection, so that work for a read may stop. */
+  public boolean isClientGone() {
+    return clientGone.getAsBoolean();
   }
 
   public boolean hasBody() {

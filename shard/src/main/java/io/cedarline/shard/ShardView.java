@@ -4,6 +4,7 @@ import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.search.index.SearchReader;
 import io.cedarline.search.mapping.IndexSchema;
+import java.time.Duration;
 import java.util.Optional;
 
 /**
@@ -11,6 +12,9 @@ import java.util.Optional;
  * hit's source is the version that matched. Thread-safe. Close it exactly once per acquisition.
  */
 public interface ShardView extends AutoCloseable {
+  /** Leaves slack below the 2 s in which a write must become searchable. */
+  Duration MAX_CACHE_AGE = Duration.ofMillis(1700);
+
   /** Returns the shard whose documents the reader holds. */
   ShardId getShardId();
 
@@ -22,6 +26,12 @@ public interface ShardView extends AutoCloseable {
 
   /** Returns the log index that the view reflects. */
   long getLogIndex();
+
+  /**
+   * Returns the local time until which results from this view may be repeated. It is within the
+   * view's lease, and at most {@link #MAX_CACHE_AGE} after the view was last known to be current.
+   */
+  long getCacheExpiryNanos();
 
   IndexSchema getSchema();
 

@@ -33,13 +33,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
  * Makes acknowledged writes searchable. Each leader logs a refresh and names its members; each
- * member then confirms, or is waited out until the lease of its last ReadIndex has expired.
- * Thread-safe.
+ * member then confirms, once no coordinator caches its older results, or is waited out until the
+ * lease of its last ReadIndex has expired. Thread-safe.
  */
 public final class RefreshCoordinator {
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
@@ -80,6 +82,7 @@ public final class RefreshCoordinator {
   private final ReplicationHost replication;
   private final LocalShards localShards;
   private final Supplier<ClusterState> clusterState;
+  private final Function<UUID, CompletableFuture<?>> cacheRevoker;
 
   public RefreshCoordinator(
       Clock clock,
@@ -88,7 +91,9 @@ public final class RefreshCoordinator {
       ShardRouter router,
       ReplicationHost replication,
       LocalShards localShards,
-      Supplier<ClusterState> clusterState) {
+      Supplier<ClusterState> clusterState,
+      Function<UUID, CompletableFuture<?>> cacheRevoker) {
+    this.cacheRevoker = cacheRevoker;
     this.clusterState = clusterState;
     this.clock = clock;
     this.timers = timers;
@@ -216,6 +221,7 @@ public final class RefreshCoordinator {
     }
     return Futures.collectAll(
             replicas.stream().map(replica -> replica.awaitSearchable(request.immediate)).toList())
+        .thenCompose(_ -> cacheRevoker.apply(shardId.indexUuid()))
         .thenApply(_ -> Empty.INSTANCE)
         .exceptionallyCompose(
             failure ->

@@ -68,6 +68,10 @@ final class NodeAnswer {
     return ranges;
   }
 
+  long getCacheLifetimeNanos() {
+    return response.cacheLifetimeNanos();
+  }
+
   QueryResult getResult() {
     return response.result();
   }

@@ -30,11 +30,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.apache.lucene.index.QueryTimeout;
 
 /** Serves queries and fetches from this node's replicas. Thread-safe; its methods block. */
 final class NodeSearcher {
-
-  private static final byte[] NO_SOURCE = new byte[0];
 
   private final ViewSource shards;
   private final PinnedViews pinnedViews;
@@ -59,7 +59,7 @@ final class NodeSearcher {
     counters = runtime.getCounters();
   }
 
-  QueryResponse executeQuery(QueryRequest request, long deadlineNanos) {
+  QueryResponse executeQuery(QueryRequest request, QueryTimeout timeout) {
     List<ShardView> views = new ArrayList<>();
     boolean fetchFollows = false;
     try {
@@ -74,15 +74,12 @@ final class NodeSearcher {
         }
       }
       if (views.isEmpty()) {
-        return new QueryResponse(QueryResult.EMPTY, unservedRanges, List.of(), List.of());
+        return new QueryResponse(QueryResult.EMPTY, unservedRanges, List.of(), List.of(), 0, 0);
       }
+      long cacheLifetimeNanos = measureCacheLifetime(views);
       long startCpuNanos = clock.getThreadCpuNanos();
       QueryResult result =
-          executor.execute(
-              request.search(),
-              chooseSchema(views),
-              targets,
-              () -> clock.getNanoTime() - deadlineNanos >= 0);
+          executor.execute(request.search(), chooseSchema(views), targets, timeout);
       long cpuNanos = clock.getThreadCpuNanos() - startCpuNanos;
       counters.add(NodeCounter.SEARCH_QUERIES, 1);
       counters.add(NodeCounter.SEARCH_QUERY_CPU_NANOS, cpuNanos);
@@ -103,7 +100,12 @@ final class NodeSearcher {
                       || !unservedRanges.isEmpty()))
               || documents.stream().anyMatch(DocumentRead.Deferred.class::isInstance);
       return new QueryResponse(
-          result, unservedRanges, views.stream().map(ViewLeases::createKey).toList(), documents);
+          result,
+          unservedRanges,
+          views.stream().map(ViewLeases::createKey).toList(),
+          documents,
+          cpuNanos,
+          cacheLifetimeNanos);
     } finally {
       views.forEach(fetchFollows ? leases::retain : ShardView::close);
     }
@@ -114,6 +116,15 @@ final class NodeSearcher {
     return pointInTime == null
         ? shards.acquireViews(request.indexUuid(), request.generation(), range)
         : pinnedViews.acquireViews(pointInTime, request.indexUuid(), range);
+  }
+
+  private long measureCacheLifetime(List<ShardView> views) {
+    long now = clock.getNanoTime();
+    long lifetimeNanos = ShardView.MAX_CACHE_AGE.toNanos();
+    for (ShardView view : views) {
+      lifetimeNanos = Math.clamp(view.getCacheExpiryNanos() - now, 0, lifetimeNanos);
+    }
+    return lifetimeNanos;
   }
 
   private static SearchTarget createTarget(ShardView view, HashRange requestedRange) {
@@ -143,17 +154,16 @@ final class NodeSearcher {
 
   List<DocumentRead> fetchDocuments(FetchRequest request) {
     SearchRequest search = request.detailedSearch();
-    if (search != null) {
-      return leases.readViews(
-          request.views(), views -> readHits(search, views, request.items(), request.maxBytes()));
-    }
-    return readDocuments(
-        request.items(),
-        item ->
-            leases.readView(
-                request.views().get(item.viewIndex()), view -> requireDocument(view, item.id())),
-        request.source(),
-        request.maxBytes());
+    return leases.readViews(
+        request.views(),
+        views ->
+            search != null
+                ? readHits(search, views, request.items(), request.maxBytes())
+                : readDocuments(
+                    request.items(),
+                    item -> requireDocument(views.get(item.viewIndex()), item.id()),
+                    request.source(),
+                    request.maxBytes()));
   }
 
   private List<DocumentRead> readHits(
@@ -182,14 +192,15 @@ final class NodeSearcher {
 
   private static <T> List<DocumentRead> readDocuments(
       List<T> items, Function<T, Document> reader, SourceFilter filter, long maxBytes) {
+    UnaryOperator<byte[]> selector = filter.createSelector();
     return DocumentRead.readAll(
-        items, item -> Optional.of(filterSource(reader.apply(item), filter)), maxBytes);
-  }
-
-  private static Document filterSource(Document stored, SourceFilter filter) {
-    byte[] filtered = filter.apply(stored.source());
-    return new Document(
-        stored.version(), stored.sequence(), filtered == null ? NO_SOURCE : filtered);
+        items,
+        item -> {
+          Document stored = reader.apply(item);
+          return Optional.of(
+              new Document(stored.version(), stored.sequence(), selector.apply(stored.source())));
+        },
+        maxBytes);
   }
 
   /** The coordinator answers from another replica if this one is damaged. */

@@ -34,6 +34,7 @@ final class PointInTimeFanOut {
       SearchContext context, IndexDefinition index, FetchMode fetchMode, PointInTimeId.Part part) {
     QueryRequest request =
         new QueryRequest(
+            context.searchId(),
             part.indexUuid(),
             part.generation(),
             part.ranges(),
@@ -43,7 +44,7 @@ final class PointInTimeFanOut {
             context.getRemainingTime().toNanos());
     return context
         .client()
-        .send(part.node(), SearchMessages.QUERY, request, context.getResponseTimeout(), () -> {})
+        .sendQuery(context, part.node(), request, () -> {})
         .thenApply(
             response ->
                 new Coverage(

@@ -29,7 +29,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -75,7 +75,7 @@ public final class PointInTimeService {
 
   private final Transport transport;
   private final MetadataClient metadata;
-  private final Predicate<NodeId> isAvoided;
+  private final ToDoubleFunction<NodeId> shares;
   private final Clock clock;
   private final EventLoop loop;
 
@@ -83,12 +83,12 @@ public final class PointInTimeService {
       Transport transport,
       MetadataClient metadata,
       PinnedViews pinnedViews,
-      Predicate<NodeId> isAvoided,
+      ToDoubleFunction<NodeId> shares,
       Clock clock,
       EventLoop loop) {
     this.transport = transport;
     this.metadata = metadata;
-    this.isAvoided = isAvoided;
+    this.shares = shares;
     this.clock = clock;
     this.loop = loop;
     transport.register(
@@ -112,7 +112,8 @@ public final class PointInTimeService {
             transport.getLocalNode(),
             preference,
             SearchRequest.parse(Json.MAPPER.createObjectNode().put("size", 0), 0),
-            isAvoided);
+            clock.getNanoTime(),
+            shares);
     long deadlineNanos = clock.getNanoTime() + OPEN_TIMEOUT.toNanos();
     return attemptOpen(
         new OpenRequest(resolver, keepAlive, scroll, selector, deadlineNanos), Set.of());
@@ -179,8 +180,9 @@ public final class PointInTimeService {
         NodeId node =
             request
                 .selector()
-                .chooseNode(state, route, candidate -> !failedNodes.contains(candidate))
-                .or(() -> request.selector().chooseNode(state, route, _ -> true))
+                .rankNodes(state)
+                .chooseNode(route, candidate -> !failedNodes.contains(candidate))
+                .or(() -> request.selector().rankNodes(state).chooseNode(route, _ -> true))
                 .orElseThrow(
                     () ->
                         new CedarlineException(

@@ -77,7 +77,8 @@ final class QueryFanOut {
     }
 
     boolean isUntried(NodeId node) {
-      return attempts.stream().noneMatch(attempt -> attempt.node.equals(node));
+      return attempts.isEmpty()
+          || attempts.stream().noneMatch(attempt -> attempt.node.equals(node));
     }
 
     /** Returns whether an ancestor has its result, so that no caller waits for these ranges. */
@@ -128,11 +129,11 @@ final class QueryFanOut {
     }
     Map<NodeId, List<HashRange>> plan = new TreeMap<>();
     List<HashRange> unassigned = new ArrayList<>();
+    ReplicaSelector.Ranking ranking = context.selector().rankNodes(state);
     for (HashRange range : ranges) {
       for (ShardRoute route : state.getRoutes(index.uuid(), range)) {
-        context
-            .selector()
-            .chooseNode(state, route, history::isUntried)
+        ranking
+            .chooseNode(route, history::isUntried)
             .map(node -> plan.computeIfAbsent(node, _ -> new ArrayList<>()))
             .orElse(unassigned)
             .add(route.shardId().range().intersect(range).orElseThrow());
@@ -157,6 +158,7 @@ final class QueryFanOut {
     if (!isTransient(cause)
         || history.isAbandoned()
         || elapsed.compareTo(deadline) >= 0
+        || context.hasEnded()
         || context.getRemainingTime().isZero()) {
       return CompletableFuture.completedFuture(
           new Coverage(
@@ -197,6 +199,7 @@ final class QueryFanOut {
     CompletableFuture<Coverage> start() {
       QueryRequest request =
           new QueryRequest(
+              context.searchId(),
               index.uuid(),
               index.generation(),
               ranges,
@@ -206,7 +209,7 @@ final class QueryFanOut {
               context.getRemainingTime().toNanos());
       context
           .client()
-          .send(node, SearchMessages.QUERY, request, context.getResponseTimeout(), this::hedge)
+          .sendQuery(context, node, request, this::hedge)
           .whenComplete(
               (response, error) -> {
                 if (error == null) {
@@ -233,7 +236,10 @@ final class QueryFanOut {
 
     private void handleResponse(QueryResponse response) {
       List<HashRange> unserved = response.unservedRanges();
-      List<HashRange> served = ranges.stream().filter(range -> !unserved.contains(range)).toList();
+      List<HashRange> served =
+          unserved.isEmpty()
+              ? ranges
+              : ranges.stream().filter(range -> !unserved.contains(range)).toList();
       if (served.isEmpty()) {
         handleFailure(SearchErrors.createStaleError(node));
         return;

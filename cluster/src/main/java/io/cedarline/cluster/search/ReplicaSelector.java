@@ -6,12 +6,16 @@ import io.cedarline.cluster.state.ShardRoute;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.NodeId;
+import io.cedarline.common.id.ReplicaId;
+import io.cedarline.raft.Membership;
 import io.cedarline.search.request.SearchRequest;
-import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,20 +23,37 @@ import org.jspecify.annotations.Nullable;
  * from one row, which is the fewest nodes that hold every shard. Immutable.
  */
 final class ReplicaSelector {
+  /** A search with a {@code preference} leaves a slow node only once its share is this low. */
+  private static final double PREFERRED_MIN_SHARE = 1.0 / 16;
+
+  // The bits of a rank, of which the lowest wins. Hashes of the row and the node follow them.
+  private static final long UNAVAILABLE = 1L << 62;
+  private static final long SLOW = 1L << 61;
+  private static final long LEARNER = 1L << 60;
+  private static final long OTHER_NODE = 1L << 59;
+  private static final long OTHER_ROW = 1L << 58;
+  private static final int HASH_BITS = 29;
+
   private final @Nullable NodeId preferredNode;
   private final long rowSeed;
-  private final Predicate<NodeId> isAvoided;
+  private final ToDoubleFunction<NodeId> shares;
+
+  /** This search avoids the nodes whose share is lower. */
+  private final double minShare;
 
   /**
    * Scores depend on a replica's term statistics, so by default a search that sorts by score is
    * routed by its query: every coordinator then reads each of its pages from the same row. Any
    * other search has the same order on every replica, and uses the coordinator's own row.
+   *
+   * @param shares see {@link SearchClient#findShare}
    */
   ReplicaSelector(
       NodeId localNode,
       @Nullable String preference,
       SearchRequest request,
-      Predicate<NodeId> isAvoided) {
+      long searchId,
+      ToDoubleFunction<NodeId> shares) {
     boolean local = "_local".equals(preference);
     if (preference != null && !local && preference.startsWith("_")) {
       throw new CedarlineException(
@@ -43,30 +64,66 @@ final class ReplicaSelector {
     boolean scored = request.size() > 0 && request.findScoreClause() >= 0;
     this.preferredNode = local || (preference == null && !scored) ? localNode : null;
     this.rowSeed = preference == null || local ? request.queryHash() : preference.hashCode();
-    this.isAvoided = isAvoided;
+    this.shares = shares;
+    minShare =
+        preference != null
+            ? PREFERRED_MIN_SHARE
+            : new SplittableRandom(scored ? rowSeed : searchId).nextDouble();
   }
 
-  /** Returns the best of the route's nodes that are {@code eligible}. */
-  Optional<NodeId> chooseNode(ClusterState state, ShardRoute route, Predicate<NodeId> eligible) {
-    int preferredRow = preferredNode == null ? -1 : getRow(state, preferredNode);
-    List<NodeId> voters = route.getVoterNodes();
-    return route.getNodes().stream()
-        .filter(eligible)
-        .min(
-            Comparator.comparing((NodeId node) -> isAvoided.test(node) || !state.isLive(node))
-                .thenComparing(node -> !voters.contains(node))
-                .thenComparing(node -> !node.equals(preferredNode))
-                .thenComparing(node -> getRow(state, node) != preferredRow)
-                .thenComparingLong(node -> computeRank(getRow(state, node)))
-                .thenComparingLong(node -> computeRank(node.name().hashCode())));
+  /** Returns a ranking of the nodes as they are now, for one thread. */
+  Ranking rankNodes(ClusterState state) {
+    return new Ranking(state);
   }
 
-  private long computeRank(int key) {
-    return new SplittableRandom((rowSeed << Integer.SIZE) + key).nextLong();
+  /** Ranks each node once, however many shards it holds. */
+  final class Ranking {
+    private final ClusterState state;
+    private final int preferredRow;
+    private final Map<NodeId, Long> ranks = new HashMap<>();
+
+    private Ranking(ClusterState state) {
+      this.state = state;
+      preferredRow = preferredNode == null ? -1 : getRow(state.nodes().get(preferredNode));
+    }
+
+    /** Returns the best of the route's nodes that are {@code eligible}. */
+    Optional<NodeId> chooseNode(ShardRoute route, Predicate<NodeId> eligible) {
+      Membership members = route.membership();
+      NodeId best = null;
+      long bestRank = Long.MAX_VALUE;
+      for (List<ReplicaId> group :
+          List.of(members.voters(), members.learners(), members.previousVoters())) {
+        long groupRank = group.equals(members.voters()) ? 0 : LEARNER;
+        for (ReplicaId member : group) {
+          long rank = groupRank | ranks.computeIfAbsent(member.node(), this::computeRank);
+          if (rank < bestRank && eligible.test(member.node())) {
+            best = member.node();
+            bestRank = rank;
+          }
+        }
+      }
+      return Optional.ofNullable(best);
+    }
+
+    private long computeRank(NodeId node) {
+      double share = shares.applyAsDouble(node);
+      int row = getRow(state.nodes().get(node));
+      return (share <= 0 || !state.isLive(node) ? UNAVAILABLE : 0)
+          | (share < minShare ? SLOW : 0)
+          | (node.equals(preferredNode) ? 0 : OTHER_NODE)
+          | (row == preferredRow ? 0 : OTHER_ROW)
+          | (computeHash(row) << HASH_BITS)
+          | computeHash(node.name().hashCode());
+    }
   }
 
-  private static int getRow(ClusterState state, NodeId node) {
-    NodeMetadata metadata = state.nodes().get(node);
-    return metadata == null ? Integer.MAX_VALUE : metadata.row();
+  private long computeHash(int key) {
+    return new SplittableRandom((rowSeed << Integer.SIZE) + key).nextLong()
+        >>> (Long.SIZE - HASH_BITS);
+  }
+
+  private static int getRow(@Nullable NodeMetadata node) {
+    return node == null ? Integer.MAX_VALUE : node.row();
   }
 }

@@ -1,18 +1,29 @@
 package io.cedarline.cluster.search;
 
+import io.cedarline.cluster.search.SearchMessages.FetchRequest;
+import io.cedarline.cluster.search.SearchMessages.QueryRequest;
+import io.cedarline.cluster.search.SearchMessages.QueryResponse;
 import io.cedarline.common.codec.Empty;
+import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.runtime.Clock;
 import io.cedarline.common.runtime.EventLoop;
 import io.cedarline.common.runtime.Futures;
-import io.cedarline.common.transport.Rpc;
+import io.cedarline.common.runtime.NodeCounter;
+import io.cedarline.common.runtime.NodeCounters;
+import io.cedarline.common.runtime.NodeRuntime;
 import io.cedarline.common.transport.Transport;
 import io.cedarline.common.transport.TransportException;
+import io.cedarline.shard.DocumentRead;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,123 +31,170 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A late response alone is a poor reason to hedge: an expensive search is late on every replica,
  * and hedging it multiplies the load. So a late request is hedged if its node also fails to answer
- * a ping. Only a few requests at a time are hedged merely for being very late.
+ * a ping, or is known to be slow. Only a few requests at a time are hedged merely for being very
+ * late. One timer examines all outstanding requests, so a timely one costs none.
  */
 final class SearchClient {
-  private static final Duration CHECK_INTERVAL = Duration.ofMillis(50);
-  private static final Duration PING_TIMEOUT = Duration.ofMillis(100);
+  private static final Duration TICK = Duration.ofMillis(10);
+
+  /** A delay is late beyond this, plus a multiple of the median over all nodes. */
+  private static final Duration MIN_LATE_DELAY = Duration.ofMillis(10);
+
+  private static final int LATE_DELAY_PER_MEDIAN = 3;
+
+  /** Bounds the time until a frozen node is noticed, when every node is slow. */
+  private static final int MAX_LATE_TICK_COUNT = 8;
+
+  private static final Duration PING_TIMEOUT = Duration.ofMillis(200);
+  private static final Duration PING_INTERVAL = Duration.ofMillis(20);
   private static final Duration RECOVERY_PING_INTERVAL = Duration.ofMillis(250);
-  private static final Duration LATE_HEDGE_DELAY = Duration.ofSeconds(1);
-  private static final int MAX_LATE_HEDGE_COUNT = 4;
-
-  /** A node is slow after this many responses in a row that each took {@link #SLOW_RESPONSE}. */
-  private static final int SLOW_RESPONSE_COUNT = 8;
-
-  private static final Duration SLOW_RESPONSE = Duration.ofMillis(100);
-  private static final Duration SLOW_NODE_PENALTY = Duration.ofSeconds(2);
+  private static final long VERY_LATE_TICK_COUNT = Duration.ofSeconds(1).dividedBy(TICK);
+  private static final int MAX_VERY_LATE_HEDGE_COUNT = 4;
 
   private final Transport transport;
+  private final SearchServer localServer;
   private final Clock clock;
   private final EventLoop loop;
-  private final Map<NodeId, Peer> peers = new ConcurrentHashMap<>();
-  private final Semaphore lateHedgePermits = new Semaphore(MAX_LATE_HEDGE_COUNT);
+  private final NodeCounters counters;
+  private final Map<NodeId, SearchPeer> peers = new ConcurrentHashMap<>();
+  private final Semaphore veryLateHedgePermits = new Semaphore(MAX_VERY_LATE_HEDGE_COUNT);
+  private final AtomicBoolean tickScheduled = new AtomicBoolean();
+  private volatile long lateDelayNanos = MIN_LATE_DELAY.toNanos();
 
-  SearchClient(Transport transport, Clock clock, EventLoop loop) {
+  SearchClient(Transport transport, SearchServer localServer, NodeRuntime runtime, EventLoop loop) {
     this.transport = transport;
-    this.clock = clock;
+    this.localServer = localServer;
     this.loop = loop;
+    clock = runtime.getClock();
+    counters = runtime.getCounters();
   }
 
-  /** Sends a request, and calls {@code hedge} at most once if another node should be asked too. */
-  <Q, R> CompletableFuture<R> send(
-      NodeId node, Rpc<Q, R> rpc, Q request, Duration timeout, Runnable hedge) {
-    Peer peer = getPeer(node);
-    long startNanos = clock.getNanoTime();
-    CompletableFuture<R> response = transport.request(node, rpc, request, timeout);
-    EventLoop.Timer timer = scheduleCheck(peer, response, startNanos, hedge);
+  /** Calls {@code hedge} at most once if another node should be asked too. */
+  CompletableFuture<QueryResponse> sendQuery(
+      SearchContext context, NodeId node, QueryRequest request, Runnable hedge) {
+    SearchPeer peer = getPeer(node);
+    CompletableFuture<QueryResponse> response =
+        isLocal(peer)
+            ? localServer.executeQuery(node, request)
+            : transport.request(node, SearchMessages.QUERY, request, context.getResponseTimeout());
+    PendingCall call = addCall(peer, new PendingCall(context, response, hedge));
     return response.whenComplete(
-        (_, failure) -> {
-          timer.cancel();
-          if (failure != null && Futures.unwrap(failure) instanceof TransportException) {
-            peer.unresponsive = true;
-          } else if (failure == null) {
-            peer.recordLatency(clock.getNanoTime() - startNanos);
+        (result, failure) -> {
+          removeCall(peer, call, failure);
+          if (failure == null) {
+            long now = clock.getNanoTime();
+            long delay = Math.max(0, now - call.startNanos - result.cpuNanos());
+            peer.recordDelay(
+                call.startNanos, now, delay, delay > lateDelayNanos + result.cpuNanos());
           }
         });
   }
 
-  private EventLoop.Timer scheduleCheck(
-      Peer peer, CompletableFuture<?> response, long startNanos, Runnable hedge) {
-    return loop.schedule(
-        CHECK_INTERVAL,
-        () -> {
-          if (!response.isDone()) {
-            peer.sendPing().thenRun(() -> hedgeOrWait(peer, response, startNanos, hedge));
-          }
-        });
+  CompletableFuture<List<DocumentRead>> sendFetch(
+      SearchContext context, NodeId node, FetchRequest request, Runnable hedge) {
+    SearchPeer peer = getPeer(node);
+    CompletableFuture<List<DocumentRead>> response =
+        isLocal(peer)
+            ? localServer.fetchDocuments(request)
+            : transport.request(node, SearchMessages.FETCH, request, context.getResponseTimeout());
+    PendingCall call = addCall(peer, new PendingCall(context, response, hedge));
+    return response.whenComplete((_, failure) -> removeCall(peer, call, failure));
   }
 
-  private void hedgeOrWait(
-      Peer peer, CompletableFuture<?> response, long startNanos, Runnable hedge) {
-    if (response.isDone()) {
-      return;
-    }
-    boolean late = clock.getNanoTime() - startNanos >= LATE_HEDGE_DELAY.toNanos();
-    if (peer.unresponsive) {
-      hedge.run();
-    } else if (late && lateHedgePermits.tryAcquire()) {
-      response.whenComplete((_, _) -> lateHedgePermits.release());
-      hedge.run();
-    } else {
-      scheduleCheck(peer, response, startNanos, hedge);
+  private boolean isLocal(SearchPeer peer) {
+    return peer.getNode().equals(transport.getLocalNode());
+  }
+
+  private PendingCall addCall(SearchPeer peer, PendingCall call) {
+    peer.addCall(call);
+    scheduleTick();
+    return call;
+  }
+
+  private static void removeCall(SearchPeer peer, PendingCall call, @Nullable Throwable failure) {
+    peer.removeCall(call);
+    if (failure != null && Futures.unwrap(failure) instanceof TransportException) {
+      peer.markUnresponsive();
     }
   }
 
-  /** Returns whether {@code node} is unresponsive or slow. It pings an unresponsive one. */
-  boolean isAvoided(NodeId node) {
-    Peer peer = getPeer(node);
+  private void scheduleTick() {
+    if (!tickScheduled.get() && tickScheduled.compareAndSet(false, true)) {
+      loop.schedule(TICK, this::examineCalls);
+    }
+  }
+
+  private void examineCalls() {
+    tickScheduled.set(false);
+    List<SearchPeer> known = new ArrayList<>(peers.values());
+    known.sort(Comparator.comparing(SearchPeer::getNode));
+    long[] delays = known.stream().mapToLong(SearchPeer::getMeanDelayNanos).sorted().toArray();
+    lateDelayNanos =
+        MIN_LATE_DELAY.toNanos() + LATE_DELAY_PER_MEDIAN * delays[(delays.length - 1) / 2];
+    long lateTickCount = Math.min(MAX_LATE_TICK_COUNT, 1 + lateDelayNanos / TICK.toNanos());
+    for (SearchPeer peer : known) {
+      peer.agePing(lateTickCount);
+      for (PendingCall call : peer.listCalls()) {
+        scheduleTick();
+        examineCall(peer, call, ++call.tickCount >= lateTickCount);
+      }
+    }
+  }
+
+  private void examineCall(SearchPeer peer, PendingCall call, boolean late) {
     long now = clock.getNanoTime();
-    if (peer.unresponsive && now - peer.lastPingNanos >= RECOVERY_PING_INTERVAL.toNanos()) {
-      peer.sendPing();
-    }
-    return peer.unresponsive || now - peer.slowUntilNanos < 0;
-  }
-
-  private Peer getPeer(NodeId node) {
-    return peers.computeIfAbsent(node, Peer::new);
-  }
-
-  /** What is known of one node. Its monitor guards the fields that are not volatile. */
-  private final class Peer {
-    private final NodeId node;
-    private volatile boolean unresponsive;
-    private volatile long lastPingNanos = clock.getNanoTime();
-    private volatile long slowUntilNanos = clock.getNanoTime();
-    private int slowResponseCount;
-    private @Nullable CompletableFuture<Void> ping;
-
-    Peer(NodeId node) {
-      this.node = node;
-    }
-
-    /** Completes when {@link #unresponsive} is up to date. Concurrent callers share one ping. */
-    synchronized CompletableFuture<Void> sendPing() {
-      if (ping == null || ping.isDone()) {
-        lastPingNanos = clock.getNanoTime();
-        ping =
-            transport
-                .request(node, SearchMessages.PING, Empty.INSTANCE, PING_TIMEOUT)
-                .handle((_, failure) -> failure != null)
-                .thenAccept(failed -> unresponsive = failed);
+    if (isLocal(peer) && now - call.startNanos > call.timeoutNanos) {
+      call.response.completeExceptionally(
+          new CedarlineException(
+              SearchErrors.UNAVAILABLE, "this node's search threads did not respond"));
+    } else if (call.context.hasEnded()) {
+      if (!call.cancelled) {
+        call.cancelled = true;
+        transport.send(peer.getNode(), SearchMessages.CANCEL, call.context.searchId());
       }
-      return ping;
-    }
-
-    synchronized void recordLatency(long latencyNanos) {
-      slowResponseCount = latencyNanos < SLOW_RESPONSE.toNanos() ? 0 : slowResponseCount + 1;
-      if (slowResponseCount >= SLOW_RESPONSE_COUNT) {
-        slowUntilNanos = clock.getNanoTime() + SLOW_NODE_PENALTY.toNanos();
+    } else if (late && !call.hedged) {
+      if (peer.isUnresponsive() || peer.computeShare(now) < 1 || admitVeryLateHedge(call)) {
+        counters.add(NodeCounter.SEARCH_HEDGES, 1);
+        call.startHedge();
+      } else if (!isLocal(peer)) {
+        sendPing(peer, PING_INTERVAL);
       }
     }
+  }
+
+  private boolean admitVeryLateHedge(PendingCall call) {
+    if (call.tickCount < VERY_LATE_TICK_COUNT || !veryLateHedgePermits.tryAcquire()) {
+      return false;
+    }
+    call.response.whenComplete((_, _) -> veryLateHedgePermits.release());
+    return true;
+  }
+
+  private void sendPing(SearchPeer peer, Duration minInterval) {
+    if (peer.startPing(clock.getNanoTime(), minInterval.toNanos())) {
+      transport
+          .request(peer.getNode(), SearchMessages.PING, Empty.INSTANCE, PING_TIMEOUT)
+          .whenComplete((_, failure) -> peer.finishPing(failure == null));
+    }
+  }
+
+  /**
+   * Returns the share of its usual searches that {@code node} should get, where 1 or more means
+   * all. It pings an unresponsive node.
+   */
+  double findShare(NodeId node) {
+    SearchPeer peer = getPeer(node);
+    if (peer.isUnresponsive()) {
+      sendPing(peer, RECOVERY_PING_INTERVAL);
+      return 0;
+    }
+    return peer.computeShare(clock.getNanoTime());
+  }
+
+  private SearchPeer getPeer(NodeId node) {
+    SearchPeer peer = peers.get(node);
+    return peer != null
+        ? peer
+        : peers.computeIfAbsent(node, _ -> new SearchPeer(node, clock.getNanoTime()));
   }
 }

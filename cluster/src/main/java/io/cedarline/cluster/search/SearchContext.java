@@ -8,9 +8,12 @@ import io.cedarline.common.runtime.MemoryReservation;
 import io.cedarline.search.request.SearchRequest;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** What the phases of one search share. */
 record SearchContext(
+    long searchId,
+    AtomicBoolean answered,
     SearchRequest request,
     SearchOptions options,
     MemoryReservation memory,
@@ -30,6 +33,11 @@ record SearchContext(
     CompletableFuture<Empty> elapsed = new CompletableFuture<>();
     loop.schedule(RETRY_DELAY, () -> elapsed.complete(Empty.INSTANCE));
     return elapsed;
+  }
+
+  /** Returns whether nobody waits for the requests that are still outstanding. */
+  boolean hasEnded() {
+    return answered.get() || options.clientGone().getAsBoolean();
   }
 
   Duration getElapsedTime() {

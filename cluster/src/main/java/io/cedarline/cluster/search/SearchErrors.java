@@ -6,6 +6,8 @@ import io.cedarline.common.id.NodeId;
 import io.cedarline.common.runtime.Futures;
 import io.cedarline.common.transport.TransportException;
 import java.time.Duration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The failures of a distributed search. */
 final class SearchErrors {
@@ -20,7 +22,16 @@ final class SearchErrors {
   /** A node does not hold its part of a point in time. */
   static final ErrorType CONTEXT_MISSING = new ErrorType(404, "search_context_missing_exception");
 
+  private static final ErrorType CANCELLED = new ErrorType(400, "task_cancelled_exception");
+
+  private static final Logger LOG = LoggerFactory.getLogger(SearchErrors.class);
+
   private SearchErrors() {}
+
+  static CedarlineException createCancelledError() {
+    return new CedarlineException(
+        CANCELLED, "the search was cancelled, because its client has closed the connection");
+  }
 
   static CedarlineException createStaleError(NodeId node) {
     return new CedarlineException(
@@ -37,6 +48,9 @@ final class SearchErrors {
     Throwable cause = Futures.unwrap(failure);
     if (cause instanceof CedarlineException error) {
       return error;
+    }
+    if (!(cause instanceof TransportException)) {
+      LOG.warn("a search request to node [{}] failed", node, cause);
     }
     return new CedarlineException(
         cause instanceof TransportException ? UNAVAILABLE : ErrorType.INTERNAL,

@@ -39,6 +39,22 @@ final class SearchMessages {
   static final Rpc<Empty, Empty> PING =
       new Rpc<>("search.ping", Lane.SEARCH, Empty.CODEC, Empty.CODEC);
 
+  /** Stops the queries of the search with this id, which nobody waits for any longer. */
+  static final Rpc<Long, Empty> CANCEL =
+      new Rpc<>(
+          "search.cancel",
+          Lane.SEARCH,
+          new Codec<>((searchId, output) -> output.writeLong(searchId), BinaryReader::readLong),
+          Empty.CODEC);
+
+  /** Tells a coordinator to drop its cached results of an index. A refresh waits for it. */
+  static final Rpc<UUID, Empty> REVOKE =
+      new Rpc<>(
+          "search.revoke",
+          Lane.WRITE,
+          new Codec<>((indexUuid, output) -> output.writeUuid(indexUuid), BinaryReader::readUuid),
+          Empty.CODEC);
+
   /** The {@code firstFetchedHit} of a query whose documents are fetched by a second request. */
   static final int FETCH_LATER = Integer.MAX_VALUE;
 
@@ -63,6 +79,7 @@ final class SearchMessages {
    * @param firstFetchedHit the response includes the documents of the hits from this index on
    */
   record QueryRequest(
+      long searchId,
       UUID indexUuid,
       int generation,
       List<HashRange> ranges,
@@ -72,6 +89,7 @@ final class SearchMessages {
       long timeoutNanos) {
     static QueryRequest read(BinaryReader input) {
       return new QueryRequest(
+          input.readLong(),
           input.readUuid(),
           input.readVarInt(),
           input.readList(HashRange::read),
@@ -82,7 +100,11 @@ final class SearchMessages {
     }
 
     void write(BinaryWriter output) {
-      output.writeUuid(indexUuid).writeVarLong(generation).writeList(ranges, HashRange::write);
+      output
+          .writeLong(searchId)
+          .writeUuid(indexUuid)
+          .writeVarLong(generation)
+          .writeList(ranges, HashRange::write);
       search.write(output);
       output.writeBoolean(usesCache).writeVarLong(firstFetchedHit).writeVarLong(timeoutNanos);
     }
@@ -94,24 +116,35 @@ final class SearchMessages {
    *
    * @param views the view of each target that the hits refer to
    * @param documents the documents of the last hits, with filtered sources
+   * @param cpuNanos the CPU time of the query phase, which tells an expensive query from a slow
+   *     node
+   * @param cacheLifetimeNanos for how long, from the start of the search, the result may be
+   *     repeated
    */
   record QueryResponse(
       QueryResult result,
       List<HashRange> unservedRanges,
       List<ViewKey> views,
-      List<DocumentRead> documents) {
+      List<DocumentRead> documents,
+      long cpuNanos,
+      long cacheLifetimeNanos) {
     static QueryResponse read(BinaryReader input) {
       return new QueryResponse(
           QueryResult.read(input),
           input.readList(HashRange::read),
           input.readList(ViewKey::read),
-          input.readList(DocumentRead.CODEC.decoder()));
+          input.readList(DocumentRead.CODEC.decoder()),
+          input.readVarLong(),
+          input.readVarLong());
     }
 
     void write(BinaryWriter output) {
       result.write(output);
       output.writeList(unservedRanges, HashRange::write).writeList(views, ViewKey::write);
-      output.writeList(documents, DocumentRead.CODEC.encoder());
+      output
+          .writeList(documents, DocumentRead.CODEC.encoder())
+          .writeVarLong(cpuNanos)
+          .writeVarLong(cacheLifetimeNanos);
     }
   }
 

@@ -18,8 +18,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /** The phases of one search over resolved indices: query, merge and fetch. Immutable. */
 final class SearchOperation {
@@ -36,7 +39,7 @@ final class SearchOperation {
     this.indices = indices;
   }
 
-  CompletableFuture<SearchResponse> execute() {
+  CompletableFuture<ResultCache.Result> execute() {
     context
         .memory()
         .reserve(
@@ -64,7 +67,10 @@ final class SearchOperation {
    * the page is merged again. Every fetch reserves memory, and gets a deferred document at the
    * second attempt, so this recursion ends.
    */
-  private CompletableFuture<SearchResponse> fetchPage(Coverage coverage) {
+  private CompletableFuture<ResultCache.Result> fetchPage(Coverage coverage) {
+    if (context.hasEnded()) {
+      throw SearchErrors.createCancelledError();
+    }
     checkCompleteness(coverage);
     List<Candidate> page = mergePage(coverage.answers());
     List<Candidate> missing =
@@ -72,14 +78,19 @@ final class SearchOperation {
             ? page.stream().filter(candidate -> candidate.findDocument() == null).toList()
             : List.of();
     if (missing.isEmpty()) {
-      return CompletableFuture.completedFuture(createResponse(coverage, page));
+      long lifetimeNanos =
+          coverage.answers().stream().mapToLong(NodeAnswer::getCacheLifetimeNanos).min().orElse(0);
+      return CompletableFuture.completedFuture(
+          new ResultCache.Result(
+              createResponse(coverage, page), context.startNanos() + lifetimeNanos));
     }
     context.memory().reserve(computeFetchBytes(missing));
     List<CompletableFuture<Coverage>> parts = new ArrayList<>();
     parts.add(CompletableFuture.completedFuture(new Coverage(List.of(), coverage.failures())));
+    Map<NodeAnswer, List<Candidate>> missingByAnswer =
+        missing.stream().collect(Collectors.groupingBy(Candidate::answer));
     for (NodeAnswer answer : coverage.answers()) {
-      parts.add(
-          fetchOrReplace(answer, missing.stream().filter(c -> c.answer().equals(answer)).toList()));
+      parts.add(fetchOrReplace(answer, missingByAnswer.getOrDefault(answer, List.of())));
     }
     return Coverage.combineAll(parts).thenCompose(this::fetchPage);
   }
@@ -114,22 +125,29 @@ final class SearchOperation {
     return coverage.answers().stream().anyMatch(answer -> answer.getResult().timedOut());
   }
 
+  /** Each answer is in order, so only the hits up to the end of the page are compared. */
   private List<Candidate> mergePage(List<NodeAnswer> answers) {
-    List<Candidate> candidates = new ArrayList<>();
-    for (NodeAnswer answer : answers) {
-      for (int rank = 0; rank < answer.getResult().hits().size(); rank++) {
-        candidates.add(new Candidate(answer, rank));
+    PriorityQueue<Candidate> heads =
+        new PriorityQueue<>(
+            Comparator.comparing(Candidate::getHit, Hit.createComparator(request.sort()))
+                .thenComparing(candidate -> candidate.answer().getIndex().name()));
+    answers.forEach(answer -> addCandidate(answer, 0, heads));
+    Set<JsonNode> groups = new HashSet<>();
+    List<Candidate> best = new ArrayList<>();
+    while (!heads.isEmpty() && best.size() < request.getTopHitCount()) {
+      Candidate next = heads.remove();
+      if (request.collapse() == null || groups.add(next.getHit().collapseKey())) {
+        best.add(next);
       }
+      addCandidate(next.answer(), next.rank() + 1, heads);
     }
-    candidates.sort(
-        Comparator.comparing(Candidate::getHit, Hit.createComparator(request.sort()))
-            .thenComparing(candidate -> candidate.answer().getIndex().name()));
-    if (request.collapse() != null) {
-      Set<JsonNode> groups = new HashSet<>();
-      candidates.removeIf(candidate -> !groups.add(candidate.getHit().collapseKey()));
+    return best.subList(Math.min(request.from(), best.size()), best.size());
+  }
+
+  private static void addCandidate(NodeAnswer answer, int rank, PriorityQueue<Candidate> heads) {
+    if (rank < answer.getResult().hits().size()) {
+      heads.add(new Candidate(answer, rank));
     }
-    int end = Math.min(request.getTopHitCount(), candidates.size());
-    return candidates.subList(Math.min(request.from(), end), end);
   }
 
   private CompletableFuture<Coverage> fetchOrReplace(
@@ -170,16 +188,15 @@ final class SearchOperation {
     Futures.forward(
         context
             .client()
-            .send(
+            .sendFetch(
+                context,
                 answer.getNode(),
-                SearchMessages.FETCH,
                 new FetchRequest(
                     answer.getViews(),
                     items,
                     request.source(),
                     request.details() == null ? null : request,
                     computeFetchBytes(candidates)),
-                context.getResponseTimeout(),
                 () -> {
                   if (!isLarge) {
                     documents.completeExceptionally(

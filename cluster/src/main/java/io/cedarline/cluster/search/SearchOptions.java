@@ -1,5 +1,6 @@
 package io.cedarline.cluster.search;
 
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,8 +9,12 @@ import org.jspecify.annotations.Nullable;
  * @param preference {@code _local}, or a string that selects the same replicas every time
  * @param allowPartialResults whether to answer without the ranges that fail or time out
  * @param usesCache false if no cache of results may answer
+ * @param clientGone polled from any thread; once it is true, the search is cancelled
  */
 public record SearchOptions(
-    @Nullable String preference, boolean allowPartialResults, boolean usesCache) {
-  public static final SearchOptions DEFAULT = new SearchOptions(null, false, true);
+    @Nullable String preference,
+    boolean allowPartialResults,
+    boolean usesCache,
+    BooleanSupplier clientGone) {
+  public static final SearchOptions DEFAULT = new SearchOptions(null, false, true, () -> false);
 }

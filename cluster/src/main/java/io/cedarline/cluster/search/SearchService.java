@@ -1,8 +1,6 @@
 package io.cedarline.cluster.search;
 
 import io.cedarline.cluster.metadata.MetadataClient;
-import io.cedarline.cluster.search.SearchMessages.QueryRequest;
-import io.cedarline.cluster.search.SearchMessages.QueryResponse;
 import io.cedarline.cluster.state.ClusterState;
 import io.cedarline.cluster.state.IndexMetadata;
 import io.cedarline.common.codec.Empty;
@@ -10,6 +8,7 @@ import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.index.IndexDefinition;
+import io.cedarline.common.index.IndexSettings;
 import io.cedarline.common.runtime.Clock;
 import io.cedarline.common.runtime.EventLoop;
 import io.cedarline.common.runtime.Futures;
@@ -23,8 +22,11 @@ import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.search.request.PointInTimeReference;
 import io.cedarline.search.request.SearchRequest;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -40,41 +42,47 @@ public final class SearchService {
   private final SearchClient client;
   private final SearchQueue queue;
   private final ViewLeases leases;
-  private final NodeSearcher searcher;
+  private final ResultCache cache;
+  private final CacheGrants grants;
+  private final AtomicLong lastSearchId;
   private final PinnedViews pinnedViews;
   private final PointInTimeService pointsInTime;
   private final Semaphore searchPermits = new Semaphore(MAX_CONCURRENT_SEARCHES);
 
   /** Registers the search handlers with {@code transport}. */
   public SearchService(
-      NodeRuntime runtime, Transport transport, MetadataClient metadata, ViewSource shards) {
+      NodeRuntime runtime,
+      Transport transport,
+      MetadataClient metadata,
+      ViewSource shards,
+      long cacheBytes) {
     this.metadata = metadata;
     localNode = transport.getLocalNode();
     clock = runtime.getClock();
     counters = runtime.getCounters();
     loop = runtime.createEventLoop("search");
-    client = new SearchClient(transport, clock, loop);
+    lastSearchId = new AtomicLong(runtime.createRandom().nextLong());
     queue = new SearchQueue(runtime.getExecutor(WorkerPool.SEARCH), clock);
     leases = new ViewLeases(clock, loop);
     pinnedViews = new PinnedViews(localNode, shards, clock, loop);
+    NodeSearcher searcher = new NodeSearcher(shards, pinnedViews, metadata, leases, runtime);
+    grants = new CacheGrants(transport, metadata, clock, loop);
+    cache = new ResultCache(runtime, cacheBytes);
+    transport.register(
+        SearchMessages.REVOKE,
+        (_, indexUuid) -> {
+          cache.revoke(indexUuid);
+          return CompletableFuture.completedFuture(Empty.INSTANCE);
+        });
+    client =
+        new SearchClient(
+            transport, new SearchServer(transport, queue, searcher, grants, clock), runtime, loop);
     pointsInTime =
-        new PointInTimeService(transport, metadata, pinnedViews, client::isAvoided, clock, loop);
-    searcher = new NodeSearcher(shards, pinnedViews, metadata, leases, runtime);
-    transport.register(SearchMessages.QUERY, (_, request) -> handleQuery(request));
-    transport.register(
-        SearchMessages.FETCH,
-        (_, request) -> queue.submitContinuation(() -> searcher.fetchDocuments(request)));
-    transport.register(
-        SearchMessages.PING, (_, _) -> CompletableFuture.completedFuture(Empty.INSTANCE));
+        new PointInTimeService(transport, metadata, pinnedViews, client::findShare, clock, loop);
   }
 
   public PointInTimeService getPointsInTime() {
     return pointsInTime;
-  }
-
-  private CompletableFuture<QueryResponse> handleQuery(QueryRequest request) {
-    long deadlineNanos = clock.getNanoTime() + request.timeoutNanos();
-    return queue.submitQuery(() -> searcher.executeQuery(request, deadlineNanos));
   }
 
   /**
@@ -86,8 +94,9 @@ public final class SearchService {
       SearchRequest request,
       SearchOptions options,
       MemoryReservation memory) {
+    long searchId = lastSearchId.incrementAndGet();
     ReplicaSelector selector =
-        new ReplicaSelector(localNode, options.preference(), request, client::isAvoided);
+        new ReplicaSelector(localNode, options.preference(), request, searchId, client::findShare);
     if (!searchPermits.tryAcquire()) {
       return CompletableFuture.failedFuture(
           new CedarlineException(
@@ -97,10 +106,24 @@ public final class SearchService {
     counters.add(NodeCounter.SEARCHES, 1);
     SearchContext context =
         new SearchContext(
-            request, options, memory, clock.getNanoTime(), selector, client, metadata, clock, loop);
+            searchId,
+            new AtomicBoolean(),
+            request,
+            options,
+            memory,
+            clock.getNanoTime(),
+            selector,
+            client,
+            metadata,
+            clock,
+            loop);
     return CompletableFuture.completedFuture(context)
         .thenCompose(_ -> resolveAndSearch(resolver, context))
-        .whenComplete((_, _) -> searchPermits.release());
+        .whenComplete(
+            (_, _) -> {
+              context.answered().set(true);
+              searchPermits.release();
+            });
   }
 
   /** Starts again after a rollover or deletion, so that one search reads one generation. */
@@ -114,8 +137,7 @@ public final class SearchService {
             indices -> {
               List<IndexDefinition> definitions =
                   indices.stream().map(IndexMetadata::definition).toList();
-              definitions.forEach(index -> checkResultWindow(index, context.request()));
-              return new SearchOperation(context, definitions).execute();
+              return searchIndices(context, definitions);
             })
         .exceptionallyCompose(
             failure -> {
@@ -130,8 +152,28 @@ public final class SearchService {
             });
   }
 
-  private static void checkResultWindow(IndexDefinition index, SearchRequest request) {
-    int limit = IndexSchema.of(index).getSettings().getMaxResultWindow();
+  private CompletableFuture<SearchResponse> searchIndices(
+      SearchContext context, List<IndexDefinition> indices) {
+    SearchRequest request = context.request();
+    boolean usesCache =
+        context.options().usesCache() && !request.mayReadClock() && request.pointInTime() == null;
+    for (IndexDefinition index : indices) {
+      IndexSettings settings = IndexSchema.of(index).getSettings();
+      checkResultWindow(index, settings.getMaxResultWindow(), request);
+      usesCache &= settings.isRequestCacheEnabled();
+    }
+    SearchOperation operation = new SearchOperation(context, indices);
+    return usesCache
+        ? cache.search(context, indices, operation::execute)
+        : operation.execute().thenApply(ResultCache.Result::response);
+  }
+
+  /** Completes once no node repeats a result that came from a replaced view of this node. */
+  public CompletableFuture<?> revokeCachedResults(UUID indexUuid) {
+    return grants.revoke(indexUuid);
+  }
+
+  private static void checkResultWindow(IndexDefinition index, int limit, SearchRequest request) {
     int window = request.from() + request.size();
     if (window > limit) {
       throw new CedarlineException(

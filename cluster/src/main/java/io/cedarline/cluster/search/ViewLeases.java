@@ -34,7 +34,6 @@ final class ViewLeases {
   private static final class Lease {
     private final ShardView view;
     private long expiryNanos;
-    private int readerCount;
 
     Lease(ShardView view) {
       this.view = view;
@@ -75,39 +74,30 @@ final class ViewLeases {
     return created;
   }
 
-  /** Calls {@code reader} with the view of {@code key}, which stays open during the call. */
-  <T> T readView(ViewKey key, Function<ShardView, T> reader) {
-    Lease lease;
-    synchronized (this) {
-      lease = closed ? null : leases.get(key);
+  private synchronized void shareViews(List<ViewKey> keys, List<ShardView> views) {
+    for (ViewKey key : keys) {
+      Lease lease = leases.get(key);
       if (lease == null) {
         throw new CedarlineException(
             SearchErrors.UNAVAILABLE,
             "the search view of shard [" + key.shardId() + "] has expired");
       }
-      lease.readerCount++;
-    }
-    try {
-      return reader.apply(lease.view);
-    } finally {
-      synchronized (this) {
-        lease.readerCount--;
-      }
+      views.add(lease.view.share());
     }
   }
 
-  /** Behaves as {@link #readView} for several views at once. */
+  /** Calls {@code reader} with the views of {@code keys}, which stay open during the call. */
   <T> T readViews(List<ViewKey> keys, Function<List<ShardView>, T> reader) {
     List<ShardView> views = new ArrayList<>();
     try {
-      keys.forEach(key -> views.add(readView(key, ShardView::share)));
+      shareViews(keys, views);
       return reader.apply(views);
     } finally {
       views.forEach(ShardView::close);
     }
   }
 
-  /** Releases every view. One that is being read is released by the next sweep. */
+  /** Releases every view. */
   void close() {
     synchronized (this) {
       closed = true;
@@ -135,7 +125,7 @@ final class ViewLeases {
     synchronized (this) {
       long now = clock.getNanoTime();
       for (Lease lease : leases.values()) {
-        if (lease.readerCount == 0 && (closed || now - lease.expiryNanos >= 0)) {
+        if (closed || now - lease.expiryNanos >= 0) {
           expired.add(lease.view);
         }
       }

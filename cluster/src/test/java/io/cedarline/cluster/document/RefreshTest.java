@@ -237,4 +237,39 @@ class RefreshTest {
 
     assertServesNothing(isolated, outdated);
   }
+
+  @ParameterizedTest
+  @CsvSource({"IMMEDIATE, -1", "IMMEDIATE, 1s", "WAIT_FOR, 1s"})
+  void cachedResultsEndWithARefreshOnNodesWithoutAReplicaToo(
+      RefreshPolicy policy, String refreshInterval) {
+    SimulatedCluster cluster = SimulatedCluster.start(1, 5);
+    createIndex(cluster, refreshInterval);
+    cluster.runFor(Duration.ofSeconds(5));
+    for (long count = 0; count < 5; count++) {
+      for (int i = 0; i < 10; i++) {
+        assertThat(cluster.await(countDocuments(cluster.getProcess(i % 5), "items")))
+            .isEqualTo(count);
+      }
+      cluster.await(
+          cluster
+              .getProcess(0)
+              .getDocuments()
+              .write(createIndexItem("items", "d" + count, "{}", null), policy, TIMEOUT));
+    }
+  }
+
+  @Test
+  void writeIsSearchableWithinTwoSecondsDespiteCachedResults() {
+    SimulatedCluster cluster = SimulatedCluster.start(1, 3);
+    createIndex(cluster, "1s");
+    for (long count = 1; count <= 20; count++) {
+      cluster.await(
+          write(cluster.getProcess(0), createIndexItem("items", "d" + count, "{}", null)));
+      for (int step = 0; step < 17; step++) {
+        cluster.await(countDocuments(cluster.getProcess(1), "items"));
+        cluster.runFor(Duration.ofMillis(110));
+      }
+      assertThat(cluster.await(countDocuments(cluster.getProcess(1), "items"))).isEqualTo(count);
+    }
+  }
 }

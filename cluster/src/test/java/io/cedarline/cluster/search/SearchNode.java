@@ -41,6 +41,7 @@ final class SearchNode {
   int openViewCount;
   int acquiredViewCount;
   boolean storeDamaged;
+  Duration cacheLifetime = Duration.ZERO;
 
   SearchNode(
       NodeId id,
@@ -54,7 +55,8 @@ final class SearchNode {
             runtime,
             network.createTransport(id, runtime),
             new ReadOnlyMetadata(state, new AtomicLong()),
-            this::acquireViews);
+            this::acquireViews,
+            1 << 20);
   }
 
   private List<ShardView> acquireViews(UUID indexUuid, int generation, HashRange range) {
@@ -90,6 +92,11 @@ final class SearchNode {
     @Override
     public HashRange getRange() {
       return snapshot.shardId().range();
+    }
+
+    @Override
+    public long getCacheExpiryNanos() {
+      return runtime.getClock().getNanoTime() + cacheLifetime.toNanos();
     }
 
     @Override

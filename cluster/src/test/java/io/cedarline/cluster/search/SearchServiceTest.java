@@ -31,6 +31,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SearchServiceTest {
   private static final String PAGE = "{'sort':['rank','revision'],'from':7,'size':20}";
 
+  private static final SearchOptions UNCACHED = new SearchOptions(null, false, false, () -> false);
+
   @TempDir Path directory;
 
   private final List<String> requests = new ArrayList<>();
@@ -137,7 +139,7 @@ class SearchServiceTest {
     startCluster(1, 2);
     SearchNode paused = cluster.nodes.get(1);
     paused.runtime.pause();
-    assertThat(searchAndCheckPage().tookMillis()).isLessThan(200);
+    assertThat(searchAndCheckPage().tookMillis()).isLessThan(50);
     assertThat(searchAndCheckPage().tookMillis()).isLessThan(20);
 
     paused.runtime.resume();
@@ -162,6 +164,163 @@ class SearchServiceTest {
     assertThat(slow.acquiredViewCount).isLessThan(50);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"killed", "frozen", "slow"})
+  void oneFaultyNodeFailsNoSearchAndDelaysFewerThanOnePercent(String fault) {
+    startCluster(1, 2);
+    SearchNode faulty = cluster.nodes.get(1);
+    List<CompletableFuture<SearchResponse>> searches = new ArrayList<>();
+    for (int i = 0; i < 2_000; i++) {
+      if (i == 100) {
+        switch (fault) {
+          case "killed" -> faulty.runtime.crash();
+          case "frozen" -> faulty.runtime.pause();
+          default -> faulty.runtime.setMaxPoolDelay(WorkerPool.SEARCH, Duration.ofMillis(90));
+        }
+      }
+      searches.add(cluster.startSearch(coordinator, PAGE, UNCACHED));
+      cluster.scheduler.runFor(Duration.ofMillis(10));
+    }
+
+    assertThat(
+            searches.stream()
+                .map(cluster.scheduler::awaitResult)
+                .map(SearchServiceTest::checkPage)
+                .filter(response -> response.tookMillis() > 50)
+                .count())
+        .isLessThan(20);
+  }
+
+  @Test
+  void slowNodeGetsItsSearchesBackOnceItRecovers() {
+    startCluster(1, 2);
+    SearchNode slow = cluster.nodes.get(1);
+    slow.runtime.setMaxPoolDelay(WorkerPool.SEARCH, Duration.ofMillis(200));
+    IntStream.range(0, 100).forEach(_ -> searchAndCheckPage());
+    slow.runtime.setMaxPoolDelay(WorkerPool.SEARCH, Duration.ofNanos(1000));
+    cluster.scheduler.runFor(Duration.ofMinutes(1));
+
+    for (int i = 0; i < 20; i++) {
+      takeSearchedNodes();
+      searchAndCheckPage();
+      assertThat(takeSearchedNodes()).containsExactly(coordinator.id, slow.id);
+    }
+  }
+
+  @Test
+  void queuedQueriesOfAClientThatHasGoneNeverRun() {
+    startCluster(1, 2);
+    cluster.nodes.forEach(
+        node -> node.runtime.setMaxPoolDelay(WorkerPool.SEARCH, Duration.ofSeconds(20)));
+
+    CompletableFuture<SearchResponse> search =
+        cluster.startSearch(coordinator, PAGE, new SearchOptions(null, false, true, () -> true));
+
+    assertThat(awaitError(search).name()).isEqualTo("task_cancelled_exception");
+    cluster.scheduler.runFor(Duration.ofSeconds(20));
+    assertThat(takeSearchedNodes()).isEmpty();
+  }
+
+  private void startCachingCluster() {
+    startCluster(1, 2);
+    cluster.nodes.forEach(node -> node.cacheLifetime = Duration.ofSeconds(1));
+  }
+
+  private long searchRevision() {
+    return searchAndCheckPage().hits().getFirst().document().version();
+  }
+
+  private void installRevision(int revision) {
+    cluster.nodes.forEach(node -> cluster.installViews(node, 1, revision, false));
+  }
+
+  @Test
+  void equalSearchesShareOneExecutionUntilTheOldestViewExpires() {
+    startCachingCluster();
+    cluster.nodes.get(1).cacheLifetime = Duration.ofMillis(300);
+    List<CompletableFuture<SearchResponse>> searches =
+        IntStream.range(0, 5)
+            .mapToObj(_ -> cluster.startSearch(coordinator, PAGE, SearchOptions.DEFAULT))
+            .toList();
+    searches.forEach(search -> checkPage(cluster.scheduler.awaitResult(search)));
+    assertThat(searchAndCheckPage())
+        .usingRecursiveComparison()
+        .withComparatorForType(Float::compare, Float.class)
+        .ignoringFields("tookMillis")
+        .isEqualTo(searches.getFirst().join());
+    assertThat(requests).containsOnlyOnce("search.query n1");
+
+    installRevision(1);
+    assertThat(searchRevision()).isZero();
+    assertThat(search(PAGE, UNCACHED).hits().getFirst().document().version()).isOne();
+    cluster.scheduler.runFor(Duration.ofMillis(300));
+    assertThat(searchRevision()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'query':{'term':{'unmapped':'now-1d'}}}",
+        "{'query':{'function_score':{'random_score':{}}}}"
+      })
+  void searchThatMayReadTheClockIsNotCached(String body) {
+    startCachingCluster();
+    search(body, SearchOptions.DEFAULT);
+    takeSearchedNodes();
+
+    search(body, SearchOptions.DEFAULT);
+
+    assertThat(takeSearchedNodes()).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void revocationEndsCachedResultsEvenOnACoordinatorThatItCannotReach(boolean reachable) {
+    startCachingCluster();
+    cluster.scheduler.runFor(Duration.ofSeconds(5));
+    searchAndCheckPage();
+    installRevision(1);
+    cluster.network.setDropFilter(packet -> !reachable && packet.rpcName().equals("search.revoke"));
+
+    revokeOnSecondNode();
+
+    assertThat(searchRevision()).isOne();
+  }
+
+  private void revokeOnSecondNode() {
+    SearchNode node = cluster.nodes.get(1);
+    cluster.scheduler.awaitResult(
+        node.service.revokeCachedResults(node.snapshots.getFirst().shardId().indexUuid()));
+  }
+
+  @Test
+  void searchThatStartedBeforeARevocationIsNeitherJoinedNorCached() {
+    startCachingCluster();
+    cluster.scheduler.runFor(Duration.ofSeconds(5));
+    cluster.network.setDropFilter(packet -> packet.rpcName().equals("search.fetch"));
+    CompletableFuture<SearchResponse> first =
+        cluster.startSearch(coordinator, PAGE, SearchOptions.DEFAULT);
+    cluster.scheduler.runFor(Duration.ofMillis(20));
+    runOnRequest(_ -> {});
+    installRevision(1);
+
+    revokeOnSecondNode();
+
+    assertThat(first).isNotDone();
+    assertThat(searchAndCheckPage().hits()).allMatch(hit -> hit.document().version() == 1);
+  }
+
+  @Test
+  void joinedSearchSurvivesTheCancellationOfTheFirst() {
+    startCachingCluster();
+    CompletableFuture<SearchResponse> first =
+        cluster.startSearch(coordinator, PAGE, new SearchOptions(null, false, true, () -> true));
+
+    searchAndCheckPage();
+
+    assertThat(first).isCompletedExceptionally();
+  }
+
   @Test
   void replacesAnswerOfNodeThatFreezesBeforeItsFetch() {
     startCluster(1, 2);
@@ -171,7 +330,7 @@ class SearchServiceTest {
             cluster.nodes.get(1).runtime.pause();
           }
         });
-    assertThat(searchAndCheckPage().tookMillis()).isLessThan(200);
+    assertThat(searchAndCheckPage().tookMillis()).isLessThan(50);
     assertThat(requests).contains("search.fetch n1");
   }
 
@@ -217,7 +376,7 @@ class SearchServiceTest {
 
     assertThat(awaitError(cluster.startSearch(coordinator, PAGE, SearchOptions.DEFAULT)))
         .isEqualTo(SearchErrors.UNAVAILABLE);
-    SearchResponse partial = search(PAGE, new SearchOptions(null, true, true));
+    SearchResponse partial = search(PAGE, new SearchOptions(null, true, true, () -> false));
     assertThat(partial.failures()).extracting(SearchResponse.Failure::range).containsExactly(lost);
     assertThat(partial.failures().getFirst().cause().getReason().split("; "))
         .as("one reason for each replica")
@@ -273,7 +432,7 @@ class SearchServiceTest {
     String body = "{'timeout':'0ms'}";
     assertThat(awaitError(cluster.startSearch(coordinator, body, SearchOptions.DEFAULT)))
         .isEqualTo(SearchErrors.TIMEOUT);
-    assertThat(search(body, new SearchOptions(null, true, true)).timedOut()).isTrue();
+    assertThat(search(body, new SearchOptions(null, true, true, () -> false)).timedOut()).isTrue();
   }
 
   @Test
@@ -283,7 +442,7 @@ class SearchServiceTest {
         node -> node.runtime.setMaxPoolDelay(WorkerPool.SEARCH, Duration.ofSeconds(2)));
     List<CompletableFuture<SearchResponse>> searches =
         IntStream.range(0, 4 * SearchQueue.CAPACITY)
-            .mapToObj(_ -> cluster.startSearch(coordinator, "{'size':0}", SearchOptions.DEFAULT))
+            .mapToObj(_ -> cluster.startSearch(coordinator, "{'size':0}", UNCACHED))
             .toList();
     cluster.scheduler.runFor(Duration.ofSeconds(20));
 

@@ -19,7 +19,7 @@ public final class TestSearches {
         .search(
             state -> IndexNames.resolveAll(state, index, false),
             SearchRequest.parse(SimulatedCluster.parseJson(body), 0),
-            new SearchOptions("_local", false, true),
+            new SearchOptions("_local", false, true, () -> false),
             _ -> {})
         .thenApply(SearchResponse::matchCount);
   }

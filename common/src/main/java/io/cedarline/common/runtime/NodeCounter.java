@@ -9,6 +9,9 @@ public enum NodeCounter {
   LOG_SYNCS("Batches that the write-ahead log wrote and synced."),
   LOG_SYNC_NANOS("Time spent writing and syncing those batches."),
   SEARCHES("Searches that this node coordinated, including those answered from its cache."),
+  SEARCH_CACHE_HITS("Searches that this coordinator answered with the result of an equal one."),
+  SEARCH_CACHE_MISSES("Searches that could use the cache of this coordinator, but had to run."),
+  SEARCH_HEDGES("Late search requests that this node also sent to other replicas."),
   SEARCH_QUERIES("Query phases that this node ran on its own replicas."),
   SEARCH_QUERY_CPU_NANOS("CPU time of those query phases, without fetching."),
   SEARCH_QUERY_FALLBACKS(

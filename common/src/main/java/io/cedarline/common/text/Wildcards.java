@@ -6,10 +6,10 @@ public final class Wildcards {
 
   /** Returns whether {@code pattern} matches all of {@code text}, without backtracking. */
   public static boolean matches(String pattern, String text) {
-    String[] literals = pattern.split("\\*", -1);
-    if (literals.length == 1) {
+    if (pattern.indexOf('*') < 0) {
       return pattern.equals(text);
     }
+    String[] literals = pattern.split("\\*", -1);
     if (!text.startsWith(literals[0])) {
       return false;
     }

@@ -47,7 +47,7 @@ public record Hit(
     return order != 0 ? order : SortValues.compareUtf8(first.id, second.id);
   }
 
-  static Hit read(BinaryReader input) {
+  public static Hit read(BinaryReader input) {
     return new Hit(
         input.readString(),
         Integer.toUnsignedLong(input.readInt()),
@@ -57,7 +57,7 @@ public record Hit(
         input.readNullable(SortValues::read));
   }
 
-  void write(BinaryWriter output) {
+  public void write(BinaryWriter output) {
     output.writeString(id).writeInt((int) routingHash).writeInt(Float.floatToIntBits(score));
     output.writeList(sortValues, SortValues::write).writeVarLong(targetIndex);
     output.writeNullable(collapseKey, SortValues::write);

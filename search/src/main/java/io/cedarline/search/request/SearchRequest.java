@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param nowMillis the value of {@code now} on every node
  * @param queryHash equal for requests whose {@code query} is equal, on every node
+ * @param mayReadClock false only if the result does not depend on {@code nowMillis}
  * @param searchAfter empty, or one value for each element of {@code sort}
  * @param totalHitsLimit up to how many matches are counted exactly, or {@link #NO_TOTAL_HITS}
  * @param details null unless a hit needs more than its source. A node then returns a JSON object of
@@ -32,6 +33,7 @@ public record SearchRequest(
     long nowMillis,
     QueryNode query,
     int queryHash,
+    boolean mayReadClock,
     @Nullable QueryNode postFilter,
     @Nullable Float minScore,
     @Nullable Aggregations aggregations,

@@ -50,6 +50,7 @@ final class SearchRequestParser {
             nowMillis,
             query,
             body.path("query").hashCode(),
+            ClockUse.mayReadClock(body),
             postFilter,
             minScore == null ? null : minScore.floatValue(),
             parseAggregations(options, nowMillis),

@@ -95,6 +95,6 @@ final class MultiSearchParser {
       }
     }
     return new SearchCall(
-        indices, search, SearchParameters.parseOptions(new QueryParameters(parameters)));
+        indices, search, SearchParameters.parseOptions(request, new QueryParameters(parameters)));
   }
 }

@@ -58,7 +58,7 @@ final class ScrollRoutes {
         .open(
             IndexSelection.parse(request)::resolveOpen,
             PointInTimeReference.parseKeepAlive("scroll", keepAlive),
-            SearchParameters.parseOptions(request.getParameters()).preference(),
+            SearchParameters.parseOptions(request, request.getParameters()).preference(),
             true)
         .thenComposeAsync(
             id ->

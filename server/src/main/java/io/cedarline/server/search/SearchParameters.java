@@ -44,7 +44,7 @@ final class SearchParameters {
 
   private SearchParameters() {}
 
-  static SearchOptions parseOptions(QueryParameters parameters) {
+  static SearchOptions parseOptions(RestRequest request, QueryParameters parameters) {
     parameters.getChoice("search_type", "query_then_fetch");
     // There are no remote clusters.
     parameters.getBoolean("ccs_minimize_roundtrips", true);
@@ -52,7 +52,8 @@ final class SearchParameters {
     return new SearchOptions(
         parameters.findString("preference"),
         parameters.getBoolean("allow_partial_search_results", false),
-        parameters.getBoolean("request_cache", true));
+        parameters.getBoolean("request_cache", true),
+        request::isClientGone);
   }
 
   static void checkBodySize(RestRequest request) {

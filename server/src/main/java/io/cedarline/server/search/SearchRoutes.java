@@ -71,7 +71,7 @@ public final class SearchRoutes {
         new SearchCall(
             IndexSelection.parse(request),
             search,
-            SearchParameters.parseOptions(request.getParameters())),
+            SearchParameters.parseOptions(request, request.getParameters())),
         request.openReadReservation(),
         response ->
             RestResponse.generateJson(
@@ -95,7 +95,7 @@ public final class SearchRoutes {
         new SearchCall(
             IndexSelection.parse(request),
             SearchRequest.parse(body, clock.getEpochMillis()),
-            SearchParameters.parseOptions(request.getParameters())),
+            SearchParameters.parseOptions(request, request.getParameters())),
         request.openReadReservation(),
         response -> RestResponse.generateJson(200, json -> SearchJson.writeCount(json, response)));
   }

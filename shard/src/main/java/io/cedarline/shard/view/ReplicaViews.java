@@ -172,9 +172,7 @@ public final class ReplicaViews {
                 throw createUnavailable("has closed");
               }
               Confirmation confirmation =
-                  new Confirmation(
-                      requestNanos,
-                      context.getState().generations().getSettings().getMaxStaleness());
+                  Confirmation.of(requestNanos, context.getState().generations().getSettings());
               if (!refreshes && isLeaseRenewedByRefreshes()) {
                 return;
               }

@@ -52,7 +52,7 @@ final class SharedView {
       StoreSnapshot snapshot,
       Executor releaseExecutor) {
     return new SharedView(shardId, logIndex, schema, reader, snapshot, releaseExecutor)
-    .new Reference(shardId.range());
+    .new Reference(shardId.range(), 0);
   }
 
   private void release() {
@@ -63,16 +63,28 @@ final class SharedView {
   /** One holder's reference. */
   final class Reference implements ShardView {
     private final HashRange range;
+    private final long cacheExpiryNanos;
     private final AtomicBoolean closed = new AtomicBoolean();
 
-    private Reference(HashRange range) {
+    private Reference(HashRange range, long cacheExpiryNanos) {
+      this.cacheExpiryNanos = cacheExpiryNanos;
       this.range = range;
       referenceCount.incrementAndGet();
     }
 
     /** Returns another reference, which serves {@code servedRange}. This one must be open. */
     Reference share(HashRange servedRange) {
-      return new Reference(servedRange);
+      return new Reference(servedRange, cacheExpiryNanos);
+    }
+
+    /** Returns another reference, whose results may be cached until {@code expiryNanos}. */
+    Reference shareForSearch(long expiryNanos) {
+      return new Reference(range, expiryNanos);
+    }
+
+    @Override
+    public long getCacheExpiryNanos() {
+      return cacheExpiryNanos;
     }
 
     @Override

@@ -3,15 +3,18 @@ package io.cedarline.shard.view;
 import io.cedarline.common.codec.CorruptDataException;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.index.IndexDefinition;
+import io.cedarline.common.index.IndexSettings;
 import io.cedarline.common.runtime.Futures;
 import io.cedarline.common.runtime.WorkerPool;
 import io.cedarline.search.index.SearchIndexId;
 import io.cedarline.shard.ShardUnavailableException;
+import io.cedarline.shard.ShardView;
 import io.cedarline.shard.task.ReplicaContext;
 import io.cedarline.storage.document.StoreSnapshot;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -35,9 +38,24 @@ final class ViewMaintainer {
   private static final int MAX_WAITER_COUNT = 1_000;
 
   /** Proof that the replica had applied everything that was committed before {@code nanoTime}. */
-  record Confirmation(long nanoTime, Duration maxStaleness) {
+  record Confirmation(long nanoTime, Duration maxStaleness, Duration maxCacheAge) {
+    static Confirmation of(long nanoTime, IndexSettings settings) {
+      // A short refresh interval asks for fresh results, so a cached one lasts two at most.
+      Duration twoIntervals =
+          settings.getRefreshInterval().orElse(ShardView.MAX_CACHE_AGE).multipliedBy(2);
+      Duration staleness = settings.getMaxStaleness();
+      return new Confirmation(
+          nanoTime,
+          staleness,
+          Collections.min(List.of(ShardView.MAX_CACHE_AGE, staleness, twoIntervals)));
+    }
+
     long getExpiryNanos() {
       return nanoTime + maxStaleness.toNanos();
+    }
+
+    long getCacheExpiryNanos() {
+      return nanoTime + maxCacheAge.toNanos();
     }
   }
 
@@ -127,7 +145,7 @@ final class ViewMaintainer {
         viewIndex >= lastChangeIndex && context.getNanoTime() - viewNanos > MAX_VIEW_AGE.toNanos();
     reopenRequested |= unchangedButOld || viewHoldsSibling;
     if (viewIndex >= requiredIndex) {
-      registry.extendLease(id, confirmation.getExpiryNanos());
+      registry.extendLease(id, confirmation);
     }
     startNextStep();
   }
@@ -256,7 +274,7 @@ final class ViewMaintainer {
     commitHoldsSibling |= holdsSibling;
     Confirmation latest =
         confirmation != null && viewIndex >= requiredIndex ? confirmation : covered;
-    registry.publish(id, view, latest.getExpiryNanos());
+    registry.publish(id, view, latest);
     List<Waiter> satisfied = waiters.stream().filter(each -> each.logIndex <= viewIndex).toList();
     waiters.removeIf(each -> each.logIndex <= viewIndex);
     satisfied.forEach(waiter -> waiter.searchable.complete(null));

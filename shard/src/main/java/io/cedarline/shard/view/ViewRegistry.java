@@ -5,6 +5,7 @@ import io.cedarline.common.id.ShardId;
 import io.cedarline.common.runtime.Clock;
 import io.cedarline.search.index.SearchIndexId;
 import io.cedarline.shard.ShardView;
+import io.cedarline.shard.view.ViewMaintainer.Confirmation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The current view of each local search index, and until when it may be served. Thread-safe. */
 public final class ViewRegistry {
-  private record Lease(SharedView.Reference view, long expiryNanos) {}
+  private record Lease(SharedView.Reference view, Confirmation confirmation) {}
 
   private final Clock clock;
 
@@ -31,7 +32,7 @@ public final class ViewRegistry {
   public synchronized List<ShardView> acquireViews(
       UUID indexUuid, int generation, HashRange range) {
     SearchIndexId first = new SearchIndexId(new ShardId(indexUuid, HashRange.ALL), 0);
-    List<SharedView.Reference> covering = new ArrayList<>();
+    List<Lease> covering = new ArrayList<>();
     long nextHash = range.start();
     for (Map.Entry<SearchIndexId, Lease> entry : leases.tailMap(first, true).entrySet()) {
       ShardId shardId = entry.getKey().shardId();
@@ -41,17 +42,20 @@ public final class ViewRegistry {
       if (entry.getKey().generation() == generation
           && shardId.range().contains(nextHash)
           && isCurrent(entry.getValue())) {
-        covering.add(entry.getValue().view);
+        covering.add(entry.getValue());
         nextHash = shardId.range().end();
       }
     }
     return nextHash < range.end()
         ? List.of()
-        : covering.stream().<ShardView>map(view -> view.share(view.getRange())).toList();
+        : covering.stream()
+            .<ShardView>map(
+                lease -> lease.view.shareForSearch(lease.confirmation.getCacheExpiryNanos()))
+            .toList();
   }
 
   private boolean isCurrent(Lease lease) {
-    return lease.expiryNanos - clock.getNanoTime() > 0;
+    return lease.confirmation.getExpiryNanos() - clock.getNanoTime() > 0;
   }
 
   synchronized boolean isServing(SearchIndexId id) {
@@ -66,16 +70,16 @@ public final class ViewRegistry {
   }
 
   /** Takes ownership of {@code view}, and releases the one that it replaces. */
-  void publish(SearchIndexId id, SharedView.Reference view, long expiryNanos) {
+  void publish(SearchIndexId id, SharedView.Reference view, Confirmation confirmation) {
     Lease replaced;
     synchronized (this) {
-      replaced = leases.put(id, new Lease(view, expiryNanos));
+      replaced = leases.put(id, new Lease(view, confirmation));
     }
     release(replaced);
   }
 
-  synchronized void extendLease(SearchIndexId id, long expiryNanos) {
-    leases.computeIfPresent(id, (_, lease) -> new Lease(lease.view, expiryNanos));
+  synchronized void extendLease(SearchIndexId id, Confirmation confirmation) {
+    leases.computeIfPresent(id, (_, lease) -> new Lease(lease.view, confirmation));
   }
 
   /** Lets the view of a shard that has split serve each child until that child has its own. */
@@ -83,7 +87,7 @@ public final class ViewRegistry {
     Lease lease = leases.remove(id);
     if (lease != null) {
       for (ShardId child : id.shardId().getChildren()) {
-        Lease inherited = new Lease(lease.view.share(child.range()), lease.expiryNanos);
+        Lease inherited = new Lease(lease.view.share(child.range()), lease.confirmation);
         release(leases.put(new SearchIndexId(child, id.generation()), inherited));
       }
       release(lease);

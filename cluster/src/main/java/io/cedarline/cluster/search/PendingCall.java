@@ -1,0 +1,33 @@
+package io.cedarline.cluster.search;
+
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One outstanding request of a search. Once it is sent, the search loop owns the mutable fields.
+ */
+final class PendingCall {
+  final SearchContext context;
+  final CompletableFuture<?> response;
+  final long startNanos;
+  final long timeoutNanos;
+  private final Runnable hedge;
+
+  /** Ages are counted in ticks, so that a pause of this process does not blame the peer. */
+  int tickCount;
+
+  boolean hedged;
+  boolean cancelled;
+
+  PendingCall(SearchContext context, CompletableFuture<?> response, Runnable hedge) {
+    this.context = context;
+    this.response = response;
+    this.hedge = hedge;
+    startNanos = context.clock().getNanoTime();
+    timeoutNanos = context.getResponseTimeout().toNanos();
+  }
+
+  void startHedge() {
+    hedged = true;
+    hedge.run();
+  }
+}

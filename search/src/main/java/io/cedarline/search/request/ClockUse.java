@@ -1,0 +1,34 @@
+package io.cedarline.search.request;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Map;
+import java.util.Set;
+
+/** Finds out whether the result of a search can depend on the time at which it runs. */
+final class ClockUse {
+  /** Without a seed or an origin, these functions take theirs from the clock. */
+  private static final Set<String> CLOCK_FUNCTIONS =
+      Set.of("random_score", "gauss", "exp", "linear");
+
+  private ClockUse() {}
+
+  /** It errs towards true: any text that starts with {@code now} may be date math. */
+  static boolean mayReadClock(JsonNode json) {
+    if (json.isTextual()) {
+      return json.textValue().startsWith("now");
+    }
+    if (json.isArray()) {
+      for (JsonNode element : json) {
+        if (mayReadClock(element)) {
+          return true;
+        }
+      }
+    }
+    for (Map.Entry<String, JsonNode> property : json.properties()) {
+      if (CLOCK_FUNCTIONS.contains(property.getKey()) || mayReadClock(property.getValue())) {
+        return true;
+      }
+    }
+    return false;
+  }
+}
