@@ -9,6 +9,7 @@ import static io.cedarline.shard.ShardCluster.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cedarline.common.id.RoutingHash;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.shard.backup.BackupRows;
 import io.cedarline.shard.backup.ExportCursor;
@@ -25,9 +26,12 @@ import io.cedarline.storage.document.Table;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class BackupTest {
@@ -71,7 +75,7 @@ class BackupTest {
   }
 
   private void restoreSource() {
-    exportRemainder(List.of(ROOT), new ExportCursor(ROOT, null));
+    exportRemainder(List.of(ROOT), ExportCursor.startAt(ROOT));
     importRows(0);
     target.execute(ROOT, new ShardCommand.FinishImport());
   }
@@ -81,7 +85,7 @@ class BackupTest {
     List<String> ids = source.loadDocuments(100, "{}");
     source.writeAll(
         ROOT, IntStream.range(0, 5000).mapToObj(i -> update("d0", "hot" + i, "{}")).toList());
-    ExportCursor cursor = exportPage(List.of(ROOT), new ExportCursor(ROOT, null));
+    ExportCursor cursor = exportPage(List.of(ROOT), ExportCursor.startAt(ROOT));
     source.writeAll(ROOT, ids.stream().map(id -> update(id, "late", "{'price':1}")).toList());
     source.write(index("new", "late", "{}"));
     source.execute(ROOT, new ShardCommand.Split());
@@ -101,8 +105,36 @@ class BackupTest {
   @Test
   void pagesOfDocumentsCoverEveryDocumentOnce() {
     List<String> ids = source.loadDocuments(2000, "{'text':'" + "x".repeat(1000) + "'}");
-    assertThat(exportRemainder(List.of(ROOT), new ExportCursor(ROOT, null))).isGreaterThan(4);
+    assertThat(exportRemainder(List.of(ROOT), ExportCursor.startAt(ROOT))).isGreaterThan(4);
     assertThat(rows).extracting(Row::key).doesNotHaveDuplicates().hasSize(2 * ids.size());
+  }
+
+  @Test
+  void aPageCanEndBetweenDocumentsThatShareAHash() {
+    List<String> ids = findIdsWithOneHash();
+    ids.forEach(id -> source.write(index(id, "first", "{'text':'" + "x".repeat(1 << 20) + "'}")));
+    ExportCursor cursor = exportPage(List.of(ROOT), ExportCursor.startAt(ROOT));
+    assertThat(rows).hasSize(1);
+    ids.forEach(id -> source.write(index(id, "second", "{}")));
+    exportRemainder(List.of(ROOT), cursor);
+
+    assertThat(rows).extracting(Row::key).doesNotHaveDuplicates().hasSize(2 + 3);
+    importRows(0);
+    target.execute(ROOT, new ShardCommand.FinishImport());
+    assertThat(ids.stream().map(id -> describe(target.write(index(id, "second", "{}")))).toList())
+        .containsExactly("UPDATE v2 #" + FIRST_SEQUENCE, "UPDATE v2 #3");
+  }
+
+  /** Returns two ids in the order of the store. */
+  private static List<String> findIdsWithOneHash() {
+    Map<Long, String> idsByHash = new HashMap<>();
+    for (int i = 0; ; i++) {
+      String id = "listing-" + i;
+      String other = idsByHash.put(RoutingHash.compute(id), id);
+      if (other != null) {
+        return Stream.of(id, other).sorted().toList();
+      }
+    }
   }
 
   @Test
@@ -136,7 +168,7 @@ class BackupTest {
   @Test
   void documentsExpireOnlyAfterTheImport() {
     source.write(index("old", "1", "{'expires':1}"));
-    exportRemainder(List.of(ROOT), new ExportCursor(ROOT, null));
+    exportRemainder(List.of(ROOT), ExportCursor.startAt(ROOT));
     importRows(0);
     target.nodes.runFor(Duration.ofSeconds(30));
     target.awaitSearchableIds(1, List.of("old"));

@@ -86,7 +86,7 @@ public record BackupRoutes(BackupService backups, MetadataClient metadata) {
     ArrayNode cursors = body.putArray("cursors");
     int partCount = Math.max(MIN_PART_COUNT, state.getRoutes(index.uuid()).size());
     for (HashRange part : HashRange.ALL.divide(partCount)) {
-      cursors.add(formatCursor(new ExportCursor(new ShardId(index.uuid(), part), null)));
+      cursors.add(formatCursor(ExportCursor.startAt(new ShardId(index.uuid(), part))));
     }
     return body;
   }

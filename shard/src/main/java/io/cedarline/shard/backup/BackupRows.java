@@ -1,5 +1,7 @@
 package io.cedarline.shard.backup;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.cedarline.common.codec.BinaryReader;
 import io.cedarline.common.codec.BinaryWriter;
 import io.cedarline.common.codec.Codec;
@@ -35,7 +37,7 @@ public final class BackupRows {
 
   static final int TARGET_BYTE_COUNT = 512 << 10;
 
-  /** No exported page is larger, unless its documents were chosen to share one hash. */
+  /** No exported page is larger: its last step reads about 1 MiB and one more row. */
   public static final int MAX_BYTE_COUNT = 16 << 20;
 
   private static final int FORMAT_VERSION = 1;
@@ -82,10 +84,12 @@ public final class BackupRows {
   /** A row that the indexer cannot read would stop every replica of its shard. */
   private static void validateRow(Row row) {
     TableKey key = row.key();
+    boolean isOutcome = row.value() instanceof StoredValue.Outcome;
+    TableKey documentKey = isOutcome ? key.toDocumentKey() : key;
     boolean isValid =
-        row.value() instanceof StoredValue.Outcome
-            ? key.table() == Table.OUTCOMES
-            : key.equals(TableKey.ofDocument(key.key().indexUuid(), key.getDocumentId()));
+        key.table() == (isOutcome ? Table.OUTCOMES : Table.DOCUMENTS)
+            && documentKey.equals(
+                TableKey.ofDocument(key.key().indexUuid(), documentKey.getDocumentId()));
     if (!isValid) {
       throw new CorruptDataException("key [" + key.key() + "] does not match its value");
     }
@@ -98,7 +102,7 @@ public final class BackupRows {
 
   /** Returns about the encoded size of {@code row}. */
   public static int estimateByteCount(Row row) {
-    byte[] source =
+    byte[] payload =
         switch (row.value()) {
           case StoredValue.Live live -> live.document().source();
           case StoredValue.Outcome stored
@@ -106,8 +110,11 @@ public final class BackupRows {
               saved.source();
           case StoredValue.Outcome stored when stored.outcome() instanceof WriteOutcome.Noop noop ->
               noop.source();
+          case StoredValue.Outcome stored
+              when stored.outcome() instanceof WriteOutcome.Failed failed ->
+              failed.reason().getBytes(UTF_8);
           default -> null;
         };
-    return 64 + row.key().key().suffix().length + (source == null ? 0 : source.length);
+    return 64 + row.key().key().suffix().length + (payload == null ? 0 : payload.length);
   }
 }

@@ -13,15 +13,16 @@ import io.cedarline.storage.document.StoreKey;
 import io.cedarline.storage.document.StoreReader;
 import io.cedarline.storage.document.Table;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads one page of an export. A page of documents is followed by the outcomes of the same hashes,
- * without those of later writes. A retry on the restored index therefore finds its outcome exactly
- * if the document includes its effect. An instance is used once, by one thread.
+ * Reads one page of an export. A page of documents is followed by the outcomes of the same
+ * documents, without those of later writes. A retry on the restored index therefore finds its
+ * outcome exactly if the document includes its effect. An instance is used once, by one thread.
  */
 public final class PageExporter {
   private final StoreReader snapshot;
@@ -55,50 +56,68 @@ public final class PageExporter {
         definition.version());
   }
 
-  /** A page ends between two hashes, because outcomes are found by their document's hash. */
   private ExportCursor readDocuments() {
     ShardId range = createRange(cursor.remainder().range().end());
-    ScanPage page = ScanPage.read(snapshot, Table.DOCUMENTS, range, null);
-    while (!page.isEnd()) {
-      addRows(page, _ -> true);
-      if (isFull()) {
-        range = createRange(page.getLastKey().hash() + 1);
-      }
-      page = ScanPage.read(snapshot, Table.DOCUMENTS, range, page.getLastKey());
-    }
-    return new ExportCursor(
-        cursor.remainder(), new OutcomeScan(range.range().end(), state.nextSequence(), null));
+    StoreKey lastKey = scanTable(Table.DOCUMENTS, range, cursor.afterId(), _ -> true);
+    return cursor.continueScan(
+        cursor.getFirstHash(),
+        lastKey == null
+            ? new OutcomeScan(range.range().end() - 1, null, state.nextSequence(), null)
+            : new OutcomeScan(lastKey.hash(), lastKey.suffix(), state.nextSequence(), null));
   }
 
   private @Nullable ExportCursor readOutcomes(OutcomeScan scan) {
-    ShardId range = createRange(scan.endHash());
-    StoreKey lastKey = scan.lastKey() == null ? null : scan.lastKey().key();
-    while (true) {
-      ScanPage page = ScanPage.read(snapshot, Table.OUTCOMES, range, lastKey);
-      if (page.isEnd()) {
-        // After a split, the rest of these outcomes is in the next shard.
-        long end = range.range().end();
-        return cursor.advanceTo(
-            end,
-            end < scan.endHash()
-                ? new OutcomeScan(scan.endHash(), scan.nextSequence(), null)
-                : null);
-      }
-      addRows(page, row -> getSequence(row.value()) < scan.nextSequence());
-      lastKey = page.getLastKey();
-      if (isFull()) {
-        return cursor.advanceTo(
-            lastKey.hash(),
-            new OutcomeScan(scan.endHash(), scan.nextSequence(), page.rows().getLast().key()));
-      }
+    ShardId range = createRange(scan.lastHash() + 1);
+    StoreKey lastKey =
+        scanTable(Table.OUTCOMES, range, scan.afterSuffix(), row -> belongsToPage(row, scan));
+    if (lastKey != null) {
+      return cursor.continueScan(lastKey.hash(), scan.withAfterSuffix(lastKey.suffix()));
     }
+    // After a split, the rest of these outcomes is in the next shard.
+    return range.range().contains(scan.lastHash())
+        ? cursor.finishScan(scan)
+        : cursor.continueScan(range.range().end(), scan.withAfterSuffix(null));
+  }
+
+  /** Documents that share a hash can be on different pages, so ids decide at both ends. */
+  private boolean belongsToPage(Row outcome, OutcomeScan scan) {
+    StoreKey document = outcome.key().toDocumentKey().key();
+    boolean precedesPage =
+        cursor.afterId() != null
+            && document.hash() == cursor.getFirstHash()
+            && Arrays.compareUnsigned(document.suffix(), cursor.afterId()) <= 0;
+    boolean followsPage =
+        scan.lastId() != null
+            && document.hash() == scan.lastHash()
+            && Arrays.compareUnsigned(document.suffix(), scan.lastId()) > 0;
+    return !precedesPage && !followsPage && getSequence(outcome.value()) < scan.nextSequence();
   }
 
   /** Returns the hashes of this shard from the cursor up to {@code endHash}. */
   private ShardId createRange(long endHash) {
     long end = Math.min(endHash, state.shardId().range().end());
-    return new ShardId(
-        state.shardId().indexUuid(), new HashRange(cursor.remainder().range().start(), end));
+    return new ShardId(state.shardId().indexUuid(), new HashRange(cursor.getFirstHash(), end));
+  }
+
+  /**
+   * Fills the page. Returns the last key that it read, or null if it reached the end of {@code
+   * range}.
+   */
+  private @Nullable StoreKey scanTable(
+      Table table, ShardId range, byte @Nullable [] afterSuffix, Predicate<Row> filter) {
+    StoreKey lastKey =
+        afterSuffix == null
+            ? null
+            : new StoreKey(range.indexUuid(), cursor.getFirstHash(), afterSuffix);
+    while (!isFull()) {
+      ScanPage page = ScanPage.read(snapshot, table, range, lastKey);
+      if (page.isEnd()) {
+        return null;
+      }
+      addRows(page, filter);
+      lastKey = page.getLastKey();
+    }
+    return lastKey;
   }
 
   private void addRows(ScanPage page, Predicate<Row> filter) {

@@ -53,6 +53,12 @@ public record TableKey(Table table, StoreKey key) {
         new StoreKey(key.indexUuid(), key.hash(), suffix.toByteArray()));
   }
 
+  /** Returns the key of the document that an outcome's key belongs to. */
+  public TableKey toDocumentKey() {
+    byte[] documentId = new BinaryReader(key.suffix()).readBytes();
+    return new TableKey(Table.DOCUMENTS, new StoreKey(key.indexUuid(), key.hash(), documentId));
+  }
+
   public boolean isDocument() {
     return table == Table.DOCUMENTS;
   }
