@@ -1,4 +1,5 @@
 package io.cedarline.search.index;
+import java.util.concurrent.Executor;
 
 /**
  * The resources of a node's Lucene indices.
@@ -6,10 +7,11 @@ package io.cedarline.search.index;
  * @param ramBufferMegabytes how much each index buffers before it writes a segment
  * @param mergeThreadCount how many large merges, and how many small ones, all indices run at once
  * @param mergeMegabytesPerSecond the write rate that the large merges of all indices share
+ * @param helperPool shares the work of large batches; a caller runs whatever the pool has not started
  */
 public record LuceneOptions(
-    double ramBufferMegabytes, int mergeThreadCount, double mergeMegabytesPerSecond) {
-  public static final LuceneOptions DEFAULT = new LuceneOptions(32, 1, 100);
+    double ramBufferMegabytes, int mergeThreadCount, double mergeMegabytesPerSecond, Executor helperPool) {
+  public static final LuceneOptions DEFAULT = new LuceneOptions(32, 1, 100, Runnable::run);
 
   public LuceneOptions {
     if (ramBufferMegabytes <= 0 || mergeThreadCount <= 0 || mergeMegabytesPerSecond <= 0) {

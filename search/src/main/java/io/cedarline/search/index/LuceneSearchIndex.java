@@ -1,4 +1,11 @@
 package io.cedarline.search.index;
+import org.apache.lucene.store.NRTCachingDirectory;
+import org.apache.lucene.search.TaskExecutor;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Callable;
+import java.util.Collections;
+import java.util.ArrayList;
+import java.util.List;
 
 import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.search.mapping.MetadataFields;
@@ -15,22 +22,32 @@ import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.FSDirectory;
 import org.apache.lucene.util.IOUtils;
 
-/** A {@link SearchIndex} on disk. The calling thread owns it; merges run on Lucene's threads. */
+/** A {@link SearchIndex} on disk. The calling thread owns it, and shares large batches with helper threads; merges run on Lucene's threads. */
 final class LuceneSearchIndex implements SearchIndex {
+  /** Each thread writes a segment of its own, which costs more than it gains below this size. */
+  private static final int MIN_DOCUMENTS_PER_THREAD = 4096;
+
+  /** Segments up to this size stay on the heap until a commit, and most are merged before one. */
+  private static final double MAX_CACHED_SEGMENT_MEGABYTES = 4;
+
   private final SearchIndexId id;
   private final Path path;
   private final Lock commitLock;
   private final IndexWriter writer;
   private final ReaderManager readers;
-  private CommitData lastCommit;
+  private final TaskExecutor helpers;
+private CommitData lastCommit;
+
+/** The most threads that have added documents at once since the last flush. */
+private int bufferCount;
 
   private LuceneSearchIndex(
-      SearchIndexId id, Path path, Lock commitLock, IndexWriter writer, CommitData lastCommit)
-      throws IOException {
+      SearchIndexId id, Path path, Lock commitLock, IndexWriter writer, Executor helperPool, CommitData lastCommit) throws IOException {
     this.id = id;
     this.path = path;
     this.commitLock = commitLock;
     this.writer = writer;
+this.helpers = new TaskExecutor(helperPool);
     this.lastCommit = lastCommit;
     readers = new ReaderManager(writer);
   }
@@ -43,7 +60,7 @@ final class LuceneSearchIndex implements SearchIndex {
       MergeLimiter mergeLimiter,
       Lock commitLock)
       throws IOException {
-    Directory directory = mergeLimiter.throttle(FSDirectory.open(path));
+    Directory directory = mergeLimiter.throttle(new NRTCachingDirectory(FSDirectory.open(path), MAX_CACHED_SEGMENT_MEGABYTES, options.ramBufferMegabytes() / 2));
     IndexWriter writer = null;
     try {
       CommitData lastCommit =
@@ -51,7 +68,7 @@ final class LuceneSearchIndex implements SearchIndex {
               ? CommitData.parse(SegmentInfos.readLatestCommit(directory).getUserData())
               : CommitData.NONE;
       writer = new IndexWriter(directory, createConfig(options, mergeLimiter));
-      return new LuceneSearchIndex(id, path, commitLock, writer, lastCommit);
+      return new LuceneSearchIndex(id, path, commitLock, writer, options.helperPool(), lastCommit);
     } catch (IOException | RuntimeException e) {
       IOUtils.closeWhileHandlingException(writer, directory);
       throw e;
@@ -63,7 +80,7 @@ final class LuceneSearchIndex implements SearchIndex {
     config.setParentField(MetadataFields.BLOCK_END);
     config.setRAMBufferSizeMB(options.ramBufferMegabytes());
     config.setMergeScheduler(mergeLimiter.createScheduler());
-    config.setMergePolicy(new TieredMergePolicy().setForceMergeDeletesPctAllowed(0));
+    config.setMergePolicy(new SizedMergePolicy());
     // A refresh runs on a shared pool, so it must not wait for merges.
     config.setMaxFullFlushMergeWaitMillis(0);
     // A commit is valid only with its log index.
@@ -91,6 +108,31 @@ final class LuceneSearchIndex implements SearchIndex {
   }
 
   @Override
+  public void upsertAll(List<DocumentVersion> documents) {
+    int threadCount = Math.max(1, documents.size() / MIN_DOCUMENTS_PER_THREAD);
+    bufferCount = Math.max(bufferCount, threadCount);
+    List<Callable<Boolean>> tasks = new ArrayList<>();
+    for (int i = 0; i < threadCount; i++) {
+      List<DocumentVersion> part =
+          documents.subList(i * documents.size() / threadCount, (i + 1) * documents.size() / threadCount);
+      tasks.add(
+          () -> {
+            SearchIndex.super.upsertAll(part);
+            return true;
+          });
+    }
+    LuceneCalls.run(id, () -> helpers.invokeAll(tasks));
+  }
+
+  /** A refresh or commit would flush the threads' buffers one after the other. */
+  private void flushBuffersInParallel() throws IOException {
+    if (bufferCount > 1) {
+      helpers.invokeAll(Collections.<Callable<Boolean>>nCopies(bufferCount, writer::flushNextBuffer));
+    }
+    bufferCount = 0;
+  }
+
+  @Override
   public void delete(String documentId) {
     LuceneCalls.run(id, () -> writer.deleteDocuments(LuceneDocuments.createIdTerm(documentId)));
   }
@@ -100,7 +142,8 @@ final class LuceneSearchIndex implements SearchIndex {
     return LuceneCalls.call(
         id,
         () -> {
-          readers.maybeRefreshBlocking();
+          flushBuffersInParallel();
+readers.maybeRefreshBlocking();
           return new LuceneSearchReader(id, readers.acquire());
         });
   }
@@ -111,7 +154,8 @@ final class LuceneSearchIndex implements SearchIndex {
     LuceneCalls.run(
         id,
         () -> {
-          writer.setLiveCommitData(commit.toMap().entrySet());
+          flushBuffersInParallel();
+writer.setLiveCommitData(commit.toMap().entrySet());
           writer.prepareCommit();
           commitLock.lock();
           try {

@@ -1,4 +1,5 @@
 package io.cedarline.search.index;
+import java.util.List;
 
 import io.cedarline.search.mapping.IndexSchema;
 import java.nio.file.Path;
@@ -13,7 +14,14 @@ public interface SearchIndex extends AutoCloseable {
   void upsert(
       IndexSchema schema, String id, long routingHash, long seqNo, long version, byte[] source);
 
-  void delete(String id);
+  /** Adds or replaces {@code documents}, which have distinct ids, in any order. */
+  default void upsertAll(List<DocumentVersion> documents) {
+    for (DocumentVersion document : documents) {
+      upsert(document.schema(), document.id(), document.routingHash(), document.seqNo(), document.version(), document.source());
+    }
+  }
+
+void delete(String id);
 
   /** Returns a view of all changes so far, with one reference that the caller releases. */
   SearchReader refresh();

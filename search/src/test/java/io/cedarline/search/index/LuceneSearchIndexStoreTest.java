@@ -1,4 +1,11 @@
 package io.cedarline.search.index;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import io.cedarline.common.id.RoutingHash;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -143,6 +150,33 @@ class LuceneSearchIndexStoreTest extends SearchIndexStoreContract {
       } finally {
         verified.release();
       }
+    }
+  }
+
+  @Test
+  void largeBatchIsSharedWithHelpersAndCommittedWhole() {
+    List<DocumentVersion> documents =
+        IntStream.range(0, 13_001)
+            .mapToObj(Integer::toString)
+            .map(id -> new DocumentVersion(SCHEMA, id, RoutingHash.compute(id), 7, 3, "{}".getBytes(UTF_8)))
+            .toList();
+    AtomicInteger helperTaskCount = new AtomicInteger();
+    try (ExecutorService pool = Executors.newFixedThreadPool(2)) {
+      Executor countingPool =
+          task -> {
+            helperTaskCount.incrementAndGet();
+            pool.execute(task);
+          };
+      store = new LuceneSearchIndexStore(directory.resolve("store"), new LuceneOptions(32, 1, 100, countingPool));
+      try (SearchIndex index = store.open(ID)) {
+        upsertDocuments(index, 0, 100);
+        index.upsertAll(documents);
+        assertThat(helperTaskCount).hasValue(2);
+        index.commit(1, USER_DATA);
+      }
+    }
+    try (SearchIndex index = store.open(ID)) {
+      assertThat(scanAll(index)).hasSize(documents.size()).allMatch(document -> document.version() == 3);
     }
   }
 }

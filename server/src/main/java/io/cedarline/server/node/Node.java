@@ -1,4 +1,5 @@
 package io.cedarline.server.node;
+import io.cedarline.common.runtime.WorkerPool;
 
 import io.cedarline.cluster.ClusterConfig;
 import io.cedarline.cluster.ClusterNode;
@@ -142,7 +143,7 @@ public final class Node implements AutoCloseable {
         new LuceneOptions(
             Math.clamp((double) (getHeapBytes() >> 20) / 128, 2, 64),
             Math.ceilDiv(runtime.getProcessorCount(), 4),
-            LuceneOptions.DEFAULT.mergeMegabytesPerSecond());
+            LuceneOptions.DEFAULT.mergeMegabytesPerSecond(), runtime.getExecutor(WorkerPool.INDEXING));
     return new NodePorts(
         runtime,
         transport,

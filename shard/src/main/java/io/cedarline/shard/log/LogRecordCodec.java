@@ -24,7 +24,7 @@ import io.cedarline.shard.store.StoreChange;
 import io.cedarline.shard.store.StoredValue;
 import io.cedarline.shard.store.TableKey;
 
-/** Encodes a {@link LogRecord} as a tag byte and its fields in declaration order. */
+/** Encodes a {@link LogRecord} as a tag byte and its fields in declaration order; see also {@link BeforeImages}. */
 final class LogRecordCodec {
   private LogRecordCodec() {}
 
@@ -35,7 +35,8 @@ final class LogRecordCodec {
         output.writeString(event.documentId()).writeVarLong(event.version());
         output.writeNullable(event.request(), RequestKey::write);
         output.writeBoolean(event.returnsSource());
-        output.writeNullableBytes(event.after()).writeNullableBytes(event.before());
+        output.writeNullableBytes(event.after());
+BeforeImages.write(event.before(), event.after(), output);
       }
       case Marker marker ->
           output.writeByte(2).writeByte(marker.origin().getCode()).writeBytes(marker.details());
@@ -77,17 +78,8 @@ final class LogRecordCodec {
 
   private static LogRecord readFields(int tag, BinaryReader input) {
     return switch (tag) {
-      case 1 ->
-          new DocumentEvent(
-              Origin.fromCode(input.readByte()),
-              EventType.fromCode(input.readByte()),
-              input.readString(),
-              input.readVarLong(),
-              input.readNullable(RequestKey::read),
-              input.readBoolean(),
-              input.readNullableBytes(),
-              input.readNullableBytes());
-      case 2 -> new Marker(Origin.fromCode(input.readByte()), input.readBytes());
+      case 1 -> readDocumentEvent(input);
+case 2 -> new Marker(Origin.fromCode(input.readByte()), input.readBytes());
       case 3 ->
           new KeyOutcome(input.readString(), RequestKey.read(input), WriteOutcome.read(input));
       case 4 -> new Command(ShardCommand.read(input));
@@ -103,5 +95,17 @@ final class LogRecordCodec {
       case 12 -> new ReplicaCompared(input.readVarLong());
       default -> throw new CorruptDataException("unknown log record tag " + tag);
     };
+  }
+
+  private static DocumentEvent readDocumentEvent(BinaryReader input) {
+    Origin origin = Origin.fromCode(input.readByte());
+    EventType type = EventType.fromCode(input.readByte());
+    String documentId = input.readString();
+    long version = input.readVarLong();
+    RequestKey request = input.readNullable(RequestKey::read);
+    boolean returnsSource = input.readBoolean();
+    byte[] after = input.readNullableBytes();
+    byte[] before = BeforeImages.read(input, after);
+    return new DocumentEvent(origin, type, documentId, version, request, returnsSource, after, before);
   }
 }

@@ -44,6 +44,7 @@ public record ShardEntry(
     List<LogRecord> records) {
 
   private static final int FORMAT_VERSION = 1;
+private static final int TYPICAL_RECORD_BYTES = 512;
 
   /** Encodes the payload without its checksum. */
   static final Codec<ShardEntry> CODEC = new Codec<>(ShardEntry::write, ShardEntry::read);
@@ -61,8 +62,7 @@ public record ShardEntry(
   }
 
   public byte[] encode() {
-    BinaryWriter output = new BinaryWriter();
-    write(output);
+    BinaryWriter output = new BinaryWriter(TYPICAL_RECORD_BYTES * records.size()); write(output);
     Checksums.appendChecksum(output);
     return output.toByteArray();
   }
@@ -141,17 +141,26 @@ public record ShardEntry(
    * the search index are all derived from this one list.
    */
   public List<StoreChange> getChanges(HashRange range) {
+    return collectChanges(range, true);
+  }
+
+  /** Returns the changes of {@link #getChanges} that concern documents. */
+  public List<StoreChange> getDocumentChanges(HashRange range) {
+    return collectChanges(range, false);
+  }
+
+  private List<StoreChange> collectChanges(HashRange range, boolean includesOutcomes) {
     List<StoreChange> changes = new ArrayList<>(2 * records.size());
     long sequence = firstSequence;
     for (LogRecord record : records) {
       switch (record) {
         case DocumentEvent event when event.changesDocument() ->
-            addChanges(event, sequence, changes);
-        case KeyOutcome outcome -> {
+            addChanges(event, sequence, includesOutcomes, changes);
+        case KeyOutcome outcome when includesOutcomes -> {
           TableKey key = TableKey.ofDocument(shard.indexUuid(), outcome.documentId());
           changes.add(createOutcomeChange(key, outcome.request(), outcome.outcome()));
         }
-        case Restore restore -> changes.add(restore.change());
+        case Restore restore when includesOutcomes || restore.change().key().isDocument() -> changes.add(restore.change());
         default -> {}
       }
       if (record instanceof EventRecord) {
@@ -162,12 +171,11 @@ public record ShardEntry(
     return changes;
   }
 
-  private void addChanges(DocumentEvent event, long sequence, List<StoreChange> changes) {
+  private void addChanges(DocumentEvent event, long sequence, boolean includesOutcomes, List<StoreChange> changes) {
     TableKey key = TableKey.ofDocument(shard.indexUuid(), event.documentId());
     changes.add(new StoreChange(key, toStoredValue(event, sequence, ageMillis)));
     RequestKey request = event.request();
-    if (request != null) {
-      changes.add(
+    if (includesOutcomes && request != null) { changes.add(
           createOutcomeChange(key, request, toOutcome(event, new EventId(shard, sequence))));
     }
   }

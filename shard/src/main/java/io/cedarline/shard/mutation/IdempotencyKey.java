@@ -18,9 +18,8 @@ import java.util.regex.Pattern;
  *     for minutes only
  */
 public record IdempotencyKey(String text, int occurrence, boolean generated) {
-  private static final Pattern UUID_V7 =
-      Pattern.compile(
-          "\\p{XDigit}{8}-\\p{XDigit}{4}-7\\p{XDigit}{3}-[89abAB]\\p{XDigit}{3}-\\p{XDigit}{12}");
+  /** Any hexadecimal digit stands for {@code x}, and one of the variant's for {@code v}. */
+  private static final String UUID_V7_TEMPLATE = "xxxxxxxx-xxxx-7xxx-vxxx-xxxxxxxxxxxx";
 
   /** Returns a new key for a keyless request. One key can cover all items of a bulk request. */
   public static IdempotencyKey generate(long epochMillis, RandomGenerator random) {
@@ -43,11 +42,26 @@ public record IdempotencyKey(String text, int occurrence, boolean generated) {
 
   /** Returns the epoch milliseconds in a UUIDv7 key, or empty for any other key. */
   public OptionalLong findIssueTime() {
-    if (!generated && !UUID_V7.matcher(text).matches()) {
+    if (!generated && !isUuidV7()) {
       return OptionalLong.empty();
     }
     return OptionalLong.of(
         HexFormat.fromHexDigitsToLong(text, 0, 8) << 16
             | HexFormat.fromHexDigitsToLong(text, 9, 13));
+  }
+
+  /** Every replica asks this for every write, for which a regular expression is too slow. */
+  private boolean isUuidV7() {
+    boolean matches = text.length() == UUID_V7_TEMPLATE.length();
+    for (int i = 0; matches && i < text.length(); i++) {
+      char actual = text.charAt(i);
+      matches =
+          switch (UUID_V7_TEMPLATE.charAt(i)) {
+            case 'x' -> HexFormat.isHexDigit(actual);
+            case 'v' -> "89abAB".indexOf(actual) >= 0;
+            default -> actual == UUID_V7_TEMPLATE.charAt(i);
+          };
+    }
+    return matches;
   }
 }

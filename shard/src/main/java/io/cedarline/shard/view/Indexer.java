@@ -1,4 +1,7 @@
 package io.cedarline.shard.view;
+import io.cedarline.search.index.DocumentVersion;
+import java.util.ArrayList;
+import java.util.List;
 
 import io.cedarline.common.codec.BinaryReader;
 import io.cedarline.common.codec.BinaryWriter;
@@ -102,11 +105,11 @@ final class Indexer implements AutoCloseable {
     for (int i = 0; i < BUILD_PAGES_PER_STEP && buildSnapshot != null; i++) {
       ScanPage page =
           ScanPage.read(buildSnapshot, Table.DOCUMENTS, group.getShardId(), lastBuiltKey);
-      for (ScanPage.Row row : page.rows()) {
+      List<DocumentVersion> documents = new ArrayList<>();
+for (ScanPage.Row row : page.rows()) {
         if (row.value() instanceof StoredValue.Live live) {
-          upsert(row.key(), live.document());
-        }
-      }
+          documents.add(createVersion(row.key(), live.document())); } }
+index.upsertAll(documents);
       if (page.isEnd()) {
         buildSnapshot.close();
         buildSnapshot = null;
@@ -136,12 +139,10 @@ final class Indexer implements AutoCloseable {
   }
 
   private void collectChanges(ShardEntry entry, Map<TableKey, StoreChange> latestChanges) {
-    for (StoreChange change : entry.getChanges(group.getShardId().range())) {
-      if (change.key().isDocument()) {
-        latestChanges.put(change.key(), change);
-      }
-    }
-    for (ShardCommand command : entry.getCommands()) {
+    for (StoreChange change : entry.getDocumentChanges(group.getShardId().range())) {
+latestChanges.put(change.key(), change);
+}
+for (ShardCommand command : entry.getCommands()) {
       if (command instanceof ShardCommand.UpdateDefinition(IndexDefinition definition)
           && Generations.supersedes(definition, schema.getDefinition())) {
         applyChanges(latestChanges);
@@ -151,18 +152,20 @@ final class Indexer implements AutoCloseable {
   }
 
   private void applyChanges(Map<TableKey, StoreChange> changes) {
+    List<DocumentVersion> documents = new ArrayList<>(changes.size());
     for (StoreChange change : changes.values()) {
       if (change.value() instanceof StoredValue.Live live) {
-        upsert(change.key(), live.document());
+        documents.add(createVersion(change.key(), live.document()));
       } else {
         index.delete(change.key().getDocumentId());
       }
     }
     changes.clear();
+    index.upsertAll(documents);
   }
 
-  private void upsert(TableKey key, Document document) {
-    index.upsert(
+  private DocumentVersion createVersion(TableKey key, Document document) {
+    return new DocumentVersion(
         history.selectSchema(document.sequence(), schema),
         key.getDocumentId(),
         key.key().hash(),

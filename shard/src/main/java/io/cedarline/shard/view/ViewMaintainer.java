@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ViewMaintainer {
   /** Below this backlog indexing waits for the next refresh, which skips replaced versions. */
-  private static final long INDEXING_BATCH_BYTES = 1 << 20;
+  private static final long INDEXING_BATCH_BYTES = 4 << 20;
 
   /**
    * An unchanged view is replaced after this time, because its snapshot pins other shards' data.

@@ -98,4 +98,18 @@ class ShardEntryTest {
     }
     assertThat(rejectedCount).isBetween(10_000, 49_000);
   }
+
+  @Test
+  void beforeImageSurvivesARoundTripWhateverItSharesWithTheNewSource() {
+    List<String> sources = List.of("", "a", "aa", "ab", "ba", "aba", "abba", "abcba", "xbx");
+    for (String before : sources) {
+      for (String after : sources) {
+        DocumentEvent event =
+            new DocumentEvent(
+                Origin.CLIENT, EventType.UPDATE, "a", 2, REQUEST, false, after.getBytes(UTF_8), before.getBytes(UTF_8));
+        assertThat(ShardEntry.CODEC.decode(encode(event)).getEvents().getFirst().before())
+            .isEqualTo(event.before());
+      }
+    }
+  }
 }

@@ -24,7 +24,7 @@ public record StoreKey(UUID indexUuid, long hash, byte[] suffix) {
 
   @Override
   public int hashCode() {
-    return Objects.hash(indexUuid, hash, Arrays.hashCode(suffix));
+    return 31 * (int) hash + Arrays.hashCode(suffix);
   }
 
   @Override
