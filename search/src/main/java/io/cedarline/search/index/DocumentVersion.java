@@ -1,4 +1,5 @@
 package io.cedarline.search.index;
+
 import io.cedarline.search.mapping.IndexSchema;
 
 /** A document as a search index receives it. {@code source} is a UTF-8 JSON object. */

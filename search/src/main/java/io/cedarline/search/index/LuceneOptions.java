@@ -1,4 +1,5 @@
 package io.cedarline.search.index;
+
 import java.util.concurrent.Executor;
 
 /**
@@ -7,10 +8,14 @@ import java.util.concurrent.Executor;
  * @param ramBufferMegabytes how much each index buffers before it writes a segment
  * @param mergeThreadCount how many large merges, and how many small ones, all indices run at once
  * @param mergeMegabytesPerSecond the write rate that the large merges of all indices share
- * @param helperPool shares the work of large batches; a caller runs whatever the pool has not started
+ * @param helperPool shares the work of large batches; a caller runs whatever the pool has not
+ *     started
  */
 public record LuceneOptions(
-    double ramBufferMegabytes, int mergeThreadCount, double mergeMegabytesPerSecond, Executor helperPool) {
+    double ramBufferMegabytes,
+    int mergeThreadCount,
+    double mergeMegabytesPerSecond,
+    Executor helperPool) {
   public static final LuceneOptions DEFAULT = new LuceneOptions(32, 1, 100, Runnable::run);
 
   public LuceneOptions {

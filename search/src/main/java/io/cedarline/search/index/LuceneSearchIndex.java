@@ -1,28 +1,30 @@
 package io.cedarline.search.index;
-import org.apache.lucene.store.NRTCachingDirectory;
-import org.apache.lucene.search.TaskExecutor;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Callable;
-import java.util.Collections;
-import java.util.ArrayList;
-import java.util.List;
 
 import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.search.mapping.MetadataFields;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executor;
 import java.util.concurrent.locks.Lock;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
 import org.apache.lucene.index.ReaderManager;
 import org.apache.lucene.index.SegmentInfos;
-import org.apache.lucene.index.TieredMergePolicy;
+import org.apache.lucene.search.TaskExecutor;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.FSDirectory;
+import org.apache.lucene.store.NRTCachingDirectory;
 import org.apache.lucene.util.IOUtils;
 
-/** A {@link SearchIndex} on disk. The calling thread owns it, and shares large batches with helper threads; merges run on Lucene's threads. */
+/**
+ * A {@link SearchIndex} on disk. The calling thread owns it, and shares large batches with helper
+ * threads; merges run on Lucene's threads.
+ */
 final class LuceneSearchIndex implements SearchIndex {
   /** Each thread writes a segment of its own, which costs more than it gains below this size. */
   private static final int MIN_DOCUMENTS_PER_THREAD = 4096;
@@ -36,18 +38,24 @@ final class LuceneSearchIndex implements SearchIndex {
   private final IndexWriter writer;
   private final ReaderManager readers;
   private final TaskExecutor helpers;
-private CommitData lastCommit;
+  private CommitData lastCommit;
 
-/** The most threads that have added documents at once since the last flush. */
-private int bufferCount;
+  /** The most threads that have added documents at once since the last flush. */
+  private int bufferCount;
 
   private LuceneSearchIndex(
-      SearchIndexId id, Path path, Lock commitLock, IndexWriter writer, Executor helperPool, CommitData lastCommit) throws IOException {
+      SearchIndexId id,
+      Path path,
+      Lock commitLock,
+      IndexWriter writer,
+      Executor helperPool,
+      CommitData lastCommit)
+      throws IOException {
     this.id = id;
     this.path = path;
     this.commitLock = commitLock;
     this.writer = writer;
-this.helpers = new TaskExecutor(helperPool);
+    this.helpers = new TaskExecutor(helperPool);
     this.lastCommit = lastCommit;
     readers = new ReaderManager(writer);
   }
@@ -60,7 +68,12 @@ this.helpers = new TaskExecutor(helperPool);
       MergeLimiter mergeLimiter,
       Lock commitLock)
       throws IOException {
-    Directory directory = mergeLimiter.throttle(new NRTCachingDirectory(FSDirectory.open(path), MAX_CACHED_SEGMENT_MEGABYTES, options.ramBufferMegabytes() / 2));
+    Directory directory =
+        mergeLimiter.throttle(
+            new NRTCachingDirectory(
+                FSDirectory.open(path),
+                MAX_CACHED_SEGMENT_MEGABYTES,
+                options.ramBufferMegabytes() / 2));
     IndexWriter writer = null;
     try {
       CommitData lastCommit =
@@ -114,7 +127,8 @@ this.helpers = new TaskExecutor(helperPool);
     List<Callable<Boolean>> tasks = new ArrayList<>();
     for (int i = 0; i < threadCount; i++) {
       List<DocumentVersion> part =
-          documents.subList(i * documents.size() / threadCount, (i + 1) * documents.size() / threadCount);
+          documents.subList(
+              i * documents.size() / threadCount, (i + 1) * documents.size() / threadCount);
       tasks.add(
           () -> {
             SearchIndex.super.upsertAll(part);
@@ -127,7 +141,8 @@ this.helpers = new TaskExecutor(helperPool);
   /** A refresh or commit would flush the threads' buffers one after the other. */
   private void flushBuffersInParallel() throws IOException {
     if (bufferCount > 1) {
-      helpers.invokeAll(Collections.<Callable<Boolean>>nCopies(bufferCount, writer::flushNextBuffer));
+      helpers.invokeAll(
+          Collections.<Callable<Boolean>>nCopies(bufferCount, writer::flushNextBuffer));
     }
     bufferCount = 0;
   }
@@ -143,7 +158,7 @@ this.helpers = new TaskExecutor(helperPool);
         id,
         () -> {
           flushBuffersInParallel();
-readers.maybeRefreshBlocking();
+          readers.maybeRefreshBlocking();
           return new LuceneSearchReader(id, readers.acquire());
         });
   }
@@ -155,7 +170,7 @@ readers.maybeRefreshBlocking();
         id,
         () -> {
           flushBuffersInParallel();
-writer.setLiveCommitData(commit.toMap().entrySet());
+          writer.setLiveCommitData(commit.toMap().entrySet());
           writer.prepareCommit();
           commitLock.lock();
           try {

@@ -1,8 +1,8 @@
 package io.cedarline.search.index;
-import java.util.List;
 
 import io.cedarline.search.mapping.IndexSchema;
 import java.nio.file.Path;
+import java.util.List;
 
 /**
  * The writable search index of one shard and generation. One thread at a time calls it, and every
@@ -17,11 +17,17 @@ public interface SearchIndex extends AutoCloseable {
   /** Adds or replaces {@code documents}, which have distinct ids, in any order. */
   default void upsertAll(List<DocumentVersion> documents) {
     for (DocumentVersion document : documents) {
-      upsert(document.schema(), document.id(), document.routingHash(), document.seqNo(), document.version(), document.source());
+      upsert(
+          document.schema(),
+          document.id(),
+          document.routingHash(),
+          document.seqNo(),
+          document.version(),
+          document.source());
     }
   }
 
-void delete(String id);
+  void delete(String id);
 
   /** Returns a view of all changes so far, with one reference that the caller releases. */
   SearchReader refresh();

@@ -42,6 +42,12 @@ public final class DateFieldType extends NumericFieldType {
 
   @Override
   long encodeValue(JsonNode value) {
+    // Too many digits for a year, so the default format can only read it as epoch_millis.
+    if (format.equals(DateFormat.DEFAULT)
+        && value.isLong()
+        && value.longValue() > Integer.MAX_VALUE) {
+      return value.longValue();
+    }
     return format.parse(getScalarText(value), ZoneOffset.UTC, false);
   }
 

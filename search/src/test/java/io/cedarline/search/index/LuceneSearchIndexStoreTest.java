@@ -1,22 +1,22 @@
 package io.cedarline.search.index;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import io.cedarline.common.id.RoutingHash;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executor;
-import java.util.stream.IntStream;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cedarline.common.codec.CorruptDataException;
+import io.cedarline.common.id.RoutingHash;
 import io.cedarline.common.id.ShardId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -158,7 +158,10 @@ class LuceneSearchIndexStoreTest extends SearchIndexStoreContract {
     List<DocumentVersion> documents =
         IntStream.range(0, 13_001)
             .mapToObj(Integer::toString)
-            .map(id -> new DocumentVersion(SCHEMA, id, RoutingHash.compute(id), 7, 3, "{}".getBytes(UTF_8)))
+            .map(
+                id ->
+                    new DocumentVersion(
+                        SCHEMA, id, RoutingHash.compute(id), 7, 3, "{}".getBytes(UTF_8)))
             .toList();
     AtomicInteger helperTaskCount = new AtomicInteger();
     try (ExecutorService pool = Executors.newFixedThreadPool(2)) {
@@ -167,7 +170,9 @@ class LuceneSearchIndexStoreTest extends SearchIndexStoreContract {
             helperTaskCount.incrementAndGet();
             pool.execute(task);
           };
-      store = new LuceneSearchIndexStore(directory.resolve("store"), new LuceneOptions(32, 1, 100, countingPool));
+      store =
+          new LuceneSearchIndexStore(
+              directory.resolve("store"), new LuceneOptions(32, 1, 100, countingPool));
       try (SearchIndex index = store.open(ID)) {
         upsertDocuments(index, 0, 100);
         index.upsertAll(documents);
@@ -176,7 +181,9 @@ class LuceneSearchIndexStoreTest extends SearchIndexStoreContract {
       }
     }
     try (SearchIndex index = store.open(ID)) {
-      assertThat(scanAll(index)).hasSize(documents.size()).allMatch(document -> document.version() == 3);
+      assertThat(scanAll(index))
+          .hasSize(documents.size())
+          .allMatch(document -> document.version() == 3);
     }
   }
 }

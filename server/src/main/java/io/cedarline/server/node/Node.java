@@ -1,5 +1,4 @@
 package io.cedarline.server.node;
-import io.cedarline.common.runtime.WorkerPool;
 
 import io.cedarline.cluster.ClusterConfig;
 import io.cedarline.cluster.ClusterNode;
@@ -12,6 +11,7 @@ import io.cedarline.cluster.transport.TransportTls;
 import io.cedarline.common.codec.CorruptDataException;
 import io.cedarline.common.runtime.Futures;
 import io.cedarline.common.runtime.ThreadedRuntime;
+import io.cedarline.common.runtime.WorkerPool;
 import io.cedarline.feed.push.HttpSinkClient;
 import io.cedarline.http.HttpServer;
 import io.cedarline.http.HttpServerConfig;
@@ -143,7 +143,8 @@ public final class Node implements AutoCloseable {
         new LuceneOptions(
             Math.clamp((double) (getHeapBytes() >> 20) / 128, 2, 64),
             Math.ceilDiv(runtime.getProcessorCount(), 4),
-            LuceneOptions.DEFAULT.mergeMegabytesPerSecond(), runtime.getExecutor(WorkerPool.INDEXING));
+            LuceneOptions.DEFAULT.mergeMegabytesPerSecond(),
+            runtime.getExecutor(WorkerPool.INDEXING));
     return new NodePorts(
         runtime,
         transport,

@@ -24,7 +24,10 @@ import io.cedarline.shard.store.StoreChange;
 import io.cedarline.shard.store.StoredValue;
 import io.cedarline.shard.store.TableKey;
 
-/** Encodes a {@link LogRecord} as a tag byte and its fields in declaration order; see also {@link BeforeImages}. */
+/**
+ * Encodes a {@link LogRecord} as a tag byte and its fields in declaration order; see also {@link
+ * BeforeImages}.
+ */
 final class LogRecordCodec {
   private LogRecordCodec() {}
 
@@ -36,7 +39,7 @@ final class LogRecordCodec {
         output.writeNullable(event.request(), RequestKey::write);
         output.writeBoolean(event.returnsSource());
         output.writeNullableBytes(event.after());
-BeforeImages.write(event.before(), event.after(), output);
+        BeforeImages.write(event.before(), event.after(), output);
       }
       case Marker marker ->
           output.writeByte(2).writeByte(marker.origin().getCode()).writeBytes(marker.details());
@@ -79,7 +82,7 @@ BeforeImages.write(event.before(), event.after(), output);
   private static LogRecord readFields(int tag, BinaryReader input) {
     return switch (tag) {
       case 1 -> readDocumentEvent(input);
-case 2 -> new Marker(Origin.fromCode(input.readByte()), input.readBytes());
+      case 2 -> new Marker(Origin.fromCode(input.readByte()), input.readBytes());
       case 3 ->
           new KeyOutcome(input.readString(), RequestKey.read(input), WriteOutcome.read(input));
       case 4 -> new Command(ShardCommand.read(input));
@@ -106,6 +109,7 @@ case 2 -> new Marker(Origin.fromCode(input.readByte()), input.readBytes());
     boolean returnsSource = input.readBoolean();
     byte[] after = input.readNullableBytes();
     byte[] before = BeforeImages.read(input, after);
-    return new DocumentEvent(origin, type, documentId, version, request, returnsSource, after, before);
+    return new DocumentEvent(
+        origin, type, documentId, version, request, returnsSource, after, before);
   }
 }

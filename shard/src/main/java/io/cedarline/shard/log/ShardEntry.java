@@ -44,7 +44,7 @@ public record ShardEntry(
     List<LogRecord> records) {
 
   private static final int FORMAT_VERSION = 1;
-private static final int TYPICAL_RECORD_BYTES = 512;
+  private static final int TYPICAL_RECORD_BYTES = 512;
 
   /** Encodes the payload without its checksum. */
   static final Codec<ShardEntry> CODEC = new Codec<>(ShardEntry::write, ShardEntry::read);
@@ -62,7 +62,8 @@ private static final int TYPICAL_RECORD_BYTES = 512;
   }
 
   public byte[] encode() {
-    BinaryWriter output = new BinaryWriter(TYPICAL_RECORD_BYTES * records.size()); write(output);
+    BinaryWriter output = new BinaryWriter(TYPICAL_RECORD_BYTES * records.size());
+    write(output);
     Checksums.appendChecksum(output);
     return output.toByteArray();
   }
@@ -160,7 +161,8 @@ private static final int TYPICAL_RECORD_BYTES = 512;
           TableKey key = TableKey.ofDocument(shard.indexUuid(), outcome.documentId());
           changes.add(createOutcomeChange(key, outcome.request(), outcome.outcome()));
         }
-        case Restore restore when includesOutcomes || restore.change().key().isDocument() -> changes.add(restore.change());
+        case Restore restore when includesOutcomes || restore.change().key().isDocument() ->
+            changes.add(restore.change());
         default -> {}
       }
       if (record instanceof EventRecord) {
@@ -171,11 +173,13 @@ private static final int TYPICAL_RECORD_BYTES = 512;
     return changes;
   }
 
-  private void addChanges(DocumentEvent event, long sequence, boolean includesOutcomes, List<StoreChange> changes) {
+  private void addChanges(
+      DocumentEvent event, long sequence, boolean includesOutcomes, List<StoreChange> changes) {
     TableKey key = TableKey.ofDocument(shard.indexUuid(), event.documentId());
     changes.add(new StoreChange(key, toStoredValue(event, sequence, ageMillis)));
     RequestKey request = event.request();
-    if (includesOutcomes && request != null) { changes.add(
+    if (includesOutcomes && request != null) {
+      changes.add(
           createOutcomeChange(key, request, toOutcome(event, new EventId(shard, sequence))));
     }
   }

@@ -6,7 +6,6 @@ import java.util.HexFormat;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
-import java.util.regex.Pattern;
 
 /**
  * Identifies one write to one document across retries.

@@ -1,13 +1,11 @@
 package io.cedarline.shard.view;
-import io.cedarline.search.index.DocumentVersion;
-import java.util.ArrayList;
-import java.util.List;
 
 import io.cedarline.common.codec.BinaryReader;
 import io.cedarline.common.codec.BinaryWriter;
 import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.raft.LogEntry;
 import io.cedarline.replication.ReplicatedGroup;
+import io.cedarline.search.index.DocumentVersion;
 import io.cedarline.search.index.SearchIndex;
 import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.shard.Document;
@@ -23,7 +21,9 @@ import io.cedarline.storage.document.StoreKey;
 import io.cedarline.storage.document.StoreSnapshot;
 import io.cedarline.storage.document.Table;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -106,10 +106,12 @@ final class Indexer implements AutoCloseable {
       ScanPage page =
           ScanPage.read(buildSnapshot, Table.DOCUMENTS, group.getShardId(), lastBuiltKey);
       List<DocumentVersion> documents = new ArrayList<>();
-for (ScanPage.Row row : page.rows()) {
+      for (ScanPage.Row row : page.rows()) {
         if (row.value() instanceof StoredValue.Live live) {
-          documents.add(createVersion(row.key(), live.document())); } }
-index.upsertAll(documents);
+          documents.add(createVersion(row.key(), live.document()));
+        }
+      }
+      index.upsertAll(documents);
       if (page.isEnd()) {
         buildSnapshot.close();
         buildSnapshot = null;
@@ -140,9 +142,9 @@ index.upsertAll(documents);
 
   private void collectChanges(ShardEntry entry, Map<TableKey, StoreChange> latestChanges) {
     for (StoreChange change : entry.getDocumentChanges(group.getShardId().range())) {
-latestChanges.put(change.key(), change);
-}
-for (ShardCommand command : entry.getCommands()) {
+      latestChanges.put(change.key(), change);
+    }
+    for (ShardCommand command : entry.getCommands()) {
       if (command instanceof ShardCommand.UpdateDefinition(IndexDefinition definition)
           && Generations.supersedes(definition, schema.getDefinition())) {
         applyChanges(latestChanges);

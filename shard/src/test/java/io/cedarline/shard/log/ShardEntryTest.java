@@ -106,7 +106,14 @@ class ShardEntryTest {
       for (String after : sources) {
         DocumentEvent event =
             new DocumentEvent(
-                Origin.CLIENT, EventType.UPDATE, "a", 2, REQUEST, false, after.getBytes(UTF_8), before.getBytes(UTF_8));
+                Origin.CLIENT,
+                EventType.UPDATE,
+                "a",
+                2,
+                REQUEST,
+                false,
+                after.getBytes(UTF_8),
+                before.getBytes(UTF_8));
         assertThat(ShardEntry.CODEC.decode(encode(event)).getEvents().getFirst().before())
             .isEqualTo(event.before());
       }

@@ -3,7 +3,6 @@ package io.cedarline.storage.document;
 import io.cedarline.common.id.HashRange;
 import java.util.Arrays;
 import java.util.HexFormat;
-import java.util.Objects;
 import java.util.UUID;
 
 /** A key in a {@link Table}. The keys of an index sort by hash, then by unsigned suffix bytes. */
