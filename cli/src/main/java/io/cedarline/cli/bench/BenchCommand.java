@@ -84,8 +84,8 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--driver-threads",
       paramLabel = "N",
-      description = "Threads that send requests. Default: one for every 8 cores.")
-  private int driverThreadCount = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 8);
+      description = "Threads that send requests. Default: one for every 4 cores.")
+  private int driverThreadCount = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 4);
 
   @Option(names = "--json", paramLabel = "FILE", description = "Also writes the report as JSON.")
   private @Nullable Path jsonFile;

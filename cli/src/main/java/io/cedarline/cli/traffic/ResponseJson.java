@@ -1,5 +1,6 @@
 package io.cedarline.cli.traffic;
 
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.cedarline.client.http.ApiResponse;
@@ -17,7 +18,15 @@ final class ResponseJson {
     try {
       return MAPPER.readValue(response.body(), type);
     } catch (IOException e) {
-      throw new UncheckedIOException(new IOException(response + ", which is malformed", e));
+      throw createFailure(response, e);
     }
+  }
+
+  static JsonParser createParser(ApiResponse response) throws IOException {
+    return MAPPER.createParser(response.body());
+  }
+
+  static UncheckedIOException createFailure(ApiResponse response, IOException cause) {
+    return new UncheckedIOException(new IOException(response + ", which is malformed", cause));
   }
 }

@@ -1,12 +1,14 @@
 package io.cedarline.cli.traffic;
 
-import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.core.JsonParser;
 import io.cedarline.cli.workload.Search;
 import io.cedarline.cli.workload.SearchKind;
 import io.cedarline.cli.workload.Workload;
 import io.cedarline.client.http.ApiResponse;
 import io.cedarline.common.json.Json;
 import io.cedarline.common.runtime.Futures;
+import java.io.IOException;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -17,10 +19,6 @@ public final class SearchTraffic {
   private static final int MAX_ATTEMPTS = 3;
 
   record ShardCounts(int total, int successful, int failed) {}
-
-  record Completeness(
-      @JsonProperty("timed_out") boolean timedOut,
-      @JsonProperty("_shards") @Nullable ShardCounts shards) {}
 
   private final Workload workload;
   private final Endpoint endpoint;
@@ -38,14 +36,30 @@ public final class SearchTraffic {
     return nextSequence.get() - workload.getFirstSequence();
   }
 
-  /** Returns whether a search succeeded on every shard. */
+  /**
+   * Returns whether a search succeeded on every shard. It stops before the hits if it can, because
+   * parsing those would nearly double the driver's cost.
+   */
   public static boolean isComplete(ApiResponse response) {
     if (!response.isSuccessful()) {
       return false;
     }
-    Completeness completeness = ResponseJson.parseBody(response, Completeness.class);
-    ShardCounts shards = completeness.shards();
-    return !completeness.timedOut()
+    Boolean timedOut = null;
+    ShardCounts shards = null;
+    try (JsonParser parser = ResponseJson.createParser(response)) {
+      parser.nextToken();
+      while ((timedOut == null || shards == null) && parser.nextFieldName() != null) {
+        parser.nextToken();
+        switch (parser.currentName()) {
+          case "timed_out" -> timedOut = parser.getBooleanValue();
+          case "_shards" -> shards = parser.readValueAs(ShardCounts.class);
+          default -> parser.skipChildren();
+        }
+      }
+    } catch (IOException e) {
+      throw ResponseJson.createFailure(response, e);
+    }
+    return !Objects.equals(timedOut, true)
         && shards != null
         && shards.failed() == 0
         && shards.successful() == shards.total();
