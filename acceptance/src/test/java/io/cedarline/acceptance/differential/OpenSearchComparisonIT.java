@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -31,6 +32,7 @@ class OpenSearchComparisonIT {
 
   private static final int DOCUMENT_COUNT = 120;
   private static final int SEARCH_COUNT = 100;
+  private static final int WRITE_COUNT = 600;
 
   private final ApiClient peer =
       new ApiClient(List.of(URI.create(System.getProperty("opensearch.url"))));
@@ -125,6 +127,25 @@ class OpenSearchComparisonIT {
       compareTwoPages(searches.createSortedSearch());
     }
     assertThat(differences).as("in %s", index.createDefinition(1, 0)).isEmpty();
+  }
+
+  @Test
+  void answersRandomWritesAndReadsAlike() throws Exception {
+    RandomChoices random = new RandomChoices(0);
+    RandomWrites writes = new RandomWrites(random, loadIndex("written", random, 2));
+    for (int i = 0; i < WRITE_COUNT; i++) {
+      for (RandomWrites.Request request :
+          random.isOneIn(6) ? writes.createIndexAndDelete() : List.of(writes.createRequest())) {
+        String path = indexPath + request.path();
+        String body = Objects.toString(request.body(), null);
+        ResponseComparison.findDifference(
+                peer.send(request.method(), path, body),
+                cluster.getClient().send(request.method(), path, body))
+            .ifPresent(
+                difference -> differences.add("\nDIFFERENCE " + difference + "\n  in " + request));
+      }
+    }
+    assertThat(differences).isEmpty();
   }
 
   @Test

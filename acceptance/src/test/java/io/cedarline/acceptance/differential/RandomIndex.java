@@ -20,7 +20,8 @@ final class RandomIndex {
     DECIMAL,
     DATE,
     BOOLEAN,
-    GEO
+    GEO,
+    IP
   }
 
   record Field(String name, Kind kind, ObjectNode mapping) {}
@@ -93,7 +94,9 @@ final class RandomIndex {
       }
       case BOOLEAN -> mapping.put("type", "boolean");
       case GEO -> mapping.put("type", "geo_point");
+      case IP -> mapping.put("type", "ip");
     }
+    random.addOption(mapping, "store", true);
     if (kind != Kind.TEXT && kind != Kind.KEYWORD && random.isOneIn(8)) {
       mapping.put("index", false);
     }
@@ -156,6 +159,10 @@ final class RandomIndex {
       }
       case BOOLEAN -> random.pick(true, false, "true", "false");
       case GEO -> createPoint();
+      case IP ->
+          random.pick("10.0.0.", "10.0.1.", "::ffff:10.0.0.", "2001:DB8:0:0::")
+              + ""
+              + random.nextInt(1, 9);
     };
   }
 

@@ -11,7 +11,7 @@ import java.util.List;
 /** Generates queries of every supported type, with random options. */
 final class RandomQueries {
   private static final Kind[] SCALAR_KINDS = {
-    Kind.TEXT, Kind.KEYWORD, Kind.INTEGER, Kind.DECIMAL, Kind.DATE, Kind.BOOLEAN
+    Kind.TEXT, Kind.KEYWORD, Kind.INTEGER, Kind.DECIMAL, Kind.DATE, Kind.BOOLEAN, Kind.IP
   };
 
   private final RandomChoices random;
@@ -74,7 +74,15 @@ final class RandomQueries {
   private ObjectNode createLeaf() {
     Field field = index.pickField(SCALAR_KINDS);
     return switch (random.nextInt(0, 15)) {
-      case 0 -> wrapField("term", field, createObject("value", createTerm(field)));
+      case 0 ->
+          wrapField(
+              "term",
+              field,
+              createObject(
+                  "value",
+                  field.kind() == Kind.IP && random.isOneIn(2)
+                      ? random.pick("10.0.0.0/24", "10.0.0.4/30", "2001:db8::/32")
+                      : createTerm(field)));
       case 1 ->
           wrap(
               "terms",

@@ -56,7 +56,43 @@ final class RandomSearches {
         List.of("text0", "geo0.lat"),
         createObject("excludes", List.of("*.lon", "text*")),
         createObject("includes", "object", "excludes", "*.date1"));
+    addFieldSelection(body);
     return body;
+  }
+
+  private void addFieldSelection(ObjectNode options) {
+    Object date = createObject("field", "date0", "format", "yyyy/MM/dd HH");
+    random.addOption(
+        options,
+        "fields",
+        List.of("*text*", "*keyword*", "*integer*", "*boolean*", "*ip*", "*date*", "unmapped"),
+        List.of(date, "geo0"),
+        List.of(createObject("field", "object.geo1", "format", "wkt")));
+    if (options.has("fields")) {
+      return;
+    }
+    // For a field that is both stored and a doc value, the peer returns each value twice.
+    if (random.isOneIn(2)) {
+      random.addOption(
+          options,
+          "stored_fields",
+          List.of(),
+          List.of(
+              options.has("_source") ? "unmapped" : "_source",
+              "*text*",
+              "*keyword*",
+              "*integer*",
+              "*boolean*",
+              "*ip*",
+              "*date*"));
+    } else {
+      random.addOption(
+          options,
+          "docvalue_fields",
+          List.of(
+              "*keyword*", "*integer*", "*decimal*", "*boolean*", "*ip*", "*date*", "*geo*", "_id"),
+          List.of(date, createObject("field", "decimal0", "format", "#.00")));
+    }
   }
 
   private ObjectNode createSortClause() {
@@ -94,16 +130,37 @@ final class RandomSearches {
             createObject("first", createAggregation(random.nextInt(0, 2), false)));
     random.addOption(body, "query", queries.createQuery(1));
     random.addOption(body, "post_filter", queries.createQuery(0));
+    if (random.isOneIn(5)) {
+      ObjectNode inner = createAggregation(0, true);
+      // The peer scores the hits of a global bucket with the query, and fails if one does not
+      // match.
+      if (inner.get("top_hits") instanceof ObjectNode options) {
+        options.remove("track_scores");
+      }
+      body.withObjectProperty("aggs")
+          .set("all", createObject("global", createObject(), "aggs", createObject("inner", inner)));
+    }
     return body;
   }
 
   private ObjectNode createAggregation(int depth, boolean nested) {
     if (depth == 0 && random.isOneIn(2)) {
-      return createMetric();
+      return switch (random.nextInt(0, 5)) {
+        case 0 -> createPercentiles();
+        case 1 -> createTopHits();
+        default -> createMetric();
+      };
     }
     ObjectNode aggregation =
-        switch (random.nextInt(0, 6)) {
+        switch (random.nextInt(0, 9)) {
           case 0, 1 -> createTerms();
+          case 6 -> createDistanceRange();
+          case 7 ->
+              createObject(
+                  "missing",
+                  createFieldOptions(
+                      index.pickField(Kind.KEYWORD, Kind.INTEGER, Kind.DATE, Kind.IP)));
+          case 8 -> createFilters();
           case 2 -> createRange();
           case 3 -> createHistogram();
           case 4, 5 -> createDateHistogram(depth, nested);
@@ -122,6 +179,7 @@ final class RandomSearches {
       case KEYWORD -> random.addOption(options, "missing", "none", "used");
       case INTEGER, DECIMAL -> random.addOption(options, "missing", 3);
       case DATE -> random.addOption(options, "missing", "2024-03-01");
+      case IP -> random.addOption(options, "missing", "10.0.0.1", "::1");
       default -> {}
     }
     return options;
@@ -129,12 +187,82 @@ final class RandomSearches {
 
   private ObjectNode createMetric() {
     String type =
-        (String) random.pick("min", "max", "sum", "avg", "stats", "value_count", "cardinality");
+        (String)
+            random.pick(
+                "min",
+                "max",
+                "sum",
+                "avg",
+                "stats",
+                "value_count",
+                "cardinality",
+                "extended_stats");
     Field field =
         type.matches("value_count|cardinality")
-            ? index.pickField(Kind.KEYWORD, Kind.INTEGER, Kind.DECIMAL, Kind.DATE, Kind.BOOLEAN)
+            ? index.pickField(
+                Kind.KEYWORD, Kind.INTEGER, Kind.DECIMAL, Kind.DATE, Kind.BOOLEAN, Kind.IP)
             : index.pickField(Kind.INTEGER, Kind.DECIMAL, Kind.DATE);
-    return createObject(type, createFieldOptions(field));
+    // The variance of inexact squares is rounding error when it should be 0.
+    return createObject(
+        type,
+        createFieldOptions(type.equals("extended_stats") ? index.pickField(Kind.INTEGER) : field));
+  }
+
+  /** With this compression, both engines keep every value. */
+  private ObjectNode createPercentiles() {
+    ObjectNode options = createFieldOptions(index.pickField(Kind.INTEGER, Kind.DECIMAL));
+    options.set("tdigest", createObject("compression", 5000));
+    random.addOption(options, "keyed", false);
+    random.addOption(options, "format", "0.0");
+    if (random.isOneIn(3)) {
+      return createObject(
+          "percentile_ranks", options.setAll(createObject("values", List.of(20, -50, 3, 7.5))));
+    }
+    random.addOption(options, "percents", List.of(99.9, 0, 33.3, 100));
+    return createObject("percentiles", options);
+  }
+
+  private ObjectNode createTopHits() {
+    List<Object> sort = new ArrayList<>(random.createList(0, 1, this::createSortClause));
+    sort.add("_id");
+    ObjectNode options = createObject("sort", sort);
+    random.addOption(options, "size", 1, 5);
+    random.addOption(options, "from", 2);
+    random.addOption(options, "version", true);
+    random.addOption(options, "track_scores", singleNode);
+    random.addOption(options, "_source", false, "object.*1");
+    addFieldSelection(options);
+    return createObject("top_hits", options);
+  }
+
+  /** The peer miscounts unless the ranges ascend. */
+  private ObjectNode createDistanceRange() {
+    ObjectNode options =
+        createObject(
+            "field",
+            index.pickField(Kind.GEO).name(),
+            "origin",
+            index.createPoint(),
+            "unit",
+            random.pick("km", "mi"),
+            "ranges",
+            List.of(
+                createObject("to", 100),
+                createObject("from", 50, "to", 150.5),
+                createObject("from", 100, "key", "far")));
+    random.addOption(options, "keyed", true);
+    return createObject("geo_distance", options);
+  }
+
+  private ObjectNode createFilters() {
+    ObjectNode options =
+        createObject(
+            "filters",
+            random.pick(
+                createObject("b", queries.createQuery(0), "a", queries.createQuery(0)),
+                random.createList(1, 2, () -> queries.createQuery(0))));
+    random.addOption(options, "other_bucket_key", "rest");
+    return createObject("filters", options);
   }
 
   /** The shard size exceeds every field's cardinality, so that both engines are exact. */
@@ -144,6 +272,7 @@ final class RandomSearches {
                 index.pickField(
                     Kind.KEYWORD,
                     Kind.KEYWORD,
+                    Kind.IP,
                     Kind.INTEGER,
                     Kind.DECIMAL,
                     Kind.DATE,

@@ -12,7 +12,9 @@ final class ResponseComparison {
   /** Sums of floats depend on the order of their terms. */
   private static final double RELATIVE_TOLERANCE = 1e-5;
 
-  private static final Set<String> IGNORED_KEYS = Set.of("took", "_shards", "terminated_early");
+  /** Sequence numbers count per shard, and of an item's error only the type is compared. */
+  private static final Set<String> IGNORED_KEYS =
+      Set.of("took", "_shards", "terminated_early", "_seq_no", "_event_id");
 
   private ResponseComparison() {}
 
@@ -38,6 +40,9 @@ final class ResponseComparison {
   }
 
   private static Optional<String> compareNodes(String path, JsonNode expected, JsonNode actual) {
+    if (path.endsWith("/error")) {
+      return compareNodes(path + "/type", expected.path("type"), actual.path("type"));
+    }
     if (expected.isObject() && actual.isObject()) {
       Set<String> keys = new TreeSet<>();
       expected.fieldNames().forEachRemaining(keys::add);

@@ -130,7 +130,9 @@ final class NodeSearcher {
   private static SearchTarget createTarget(ShardView view, HashRange requestedRange) {
     HashRange range = view.getRange().intersect(requestedRange).orElseThrow();
     return new SearchTarget(
-        view.getReader().getLuceneReader(), range.equals(view.getShardId().range()) ? null : range);
+        view.getReader().getLuceneReader(),
+        range.equals(view.getShardId().range()) ? null : range,
+        id -> requireDocument(view, id).source());
   }
 
   /**

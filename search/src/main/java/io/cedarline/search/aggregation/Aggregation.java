@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 sealed interface Aggregation
     permits MetricAggregation,
         CardinalityAggregation,
+        ExtendedStatsAggregation,
+        PercentilesAggregation,
+        TopHitsAggregation,
         TermsAggregation,
         RangeAggregation,
         HistogramAggregation,

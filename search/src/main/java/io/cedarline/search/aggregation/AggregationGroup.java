@@ -24,7 +24,7 @@ record AggregationGroup(List<Member> members) {
       Member member = members.get(i);
       context.countObject();
       String prefix =
-          context.usesTypedKeys() ? member.aggregation().getTypeName(context) + "#" : "";
+          context.getStyle().typedKeys() ? member.aggregation().getTypeName(context) + "#" : "";
       ObjectNode memberOutput = output.putObject(prefix + member.name());
       if (member.meta() != null) {
         memberOutput.set("meta", member.meta());

@@ -13,8 +13,13 @@ final class AggregationParser {
   private static final Set<String> COMMON_KEYS = Set.of("aggs", "aggregations", "meta");
 
   private int aggregationCount;
+  private boolean hasTopHits;
 
-  AggregationGroup parseGroup(JsonNode definitions) {
+  boolean hasTopHits() {
+    return hasTopHits;
+  }
+
+  AggregationGroup parseGroup(JsonNode definitions, boolean isTopLevel) {
     JsonOptions group = new JsonOptions("aggregations", definitions);
     List<Member> members = new ArrayList<>();
     for (Map.Entry<String, JsonNode> entry : definitions.properties()) {
@@ -26,7 +31,13 @@ final class AggregationParser {
       if (++aggregationCount > AggregationLimits.MAX_AGGREGATIONS) {
         throw group.createError("exceed the limit of " + AggregationLimits.MAX_AGGREGATIONS);
       }
-      members.add(parseMember(entry.getKey(), entry.getValue()));
+      Member member = parseMember(entry.getKey(), entry.getValue());
+      if (!isTopLevel && member.aggregation() instanceof GlobalAggregation) {
+        throw group.createError(
+            "[" + member.name() + "] is [global], which cannot be a sub-aggregation");
+      }
+      hasTopHits |= member.aggregation() instanceof TopHitsAggregation;
+      members.add(member);
     }
     return new AggregationGroup(List.copyOf(members));
   }
@@ -45,13 +56,21 @@ final class AggregationParser {
     String type = types.getFirst();
     JsonNode childDefinitions = options.find(definition.has("aggs") ? "aggs" : "aggregations");
     AggregationGroup children =
-        childDefinitions == null ? AggregationGroup.EMPTY : parseGroup(childDefinitions);
+        childDefinitions == null ? AggregationGroup.EMPTY : parseGroup(childDefinitions, false);
     Aggregation aggregation =
         type.equals("filter")
             ? new FilterAggregation(type, options.require(type), children)
             : parseBody(name, type, options.require(type), children);
     boolean isMetric =
-        aggregation instanceof MetricAggregation || aggregation instanceof CardinalityAggregation;
+        switch (aggregation) {
+          case MetricAggregation _,
+              CardinalityAggregation _,
+              ExtendedStatsAggregation _,
+              PercentilesAggregation _,
+              TopHitsAggregation _ ->
+              true;
+          default -> false;
+        };
     if (isMetric && !children.members().isEmpty()) {
       throw options.createError("of type [" + type + "] cannot have sub-aggregations");
     }
@@ -70,13 +89,18 @@ final class AggregationParser {
     Aggregation aggregation =
         switch (type) {
           case "terms" -> TermsAggregation.parse(options, children);
-          case "range", "date_range" -> RangeAggregation.parse(type, options, children);
+          case "range", "date_range", "geo_distance" ->
+              RangeAggregation.parse(type, options, children);
           case "histogram", "date_histogram" -> HistogramAggregation.parse(type, options, children);
           case "filters" -> FiltersAggregation.parse(options, children);
           case "nested", "reverse_nested" -> NestedAggregation.parse(type, options, children);
           case "missing" -> FilterAggregation.parseMissing(options, children);
           case "stats", "min", "max", "sum", "avg", "value_count" ->
               new MetricAggregation(type, ValueOptions.parse(type, options));
+          case "global" -> new GlobalAggregation(children);
+          case "extended_stats" -> ExtendedStatsAggregation.parse(options);
+          case "percentiles", "percentile_ranks" -> PercentilesAggregation.parse(type, options);
+          case "top_hits" -> TopHitsAggregation.parse(options);
           case "cardinality" -> CardinalityAggregation.parse(options);
           default -> throw options.createError("has the unsupported type [" + type + "]");
         };

@@ -3,7 +3,6 @@ package io.cedarline.search.aggregation;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.common.json.Json;
-import io.cedarline.search.mapping.IndexSchema;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -17,28 +16,36 @@ import org.apache.lucene.search.Query;
 public final class Aggregations {
   private final AggregationGroup group;
   private final long nowMillis;
+  private final boolean hasTopHits;
 
-  private Aggregations(AggregationGroup group, long nowMillis) {
+  private Aggregations(AggregationGroup group, long nowMillis, boolean hasTopHits) {
+    this.hasTopHits = hasTopHits;
     this.group = group;
     this.nowMillis = nowMillis;
   }
 
   /** {@code nowMillis} is the value of {@code now} in date math, the same on every node. */
   public static Aggregations parse(JsonNode aggregations, long nowMillis) {
-    return new Aggregations(new AggregationParser().parseGroup(aggregations), nowMillis);
+    AggregationParser parser = new AggregationParser();
+    AggregationGroup group = parser.parseGroup(aggregations, true);
+    return new Aggregations(group, nowMillis, parser.hasTopHits());
+  }
+
+  public boolean hasTopHits() {
+    return hasTopHits;
   }
 
   /**
-   * Returns a collector for documents of {@code schema}; filters go to {@code queryParser}, with
+   * Returns a collector for documents of {@code scope}; filters go to {@code queryParser}, with
    * their nesting level.
    */
   public AggregationCollector createCollector(
-      IndexSchema schema, BiFunction<JsonNode, String, Query> queryParser) {
-    return new AggregationCollector(group, new CollectionContext(schema, nowMillis, queryParser));
+      SearchScope scope, BiFunction<JsonNode, String, Query> queryParser) {
+    return new AggregationCollector(group, new CollectionContext(scope, nowMillis, queryParser));
   }
 
   /** Merges results of {@link AggregationCollector#finish} into the response's object. */
-  public ObjectNode render(List<byte[]> encodedResults, boolean typedKeys) {
+  public ObjectNode render(List<byte[]> encodedResults, ResponseStyle style) {
     List<NodeResult> results = encodedResults.stream().map(NodeResult.CODEC::decode).toList();
     Map<String, FieldSummary> fields = new TreeMap<>();
     for (NodeResult result : results) {
@@ -47,7 +54,7 @@ public final class Aggregations {
     ObjectNode output = Json.MAPPER.createObjectNode();
     group.render(
         results.stream().map(NodeResult::partials).toList(),
-        new RenderContext(fields, nowMillis, typedKeys),
+        new RenderContext(fields, nowMillis, style),
         output);
     return output;
   }

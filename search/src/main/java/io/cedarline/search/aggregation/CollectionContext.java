@@ -19,11 +19,13 @@ final class CollectionContext {
   private final BiFunction<JsonNode, String, Query> queryParser;
   private final Map<String, FieldSummary> fields = new TreeMap<>();
   private long reservedBytes;
+  private SearchScope scope;
   private String level = NestedPaths.ROOT;
 
   CollectionContext(
-      IndexSchema schema, long nowMillis, BiFunction<JsonNode, String, Query> queryParser) {
-    this.schema = schema;
+      SearchScope scope, long nowMillis, BiFunction<JsonNode, String, Query> queryParser) {
+    this.scope = scope;
+    schema = scope.context().schema();
     this.nowMillis = nowMillis;
     this.queryParser = queryParser;
   }
@@ -65,6 +67,20 @@ final class CollectionContext {
     level = newLevel;
     T result = factory.get();
     level = outerLevel;
+    return result;
+  }
+
+  /** Returns the scope of the aggregator that is being created. */
+  SearchScope getScope() {
+    return scope;
+  }
+
+  /** Calls {@code factory}, which creates the aggregators of the documents of {@code newScope}. */
+  <T> T callInScope(SearchScope newScope, Supplier<T> factory) {
+    SearchScope outerScope = scope;
+    scope = newScope;
+    T result = factory.get();
+    scope = outerScope;
     return result;
   }
 

@@ -17,6 +17,10 @@ record FilterAggregation(String type, JsonNode query, AggregationGroup children)
         .putObject("must_not")
         .putObject("exists")
         .put("field", options.requireString("field"));
+    // A default value leaves no document without one.
+    if (options.findScalar("missing") != null) {
+      query.removeAll().putObject("match_none");
+    }
     return new FilterAggregation("missing", query, children);
   }
 

@@ -73,7 +73,7 @@ record MetricAggregation(String type, ValueOptions values) implements Aggregatio
     }
   }
 
-  private static Statistics merge(List<Partial> partials) {
+  static Statistics merge(List<Partial> partials) {
     List<Statistics> parts = Partial.castAll(partials, Statistics.class);
     return new Statistics(
         parts.stream().mapToLong(Statistics::count).sum(),

@@ -1,9 +1,12 @@
 package io.cedarline.search.aggregation;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.common.codec.BinaryReader;
 import io.cedarline.common.codec.BinaryWriter;
 import io.cedarline.common.codec.CorruptDataException;
 import io.cedarline.common.index.Limits;
+import io.cedarline.search.sort.SortPosition;
+import io.cedarline.search.sort.SortValues;
 import java.util.List;
 
 /** One node's result for one aggregation. Layout: a tag byte, then the record's components. */
@@ -11,6 +14,9 @@ sealed interface Partial {
   int STATISTICS_TAG = 0;
   int DISTINCT_VALUES_TAG = 1;
   int BUCKETS_TAG = 2;
+  int MOMENTS_TAG = 3;
+  int CENTROIDS_TAG = 4;
+  int TOP_HITS_TAG = 5;
 
   void write(BinaryWriter output);
 
@@ -20,11 +26,17 @@ sealed interface Partial {
     }
     int tag = input.readByte();
     return switch (tag) {
-      case STATISTICS_TAG ->
-          new Statistics(
-              input.readVarLong(), input.readDouble(), input.readDouble(), input.readDouble());
+      case STATISTICS_TAG -> Statistics.read(input);
       case DISTINCT_VALUES_TAG ->
           new DistinctValues(input.readList(BinaryReader::readLong), input.readBytes());
+      case MOMENTS_TAG -> new Moments(Statistics.read(input), input.readDouble());
+      case CENTROIDS_TAG ->
+          new Centroids(input.readList(item -> new Centroid(item.readDouble(), item.readVarInt())));
+      case TOP_HITS_TAG ->
+          new TopHits(
+              input.readVarLong(),
+              Float.intBitsToFloat(input.readInt()),
+              input.readList(TopHit::read));
       case BUCKETS_TAG ->
           new Buckets(
               input.readList(item -> Bucket.read(item, depth)),
@@ -39,10 +51,66 @@ sealed interface Partial {
   }
 
   record Statistics(long count, double sum, double minimum, double maximum) implements Partial {
+    static Statistics read(BinaryReader input) {
+      return new Statistics(
+          input.readVarLong(), input.readDouble(), input.readDouble(), input.readDouble());
+    }
+
     @Override
     public void write(BinaryWriter output) {
-      output.writeByte(STATISTICS_TAG).writeVarLong(count);
-      output.writeDouble(sum).writeDouble(minimum).writeDouble(maximum);
+      writeFields(output.writeByte(STATISTICS_TAG));
+    }
+
+    void writeFields(BinaryWriter output) {
+      output.writeVarLong(count).writeDouble(sum).writeDouble(minimum).writeDouble(maximum);
+    }
+  }
+
+  record Moments(Statistics values, double sumOfSquares) implements Partial {
+    @Override
+    public void write(BinaryWriter output) {
+      values.writeFields(output.writeByte(MOMENTS_TAG));
+      output.writeDouble(sumOfSquares);
+    }
+  }
+
+  /** Single values, or the clusters of a t-digest. */
+  record Centroids(List<Centroid> centroids) implements Partial {
+    @Override
+    public void write(BinaryWriter output) {
+      output
+          .writeByte(CENTROIDS_TAG)
+          .writeList(
+              centroids,
+              (centroid, item) -> item.writeDouble(centroid.mean()).writeVarLong(centroid.count()));
+    }
+  }
+
+  record Centroid(double mean, int count) {}
+
+  /** {@code maxScore} is NaN if there is none. */
+  record TopHits(long matchCount, float maxScore, List<TopHit> hits) implements Partial {
+    @Override
+    public void write(BinaryWriter output) {
+      output.writeByte(TOP_HITS_TAG).writeVarLong(matchCount);
+      output.writeInt(Float.floatToIntBits(maxScore)).writeList(hits, TopHit::write);
+    }
+  }
+
+  /** {@code json} is the hit as the response shows it. */
+  record TopHit(String id, long routingHash, List<JsonNode> sortValues, String json)
+      implements SortPosition {
+    static TopHit read(BinaryReader input) {
+      return new TopHit(
+          input.readString(),
+          input.readVarLong(),
+          input.readList(SortValues::read),
+          input.readString());
+    }
+
+    void write(BinaryWriter output) {
+      output.writeString(id).writeVarLong(routingHash);
+      output.writeList(sortValues, SortValues::write).writeString(json);
     }
   }
 

@@ -5,15 +5,26 @@ import com.fasterxml.jackson.databind.node.ContainerNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.search.parse.JsonOptions;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.lucene.index.LeafReaderContext;
 import org.jspecify.annotations.Nullable;
 
-/** The range and date_range aggregations. A range includes {@code from} and excludes {@code to}. */
+/**
+ * The range, date_range and geo_distance aggregations. A range includes {@code from} and excludes
+ * {@code to}.
+ *
+ * @param origin null unless the ranges are distances
+ */
 record RangeAggregation(
-    String type, ValueOptions values, List<Range> ranges, boolean keyed, AggregationGroup children)
+    String type,
+    ValueOptions values,
+    @Nullable DistanceOrigin origin,
+    List<Range> ranges,
+    boolean keyed,
+    AggregationGroup children)
     implements Aggregation {
 
   record Range(@Nullable String key, @Nullable JsonNode from, @Nullable JsonNode to) {
@@ -39,6 +50,7 @@ record RangeAggregation(
     return new RangeAggregation(
         type,
         ValueOptions.parse(type, options),
+        type.equals("geo_distance") ? DistanceOrigin.parse(options) : null,
         ranges,
         options.getBoolean("keyed", false),
         children);
@@ -50,10 +62,14 @@ record RangeAggregation(
             i ->
                 new Bounds(
                     i,
-                    parseBound(ranges.get(i).from(), Double.NEGATIVE_INFINITY, format),
+                    parseBound(ranges.get(i).from(), getLowestValue(), format),
                     parseBound(ranges.get(i).to(), Double.POSITIVE_INFINITY, format)))
         .sorted(Comparator.comparingDouble(Bounds::from).thenComparingDouble(Bounds::to))
         .toList();
+  }
+
+  private double getLowestValue() {
+    return origin == null ? Double.NEGATIVE_INFINITY : 0;
   }
 
   private double parseBound(@Nullable JsonNode bound, double openBound, ValueFormat format) {
@@ -79,7 +95,8 @@ record RangeAggregation(
     return new Aggregator() {
       @Override
       public Leaf openLeaf(LeafReaderContext leaf) throws IOException {
-        ValueSource.Values numbers = source.openNumbers(leaf);
+        ValueSource.Values stored = source.openNumbers(leaf);
+        ValueSource.Values numbers = origin == null ? stored : origin.measureDistances(stored);
         BucketTable.Leaf collector = buckets.openLeaf(leaf);
         return (doc, owner) -> {
           // Values ascend, so a range can match only the first value at or above its start.
@@ -112,7 +129,12 @@ record RangeAggregation(
     ValueFormat format = context.getFormat(values);
     List<MergedBucket> merged = MergedBucket.mergeByIndex(partials, ranges.size());
     ContainerNode<?> buckets = MergedBucket.putBuckets(output, keyed);
-    for (Bounds bounds : resolveBounds(format)) {
+    List<Bounds> ordered = new ArrayList<>(resolveBounds(format));
+    if (origin != null) {
+      // Unlike other ranges, distances keep the order of the request.
+      ordered.sort(Comparator.comparingInt(Bounds::index));
+    }
+    for (Bounds bounds : ordered) {
       String key = ranges.get(bounds.index()).key();
       if (key == null) {
         key = formatBound(bounds.from(), format) + "-" + formatBound(bounds.to(), format);
@@ -127,8 +149,8 @@ record RangeAggregation(
     }
   }
 
-  private static String formatBound(double bound, ValueFormat format) {
-    return Double.isInfinite(bound) ? "*" : format.formatLabel(bound);
+  private String formatBound(double bound, ValueFormat format) {
+    return Double.isInfinite(bound) || bound == getLowestValue() ? "*" : format.formatLabel(bound);
   }
 
   private static void putBound(ObjectNode output, String name, double bound, ValueFormat format) {

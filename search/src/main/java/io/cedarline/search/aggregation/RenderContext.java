@@ -7,19 +7,19 @@ import java.util.Map;
 final class RenderContext {
   private final Map<String, FieldSummary> fields;
   private final long nowMillis;
-  private final boolean typedKeys;
+  private final ResponseStyle style;
   private final IdentityHashMap<ValueOptions, ValueFormat> formats = new IdentityHashMap<>();
   private int bucketCount;
   private int objectCount;
 
-  RenderContext(Map<String, FieldSummary> fields, long nowMillis, boolean typedKeys) {
+  RenderContext(Map<String, FieldSummary> fields, long nowMillis, ResponseStyle style) {
     this.fields = fields;
     this.nowMillis = nowMillis;
-    this.typedKeys = typedKeys;
+    this.style = style;
   }
 
-  boolean usesTypedKeys() {
-    return typedKeys;
+  ResponseStyle getStyle() {
+    return style;
   }
 
   ValueFormat getFormat(ValueOptions options) {

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** An aggregation whose result is one bucket. */
 sealed interface SingleBucketAggregation extends Aggregation
-    permits FilterAggregation, NestedAggregation {
+    permits FilterAggregation, GlobalAggregation, NestedAggregation {
   AggregationGroup children();
 
   @Override

@@ -40,6 +40,9 @@ final class ValueFormat {
                   kind.name().toLowerCase(Locale.ROOT),
                   options.aggregationType()));
     }
+    if (kind == ValueKind.GEO_POINT && options.missing() != null) {
+      throw createError("geo_point field [" + options.field() + "] does not support [missing]");
+    }
     String pattern =
         options.format() == null && field != null ? field.datePattern() : options.format();
     // A date aggregation reads a number field as epoch milliseconds.

@@ -36,6 +36,7 @@ record ValueOptions(
     return switch (aggregationType) {
       case "terms", "cardinality", "value_count" -> ValueKind.KEYWORD;
       case "date_range", "date_histogram" -> ValueKind.DATE;
+      case "geo_distance" -> ValueKind.GEO_POINT;
       default -> ValueKind.DOUBLE;
     };
   }
@@ -43,8 +44,8 @@ record ValueOptions(
   boolean accepts(ValueKind kind) {
     return switch (kind) {
       case KEYWORD, IP -> getUnmappedKind() == ValueKind.KEYWORD;
-      case GEO_POINT -> aggregationType.equals("value_count") && missing == null;
-      case LONG, DOUBLE, BOOLEAN, DATE -> true;
+      case GEO_POINT -> aggregationType.matches("value_count|geo_distance");
+      case LONG, DOUBLE, BOOLEAN, DATE -> getUnmappedKind() != ValueKind.GEO_POINT;
     };
   }
 }

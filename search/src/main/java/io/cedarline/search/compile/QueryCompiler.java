@@ -67,10 +67,7 @@ public final class QueryCompiler {
       case QueryNode.Term term -> compileTerm(term);
       case QueryNode.Terms terms -> compileTerms(terms);
       case QueryNode.Range range -> compileOnField(range.field(), f -> compileRange(f, range));
-      case QueryNode.Exists exists ->
-          exists.fieldPattern().equals(MetadataFields.ID)
-              ? MatchAllDocsQuery.INSTANCE
-              : context.schema().createExistsQuery(exists.fieldPattern());
+      case QueryNode.Exists exists -> compileExists(exists.fieldPattern());
       case QueryNode.Prefix(String name, String prefix, boolean caseInsensitive) ->
           compilePattern(
               name, prefix, f -> PatternQueries.createPrefix(f, prefix, caseInsensitive));
@@ -235,6 +232,17 @@ public final class QueryCompiler {
     }
     return compileOnField(
         terms.field(), field -> field.createTermsQuery(terms.values(), context.nowMillis()));
+  }
+
+  private Query compileExists(String pattern) {
+    return switch (pattern) {
+      case MetadataFields.ID, MetadataFields.SEQ_NO, MetadataFields.VERSION, "_index" ->
+          MatchAllDocsQuery.INSTANCE;
+      case "_source", "_ignored", "_routing" ->
+          throw CompileContext.createError(
+              "[exists] does not support the metadata field [" + pattern + "]");
+      default -> context.schema().createExistsQuery(pattern);
+    };
   }
 
   private Query compileRange(FieldType field, QueryNode.Range range) {

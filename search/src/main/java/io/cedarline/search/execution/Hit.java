@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.common.codec.BinaryReader;
 import io.cedarline.common.codec.BinaryWriter;
 import io.cedarline.search.sort.SortClause;
+import io.cedarline.search.sort.SortPosition;
 import io.cedarline.search.sort.SortValues;
 import java.util.Comparator;
 import java.util.List;
@@ -23,28 +24,12 @@ public record Hit(
     float score,
     List<JsonNode> sortValues,
     int targetIndex,
-    @Nullable JsonNode collapseKey) {
+    @Nullable JsonNode collapseKey)
+    implements SortPosition {
 
   /** Returns the order in which a node returns its hits for {@code sort}. */
   public static Comparator<Hit> createComparator(List<SortClause> sort) {
-    return (first, second) -> {
-      for (int i = 0; i < sort.size(); i++) {
-        SortClause clause = sort.get(i);
-        int order =
-            clause instanceof SortClause.DocumentOrder
-                ? compareDocumentOrder(first, second)
-                : SortValues.compare(clause, first.sortValues.get(i), second.sortValues.get(i));
-        if (order != 0) {
-          return clause.descending() ? -order : order;
-        }
-      }
-      return compareDocumentOrder(first, second);
-    };
-  }
-
-  private static int compareDocumentOrder(Hit first, Hit second) {
-    int order = Long.compare(first.routingHash, second.routingHash);
-    return order != 0 ? order : SortValues.compareUtf8(first.id, second.id);
+    return SortPosition.createComparator(sort);
   }
 
   public static Hit read(BinaryReader input) {

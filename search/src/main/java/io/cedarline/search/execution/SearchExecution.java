@@ -6,6 +6,7 @@ import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.search.aggregation.AggregationCollector;
 import io.cedarline.search.aggregation.Aggregations;
+import io.cedarline.search.aggregation.SearchScope;
 import io.cedarline.search.compile.CompileContext;
 import io.cedarline.search.compile.QueryCompiler;
 import io.cedarline.search.query.QueryNode;
@@ -117,6 +118,10 @@ final class SearchExecution {
     if (request.minScore() != null) {
       query = QueryCompiler.applyMinScore(query, request.minScore());
     }
+    return restrictToTargets(query);
+  }
+
+  private Query restrictToTargets(Query query) {
     boolean filtered = targets.stream().anyMatch(target -> target.filter() != null);
     return filtered ? addFilter(query, new TargetFilterQuery(targets)) : query;
   }
@@ -142,9 +147,18 @@ final class SearchExecution {
   }
 
   private Aggregated aggregate(Aggregations aggregations, Query query) throws IOException {
+    SearchScope scope =
+        new SearchScope(
+            context,
+            query,
+            () ->
+                restrictToTargets(
+                    compile(() -> compiler.compileRestricted(new QueryNode.MatchAll()))),
+            evaluator::collectMatches,
+            (document, id) -> targets.get(findTargetIndex(document)).sourceReader().apply(id));
     AggregationCollector collector =
         aggregations.createCollector(
-            context.schema(),
+            scope,
             (json, level) ->
                 compile(
                     () ->

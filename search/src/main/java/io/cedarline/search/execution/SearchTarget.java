@@ -1,6 +1,7 @@
 package io.cedarline.search.execution;
 
 import io.cedarline.common.id.HashRange;
+import java.util.function.Function;
 import org.apache.lucene.index.IndexReader;
 import org.jspecify.annotations.Nullable;
 
@@ -8,5 +9,17 @@ import org.jspecify.annotations.Nullable;
  * One shard's documents in a search. The caller keeps {@code reader} open during the search.
  *
  * @param filter the routing hashes to search, or null for all of the reader's documents
+ * @param sourceReader returns the source of the document with an id, for {@code top_hits}
  */
-public record SearchTarget(IndexReader reader, @Nullable HashRange filter) {}
+public record SearchTarget(
+    IndexReader reader, @Nullable HashRange filter, Function<String, byte[]> sourceReader) {
+  /** Creates a target for searches that read no source while they run. */
+  public SearchTarget(IndexReader reader, @Nullable HashRange filter) {
+    this(
+        reader,
+        filter,
+        id -> {
+          throw new IllegalStateException("the target has no source of [" + id + "]");
+        });
+  }
+}

@@ -11,10 +11,10 @@ import io.cedarline.search.date.DateFormat;
 import io.cedarline.search.parse.DecimalFormats;
 import java.text.DecimalFormat;
 import java.time.ZoneOffset;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import org.apache.lucene.document.LatLonDocValuesField;
 import org.apache.lucene.geo.GeoEncodingUtils;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
@@ -135,15 +135,14 @@ public final class FieldValueFormat {
     }
     return points
         .map(
-            point -> new LatLonDocValuesField(field.getName(), point.latitude(), point.longitude()))
-        .map(docValue -> docValue.numericValue().longValue())
-        .sorted()
-        .map(
-            encoded ->
+            point ->
                 new GeoPoint(
-                    GeoEncodingUtils.decodeLatitude((int) (encoded >> Integer.SIZE)),
-                    GeoEncodingUtils.decodeLongitude(encoded.intValue())))
+                    GeoEncodingUtils.decodeLatitude(
+                        GeoEncodingUtils.encodeLatitude(point.latitude())),
+                    GeoEncodingUtils.decodeLongitude(
+                        GeoEncodingUtils.encodeLongitude(point.longitude()))))
         .map(this::formatPoint)
+        .sorted(Comparator.comparing(JsonNode::asText))
         .toList();
   }
 

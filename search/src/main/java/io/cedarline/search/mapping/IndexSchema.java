@@ -224,7 +224,9 @@ public final class IndexSchema {
     return dates.build().min();
   }
 
-  /** Returns the values that {@code source} gives each of the text or keyword {@code fields}. */
+  /**
+   * Returns the values that {@code source} indexes in each of the text or keyword {@code fields}.
+   */
   public Map<String, List<String>> readStrings(ObjectNode source, Set<String> fields) {
     Map<String, List<String>> strings = new HashMap<>();
     readValues(source, fields)
@@ -232,7 +234,14 @@ public final class IndexSchema {
             (name, values) ->
                 strings.put(
                     name,
-                    values.stream().filter(JsonNode::isValueNode).map(JsonNode::asText).toList()));
+                    values.stream()
+                        .filter(JsonNode::isValueNode)
+                        .map(JsonNode::asText)
+                        .filter(
+                            text ->
+                                !(findField(name) instanceof KeywordFieldType keyword)
+                                    || keyword.isWithinLimit(text))
+                        .toList()));
     return strings;
   }
 

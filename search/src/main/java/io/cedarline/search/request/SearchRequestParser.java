@@ -70,6 +70,10 @@ final class SearchRequestParser {
                 : details,
             options.find("pit", PointInTimeReference::parse));
     options.rejectUnreadKeys();
+    Aggregations aggregations = request.aggregations();
+    if (aggregations != null && aggregations.hasTopHits() && !details.nestedHits().isEmpty()) {
+      throw options.createError("does not support [top_hits] with the [inner_hits] of a query");
+    }
     if (collapse != null && !request.searchAfter().isEmpty()) {
       collapse.checkSearchAfter(sort);
     }

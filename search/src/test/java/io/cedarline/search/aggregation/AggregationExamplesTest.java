@@ -40,6 +40,38 @@ class AggregationExamplesTest {
   }
 
   @Test
+  void estimatesPercentilesAcrossNodes() {
+    TestNodes nodes = new TestNodes();
+    for (int node = 0; node < 3; node++) {
+      int first = node;
+      nodes.addNode(
+          SCHEMA,
+          IntStream.range(0, 5000)
+              .mapToObj(i -> parseJson("{'price': " + (first + 3 * (i * 7919 % 5000)) + "}"))
+              .toList());
+    }
+    JsonNode values =
+        aggregate(nodes, "'percentiles': {'field': 'price', 'percents': [0, 50, 99]}")
+            .get("values");
+    assertThat(values.get("0.0").asDouble()).isZero();
+    assertThat(values.get("50.0").asDouble()).isBetween(7425.0, 7575.0);
+    assertThat(values.get("99.0").asDouble()).isBetween(14835.0, 14865.0);
+  }
+
+  @Test
+  void ordersBucketsByVarianceAndPercentile() {
+    String children =
+        "'aggs': {'e': {'extended_stats': {'field': 'price'}}, 'p': {'percentiles': {'field':"
+            + " 'price'}}}";
+    JsonNode byVariance =
+        aggregate(NODES, "'terms': {'field': 'tag', 'order': {'e.variance': 'desc'}}, " + children);
+    JsonNode byMedian =
+        aggregate(NODES, "'terms': {'field': 'tag', 'order': {'p.50': 'desc'}}, " + children);
+    assertThat(byVariance.findValuesAsText("key")).containsExactly("a", "b", "c");
+    assertThat(byMedian.findValuesAsText("key")).containsExactly("b", "a", "c");
+  }
+
+  @Test
   void rendersTypedKeysAndFormattedValues() {
     JsonNode response =
         NODES.aggregate(
@@ -201,7 +233,7 @@ class AggregationExamplesTest {
       quoteCharacter = '"',
       textBlock =
           """
-          'percentiles': {'field': 'price'}                              | percentiles
+          'geo_bounds': {'field': 'price'}                              | geo_bounds
           'sum': {'script': 'a'}                                         | script
           'sum': {'field': 'tag'}                                        | keyword
           'sum': {'field': 'price'}, 'max': {'field': 'price'}           | exactly one

@@ -2,6 +2,8 @@ package io.cedarline.search.aggregation;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.common.json.Json;
+import io.cedarline.search.compile.CompileContext;
 import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.search.mapping.TestSchemas;
 import java.io.IOException;
@@ -16,13 +18,16 @@ import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.NoMergePolicy;
+import org.apache.lucene.search.Collector;
+import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.LeafCollector;
+import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.store.ByteBuffersDirectory;
 
 /** Aggregates all documents of several nodes, each with several segments. Filters are terms. */
 final class TestNodes {
-  private record Node(IndexSchema schema, IndexReader reader) {}
+  private record Node(IndexSchema schema, IndexReader reader, List<ObjectNode> sources) {}
 
   private final List<Node> nodes = new ArrayList<>();
 
@@ -33,7 +38,7 @@ final class TestNodes {
       for (ObjectNode source : sources) {
         writer.addDocuments(schema.createLuceneDocuments(source));
       }
-      nodes.add(new Node(schema, DirectoryReader.open(writer)));
+      nodes.add(new Node(schema, DirectoryReader.open(writer), sources));
       return this;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -50,13 +55,26 @@ final class TestNodes {
   ObjectNode aggregate(String request, boolean typedKeys) {
     Aggregations aggregations = Aggregations.parse(TestSchemas.parseJson(request), 0);
     List<byte[]> results = nodes.stream().map(node -> collect(aggregations, node)).toList();
-    return TestSchemas.parseJson(aggregations.render(results, typedKeys).toString());
+    return TestSchemas.parseJson(
+        aggregations.render(results, new ResponseStyle(typedKeys, false)).toString());
   }
 
   private static byte[] collect(Aggregations aggregations, Node node) {
+    Query all = MatchAllDocsQuery.INSTANCE;
+    SearchScope scope =
+        new SearchScope(
+            new CompileContext(node.schema(), new IndexSearcher(node.reader()), 0),
+            all,
+            () -> all,
+            (_, collector) -> collectAll(node, collector),
+            (document, _) -> Json.toBytes(node.sources().get(document)));
     AggregationCollector collector =
-        aggregations.createCollector(
-            node.schema(), (query, _) -> parseTermQuery(query, node.schema()));
+        aggregations.createCollector(scope, (query, _) -> parseTermQuery(query, node.schema()));
+    collectAll(node, collector);
+    return collector.finish();
+  }
+
+  private static void collectAll(Node node, Collector collector) {
     try {
       for (LeafReaderContext leaf : node.reader().leaves()) {
         LeafCollector leafCollector = collector.getLeafCollector(leaf);
@@ -67,7 +85,6 @@ final class TestNodes {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return collector.finish();
   }
 
   private static Query parseTermQuery(JsonNode query, IndexSchema schema) {

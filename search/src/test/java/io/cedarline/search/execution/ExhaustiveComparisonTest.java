@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.json.Json;
+import io.cedarline.search.aggregation.ResponseStyle;
 import io.cedarline.search.mapping.TestSchemas;
 import io.cedarline.search.request.SearchRequest;
 import java.nio.file.Path;
@@ -107,6 +108,8 @@ class ExhaustiveComparisonTest {
   private static JsonNode renderAggregations(SearchRequest request, QueryResult result) {
     return request.aggregations() == null
         ? Json.MAPPER.nullNode()
-        : request.aggregations().render(List.of(result.aggregations()), false);
+        : request
+            .aggregations()
+            .render(List.of(result.aggregations()), new ResponseStyle(false, false));
   }
 }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.json.Json;
+import io.cedarline.search.aggregation.ResponseStyle;
 import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.search.mapping.TestSchemas;
 import io.cedarline.search.request.SearchRequest;
@@ -159,7 +160,9 @@ class NestedDocumentsTest {
     JsonNode result =
         request
             .aggregations()
-            .render(List.of(shards.search(request, shards.getTargets()).aggregations()), false);
+            .render(
+                List.of(shards.search(request, shards.getTargets()).aggregations()),
+                new ResponseStyle(false, false));
 
     List<Offer> offers =
         products.values().stream().flatMap(product -> product.offers().stream()).toList();

@@ -105,8 +105,11 @@ final class BulkParser {
   private Item parseItem(byte[] actionLine) {
     String subject = "action line [" + lineNumber + "]";
     ObjectNode action = Json.parseRequestObject(actionLine, ErrorType.ILLEGAL_ARGUMENT, subject);
-    WriteAction.Type type = findType(action, subject);
-    JsonNode metadata = action.path(type.apiName);
+    WriteAction.Type namedType = findType(action, subject);
+    JsonNode metadata = action.path(namedType.apiName);
+    boolean creates =
+        namedType == WriteAction.Type.INDEX && metadata.path("op_type").asText().equals("create");
+    WriteAction.Type type = creates ? WriteAction.Type.CREATE : namedType;
     byte[] source = type == WriteAction.Type.DELETE ? new byte[0] : readLine();
     try {
       if (source == null) {
@@ -142,6 +145,13 @@ final class BulkParser {
     }
     // Writes are serialised and never conflict, so any number of retries is honoured.
     options.getInt("retry_on_conflict", 0, 0);
+    if (!options.getString("op_type", type.apiName).equals(type.apiName)) {
+      throw options.createValueError("op_type", "[" + type.apiName + "]");
+    }
+    String documentId = ItemFields.findName(options, "_id");
+    if (documentId != null && documentId.isEmpty()) {
+      throw options.createError("[_id] must not be empty");
+    }
     SourceFilter filter = defaultFilter;
     if (type == WriteAction.Type.UPDATE) {
       filter = Objects.requireNonNullElse(options.find("_source", SourceFilter::parse), filter);
@@ -150,7 +160,7 @@ final class BulkParser {
         new WriteAction(
             type,
             index,
-            ItemFields.findName(options, "_id"),
+            documentId,
             ConditionFields.readPrecondition(options::findString),
             ItemFields.findName(options, "idempotency_key"),
             // A delete creates no index, so the default of the request does not cover it.

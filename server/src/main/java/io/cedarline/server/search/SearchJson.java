@@ -9,6 +9,7 @@ import io.cedarline.cluster.search.SearchResponse;
 import io.cedarline.common.json.Json;
 import io.cedarline.http.ErrorResponses;
 import io.cedarline.search.aggregation.Aggregations;
+import io.cedarline.search.aggregation.ResponseStyle;
 import io.cedarline.search.request.Collapse;
 import io.cedarline.search.request.HitDetails;
 import io.cedarline.search.request.PointInTimeReference;
@@ -37,7 +38,10 @@ final class SearchJson {
     Aggregations aggregations = request.aggregations();
     if (aggregations != null && !response.aggregations().isEmpty()) {
       json.writeObjectField(
-          "aggregations", aggregations.render(response.aggregations(), format.typedKeys()));
+          "aggregations",
+          aggregations.render(
+              response.aggregations(),
+              new ResponseStyle(format.typedKeys(), format.totalAsNumber())));
     }
   }
 

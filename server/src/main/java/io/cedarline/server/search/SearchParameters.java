@@ -49,6 +49,7 @@ final class SearchParameters {
     // There are no remote clusters.
     parameters.getBoolean("ccs_minimize_roundtrips", true);
     FAN_OUT_HINTS.forEach(name -> parameters.getInt(name, 1, 1, Integer.MAX_VALUE));
+    parameters.getInt("batched_reduce_size", 2, 2, Integer.MAX_VALUE);
     return new SearchOptions(
         parameters.findString("preference"),
         parameters.getBoolean("allow_partial_search_results", false),

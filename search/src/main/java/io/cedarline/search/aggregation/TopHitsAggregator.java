@@ -1,0 +1,164 @@
+package io.cedarline.search.aggregation;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cedarline.search.aggregation.Partial.TopHit;
+import io.cedarline.search.aggregation.Partial.TopHits;
+import io.cedarline.search.sort.LuceneSort;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.ReaderUtil;
+import org.apache.lucene.search.FieldDoc;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.LeafCollector;
+import org.apache.lucene.search.Scorable;
+import org.apache.lucene.search.ScoreDoc;
+import org.apache.lucene.search.ScoreMode;
+import org.apache.lucene.search.Scorer;
+import org.apache.lucene.search.TopDocs;
+import org.apache.lucene.search.TopFieldCollector;
+import org.apache.lucene.search.TopFieldCollectorManager;
+import org.apache.lucene.search.Weight;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps one Lucene collector for each bucket. Aggregations are collected without scores, so it runs
+ * its own scorer if it needs them. The collecting thread owns an instance.
+ */
+final class TopHitsAggregator implements Aggregator {
+  private static final int BYTES_PER_SORT_FIELD = 400;
+  private static final int BYTES_PER_SORT_VALUE = 32;
+
+  private final TopHitsAggregation aggregation;
+  private final CollectionContext context;
+  private final LuceneSort sort;
+  private final TopHitWriter writer;
+  private final IndexSearcher searcher;
+  private final @Nullable Weight weight;
+  private final OwnerStates<BucketState> states;
+
+  /** {@code leafCollector} belongs to {@code leaf}. */
+  private static final class BucketState {
+    final TopFieldCollector collector;
+    float maxScore = Float.NaN;
+    @Nullable LeafReaderContext leaf;
+    @Nullable LeafCollector leafCollector;
+
+    BucketState(TopFieldCollector collector) {
+      this.collector = collector;
+    }
+  }
+
+  TopHitsAggregator(TopHitsAggregation aggregation, CollectionContext context) throws IOException {
+    this.aggregation = aggregation;
+    this.context = context;
+    SearchScope scope = context.getScope();
+    searcher = scope.context().searcher();
+    sort = new LuceneSort(scope.context(), aggregation.sort());
+    writer = new TopHitWriter(aggregation, scope);
+    weight =
+        aggregation.trackScores() || sort.getSort().needsScores()
+            ? searcher.createWeight(searcher.rewrite(scope.query()), ScoreMode.COMPLETE, 1)
+            : null;
+    int hitCount = aggregation.from() + aggregation.size();
+    states =
+        new OwnerStates<>(
+            context,
+            sort.getSort().getSort().length
+                * (BYTES_PER_SORT_FIELD + hitCount * BYTES_PER_SORT_VALUE),
+            () ->
+                new BucketState(
+                    new TopFieldCollectorManager(sort.getSort(), hitCount, Integer.MAX_VALUE)
+                        .newCollector()));
+  }
+
+  @Override
+  public Leaf openLeaf(LeafReaderContext leaf) throws IOException {
+    CurrentScore score = new CurrentScore(weight == null ? null : weight.scorer(leaf));
+    return (doc, owner) -> {
+      BucketState state = states.getOrCreate(owner);
+      LeafCollector collector = state.leafCollector;
+      if (collector == null || !leaf.equals(state.leaf)) {
+        collector = state.collector.getLeafCollector(leaf);
+        collector.setScorer(score);
+        state.leaf = leaf;
+        state.leafCollector = collector;
+      }
+      score.advance(doc);
+      collector.collect(doc);
+      if (Float.isNaN(state.maxScore) || score.score() > state.maxScore) {
+        state.maxScore = score.score();
+      }
+    };
+  }
+
+  @Override
+  public Partial buildPartial(int owner) {
+    BucketState state = states.find(owner);
+    if (state == null) {
+      return new TopHits(0, Float.NaN, List.of());
+    }
+    TopDocs top = state.collector.topDocs();
+    List<TopHit> hits = new ArrayList<>();
+    try {
+      for (ScoreDoc document : top.scoreDocs) {
+        hits.add(createHit((FieldDoc) document));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    boolean hasMaxScore = aggregation.isSortedByRelevance() || aggregation.trackScores();
+    return new TopHits(top.totalHits.value(), hasMaxScore ? state.maxScore : Float.NaN, hits);
+  }
+
+  private TopHit createHit(FieldDoc document) throws IOException {
+    String id = sort.getId(document);
+    List<JsonNode> sortValues = sort.getSortValues(document);
+    List<LeafReaderContext> leaves = searcher.getLeafContexts();
+    LeafReaderContext leaf = leaves.get(ReaderUtil.subIndex(document.doc, leaves));
+    String json =
+        writer.renderHit(
+            leaf, document.doc, id, findScore(leaf, document.doc, sortValues), sortValues);
+    // The text is copied once more when the partial result is encoded.
+    context.reserveBytes(2L * json.length());
+    return new TopHit(id, sort.getRoutingHash(document), sortValues, json);
+  }
+
+  /** Returns NaN unless the hit shows its score. */
+  private float findScore(LeafReaderContext leaf, int document, List<JsonNode> sortValues)
+      throws IOException {
+    if (aggregation.isSortedByRelevance()) {
+      return sortValues.getFirst().floatValue();
+    }
+    if (weight == null || !aggregation.trackScores()) {
+      return Float.NaN;
+    }
+    CurrentScore score = new CurrentScore(weight.scorer(leaf));
+    score.advance(document - leaf.docBase);
+    return score.score();
+  }
+
+  /** The score of the document that is being collected, or NaN without a scorer. */
+  private static final class CurrentScore extends Scorable {
+    private final @Nullable Scorer scorer;
+    private float score = Float.NaN;
+
+    CurrentScore(@Nullable Scorer scorer) {
+      this.scorer = scorer;
+    }
+
+    /** {@code doc} matches the scorer's query, and is not below the previous one. */
+    void advance(int doc) throws IOException {
+      if (scorer != null && scorer.docID() < doc) {
+        score = scorer.iterator().advance(doc) == doc ? scorer.score() : Float.NaN;
+      }
+    }
+
+    @Override
+    public float score() {
+      return score;
+    }
+  }
+}
