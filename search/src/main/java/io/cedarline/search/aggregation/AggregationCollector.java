@@ -1,8 +1,9 @@
 package io.cedarline.search.aggregation;
 
+import io.cedarline.search.batch.BatchCollector;
+import io.cedarline.search.batch.BatchSearcher;
 import java.io.IOException;
 import org.apache.lucene.index.LeafReaderContext;
-import org.apache.lucene.search.Collector;
 import org.apache.lucene.search.LeafCollector;
 import org.apache.lucene.search.Scorable;
 import org.apache.lucene.search.ScoreMode;
@@ -11,13 +12,18 @@ import org.apache.lucene.search.ScoreMode;
  * Aggregates the documents of any number of segments, one segment after another, within a memory
  * limit. One thread owns an instance.
  */
-public final class AggregationCollector implements Collector {
+public final class AggregationCollector implements BatchCollector {
   private final CollectionContext context;
   private final AggregatorGroup aggregators;
 
   AggregationCollector(AggregationGroup group, CollectionContext context) {
     this.context = context;
     aggregators = group.createAggregators(context);
+  }
+
+  @Override
+  public void setBatchSearcher(BatchSearcher searcher) {
+    context.setBatchSearcher(searcher);
   }
 
   @Override
@@ -28,7 +34,12 @@ public final class AggregationCollector implements Collector {
   @Override
   public LeafCollector getLeafCollector(LeafReaderContext leaf) throws IOException {
     Aggregator.Leaf collector = aggregators.openLeaf(leaf);
-    return new LeafCollector() {
+    return new BatchCollector.Leaf() {
+      @Override
+      public void collectBatch(int[] documents, int count) throws IOException {
+        collector.collectBatch(documents, count, 0);
+      }
+
       @Override
       public void setScorer(Scorable scorer) {}
 

@@ -11,11 +11,17 @@ record AggregatorGroup(List<Aggregator> members) {
     for (int i = 0; i < collectors.length; i++) {
       collectors[i] = members.get(i).openLeaf(leaf);
     }
-    return (doc, owner) -> {
-      for (Aggregator.Leaf collector : collectors) {
-        collector.collect(doc, owner);
-      }
-    };
+    return Aggregator.Leaf.withBatches(
+        (doc, owner) -> {
+          for (Aggregator.Leaf collector : collectors) {
+            collector.collect(doc, owner);
+          }
+        },
+        (documents, count, owner) -> {
+          for (Aggregator.Leaf collector : collectors) {
+            collector.collectBatch(documents, count, owner);
+          }
+        });
   }
 
   List<Partial> buildPartials(int owner) {

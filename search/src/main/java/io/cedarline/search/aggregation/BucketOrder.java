@@ -34,6 +34,7 @@ final class BucketOrder {
       new ArrayList<>();
   private final Comparator<Ranked<?>> comparator;
   private final boolean startsWithKey;
+  private final boolean startsWithHighestCount;
 
   /** Reads {@code order}; without it, buckets go by {@code defaultPath} in its usual direction. */
   BucketOrder(JsonOptions options, AggregationGroup children, String defaultPath) {
@@ -61,6 +62,15 @@ final class BucketOrder {
     }
     comparator = combined.thenComparing(ranked -> ranked.candidate().getKey());
     startsWithKey = isKeyPath(criteria.isEmpty() ? defaultPath : criteria.getFirst().getKey());
+    startsWithHighestCount =
+        criteria.isEmpty()
+            ? !startsWithKey
+            : criteria.getFirst().getKey().equals("_count")
+                && criteria.getFirst().getValue().asText().equalsIgnoreCase("desc");
+  }
+
+  boolean startsWithHighestCount() {
+    return startsWithHighestCount;
   }
 
   private static boolean isKeyPath(String path) {

@@ -73,10 +73,27 @@ final class BucketTable {
   Leaf openLeaf(LeafReaderContext leaf) throws IOException {
     Aggregator.Leaf childCollector = children.openLeaf(leaf);
     return (doc, owner, code) -> {
-      int ordinal = addBucket(owner, code);
-      documentCounts[ordinal]++;
-      childCollector.collect(doc, ordinal);
+      childCollector.collect(doc, addDocuments(owner, code, 1));
     };
+  }
+
+  /** Returns a collector that adds whole batches to the bucket with {@code code}. */
+  Aggregator.BatchLeaf openBatchLeaf(LeafReaderContext leaf, long code) throws IOException {
+    // Each bucket has its own iterators, because batches of different buckets overlap.
+    Aggregator.Leaf childCollector = children.openLeaf(leaf);
+    return (documents, count, owner) ->
+        childCollector.collectBatch(documents, count, addDocuments(owner, code, count));
+  }
+
+  boolean hasChildren() {
+    return !children.members().isEmpty();
+  }
+
+  /** Counts documents without passing them to the sub-aggregations, and returns the ordinal. */
+  int addDocuments(int owner, long code, int documentCount) {
+    int ordinal = addBucket(owner, code);
+    documentCounts[ordinal] += documentCount;
+    return ordinal;
   }
 
   /** Creates the bucket unless it exists, and returns its ordinal. */

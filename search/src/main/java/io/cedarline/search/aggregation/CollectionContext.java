@@ -1,6 +1,7 @@
 package io.cedarline.search.aggregation;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.cedarline.search.batch.BatchSearcher;
 import io.cedarline.search.mapping.FieldType;
 import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.search.mapping.NestedPaths;
@@ -19,6 +20,7 @@ final class CollectionContext {
   private final BiFunction<JsonNode, String, Query> queryParser;
   private final Map<String, FieldSummary> fields = new TreeMap<>();
   private long reservedBytes;
+  private @Nullable BatchSearcher batchSearcher;
   private SearchScope scope;
   private String level = NestedPaths.ROOT;
 
@@ -38,6 +40,15 @@ final class CollectionContext {
       fields.put(name, FieldSummary.of(type));
     }
     return type;
+  }
+
+  void setBatchSearcher(BatchSearcher searcher) {
+    batchSearcher = searcher;
+  }
+
+  /** Returns null unless the documents come from the batch engine. */
+  @Nullable BatchSearcher getBatchSearcher() {
+    return batchSearcher;
   }
 
   List<FieldSummary> getFields() {

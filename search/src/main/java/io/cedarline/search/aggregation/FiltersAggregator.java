@@ -1,12 +1,12 @@
 package io.cedarline.search.aggregation;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.cedarline.search.batch.BatchMatcher;
+import io.cedarline.search.batch.BatchSearcher;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.lucene.index.IndexReaderContext;
 import org.apache.lucene.index.LeafReaderContext;
-import org.apache.lucene.index.ReaderUtil;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
@@ -20,13 +20,19 @@ import org.jspecify.annotations.Nullable;
  * The bucket after those holds the other documents. The collecting thread owns an instance.
  */
 final class FiltersAggregator implements Aggregator {
+  /** With batches, each bucket has counters for all terms of its sub-aggregations. */
+  private static final int MAX_BATCHED_FILTERS = 8;
+
   private final List<Query> queries;
   private final boolean collectsOthers;
   private final BucketTable buckets;
   private final List<Weight> weights = new ArrayList<>();
 
-  /** The reader that {@code weights} were created for. */
-  private @Nullable IndexReaderContext weightContext;
+  private final CollectionContext context;
+  private final IndexSearcher searcher;
+
+  /** Null until the first segment. */
+  private @Nullable List<BatchMatcher> matchers;
 
   FiltersAggregator(
       List<JsonNode> filters,
@@ -35,12 +41,55 @@ final class FiltersAggregator implements Aggregator {
       CollectionContext context) {
     queries = filters.stream().map(context::parseQuery).toList();
     this.collectsOthers = collectsOthers;
+    this.context = context;
+    searcher = context.getScope().context().searcher();
     buckets = new BucketTable(context, children);
   }
 
   @Override
   public Leaf openLeaf(LeafReaderContext leaf) throws IOException {
-    updateWeights(ReaderUtil.getTopLevelContext(leaf));
+    if (matchers == null) {
+      matchers = planMatchers();
+    }
+    if (matchers.size() < queries.size()) {
+      return openSingleLeaf(leaf);
+    }
+    Leaf single = Leaf.openLazily(() -> openSingleLeaf(leaf));
+    List<BatchMatcher> planned = matchers;
+    BatchLeaf[] collectors = new BatchLeaf[planned.size()];
+    for (int i = 0; i < collectors.length; i++) {
+      collectors[i] = buckets.openBatchLeaf(leaf, i);
+    }
+    return Leaf.withBatches(
+        single,
+        (documents, count, owner) -> {
+          int[] matches = new int[count];
+          for (int i = 0; i < collectors.length; i++) {
+            int matchCount = planned.get(i).selectMatches(leaf.ord, documents, count, matches);
+            if (matchCount > 0) {
+              collectors[i].collectBatch(matches, matchCount, owner);
+            }
+          }
+        });
+  }
+
+  /** Returns the matchers of the queries that have one. */
+  private List<BatchMatcher> planMatchers() throws IOException {
+    BatchSearcher batches = context.getBatchSearcher();
+    List<BatchMatcher> planned = new ArrayList<>();
+    if (batches == null || collectsOthers || queries.size() > MAX_BATCHED_FILTERS) {
+      return planned;
+    }
+    for (Query query : queries) {
+      batches.planMatcher(query).ifPresent(planned::add);
+    }
+    return planned;
+  }
+
+  private Leaf openSingleLeaf(LeafReaderContext leaf) throws IOException {
+    for (int i = weights.size(); i < queries.size(); i++) {
+      weights.add(searcher.createWeight(queries.get(i), ScoreMode.COMPLETE_NO_SCORES, 1));
+    }
     DocIdSetIterator[] matches = new DocIdSetIterator[weights.size()];
     for (int i = 0; i < matches.length; i++) {
       Scorer scorer = weights.get(i).scorer(leaf);
@@ -60,19 +109,6 @@ final class FiltersAggregator implements Aggregator {
         collector.collect(doc, owner, matches.length);
       }
     };
-  }
-
-  private void updateWeights(IndexReaderContext topContext) throws IOException {
-    if (topContext.equals(weightContext)) {
-      return;
-    }
-    IndexSearcher searcher = new IndexSearcher(topContext);
-    searcher.setQueryCache(null);
-    weights.clear();
-    for (Query query : queries) {
-      weights.add(searcher.createWeight(searcher.rewrite(query), ScoreMode.COMPLETE_NO_SCORES, 1));
-    }
-    weightContext = topContext;
   }
 
   @Override

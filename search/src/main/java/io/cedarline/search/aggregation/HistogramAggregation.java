@@ -90,6 +90,22 @@ record HistogramAggregation(
     return new Aggregator() {
       @Override
       public Leaf openLeaf(LeafReaderContext leaf) throws IOException {
+        return buckets.hasChildren()
+            ? openSingleLeaf(leaf)
+            : source.addNumberBatches(
+                leaf, Leaf.openLazily(() -> openSingleLeaf(leaf)), this::countRun);
+      }
+
+      private void countRun(double[] numbers, int count, int owner) {
+        for (int i = 0; i < count; i++) {
+          long code = rounding.findBucket(numbers[i]);
+          if (code >= firstCode && code <= lastCode) {
+            buckets.addDocuments(owner, code, 1);
+          }
+        }
+      }
+
+      private Leaf openSingleLeaf(LeafReaderContext leaf) throws IOException {
         ValueSource.Values numbers = source.openNumbers(leaf);
         BucketTable.Leaf collector = buckets.openLeaf(leaf);
         return (doc, owner) -> {

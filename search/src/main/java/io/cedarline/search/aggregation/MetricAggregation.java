@@ -24,6 +24,18 @@ record MetricAggregation(String type, ValueOptions values) implements Aggregatio
     return new Aggregator() {
       @Override
       public Leaf openLeaf(LeafReaderContext leaf) throws IOException {
+        return source.addNumberBatches(
+            leaf, Leaf.openLazily(() -> openSingleLeaf(leaf)), this::addRun);
+      }
+
+      private void addRun(double[] numbers, int count, int owner) {
+        DoubleSummaryStatistics state = states.getOrCreate(owner);
+        for (int i = 0; i < count; i++) {
+          state.accept(countsOnly ? 0 : numbers[i]);
+        }
+      }
+
+      private Leaf openSingleLeaf(LeafReaderContext leaf) throws IOException {
         ValueSource.Values numbers = source.openNumbers(leaf);
         return (doc, owner) -> {
           for (int i = numbers.advance(doc); i > 0; i--) {

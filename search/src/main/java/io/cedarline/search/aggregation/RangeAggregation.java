@@ -39,7 +39,20 @@ record RangeAggregation(
   }
 
   /** The bounds of the range at {@code index} in the request; an open bound is infinite. */
-  private record Bounds(int index, double from, double to) {}
+  private record Bounds(int index, double from, double to) {
+    int countNumbers(double[] numbers, int count) {
+      int insideCount = 0;
+      for (int i = 0; i < count; i++) {
+        insideCount += isBelow(numbers[i], to) & ~isBelow(numbers[i], from);
+      }
+      return insideCount;
+    }
+
+    /** Returns 1 or 0, without a branch. Adding zero turns a negative zero into zero. */
+    private static int isBelow(double number, double bound) {
+      return (int) (Double.doubleToRawLongBits((number - bound) + 0.0) >>> 63);
+    }
+  }
 
   static RangeAggregation parse(String type, JsonOptions options, AggregationGroup children) {
     List<Range> ranges = options.getList("ranges", Range::parse);
@@ -95,6 +108,19 @@ record RangeAggregation(
     return new Aggregator() {
       @Override
       public Leaf openLeaf(LeafReaderContext leaf) throws IOException {
+        return buckets.hasChildren() || origin != null
+            ? openSingleLeaf(leaf)
+            : source.addNumberBatches(
+                leaf, Leaf.openLazily(() -> openSingleLeaf(leaf)), this::countRun);
+      }
+
+      private void countRun(double[] numbers, int count, int owner) {
+        for (Bounds bounds : sortedBounds) {
+          buckets.addDocuments(owner, bounds.index(), bounds.countNumbers(numbers, count));
+        }
+      }
+
+      private Leaf openSingleLeaf(LeafReaderContext leaf) throws IOException {
         ValueSource.Values stored = source.openNumbers(leaf);
         ValueSource.Values numbers = origin == null ? stored : origin.measureDistances(stored);
         BucketTable.Leaf collector = buckets.openLeaf(leaf);

@@ -5,6 +5,7 @@ import io.cedarline.search.aggregation.BucketKey.LongKey;
 import io.cedarline.search.aggregation.BucketKey.TermKey;
 import io.cedarline.search.aggregation.BucketTable.Entry;
 import io.cedarline.search.aggregation.Partial.Buckets;
+import io.cedarline.search.resident.KeywordColumn;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
@@ -21,6 +22,7 @@ import org.apache.lucene.util.NumericUtils;
 /** Counts every value on a node and reports the first ones. The collecting thread owns it. */
 final class TermsAggregator implements Aggregator {
   private static final int BYTES_PER_TERM = 24;
+  private static final int BYTES_PER_COUNTS = 200;
 
   private final TermsAggregation aggregation;
   private final CollectionContext context;
@@ -34,11 +36,18 @@ final class TermsAggregator implements Aggregator {
   /** The values of all documents, matching or not; filled only if {@code min_doc_count} is 0. */
   private final LongHashSet allCodes = new LongHashSet();
 
+  /** Counts from batches, which move to {@link #buckets} at the end. */
+  private final OwnerStates<KeywordCounts> keywordCounts;
+
+  /** Whether some documents may be counted in {@link #buckets} already. */
+  private boolean hasSingleLeaf;
+
   TermsAggregator(TermsAggregation aggregation, CollectionContext context) {
     this.aggregation = aggregation;
     this.context = context;
     source = new ValueSource(aggregation.values(), context);
     buckets = new BucketTable(context, aggregation.children());
+    keywordCounts = new OwnerStates<>(context, BYTES_PER_COUNTS, () -> new KeywordCounts(context));
     TermFilter include = aggregation.include();
     TermFilter exclude = aggregation.exclude();
     Predicate<BucketKey> predicate =
@@ -54,6 +63,22 @@ final class TermsAggregator implements Aggregator {
     if (aggregation.minDocumentCount() == 0) {
       addAllCodes(leaf);
     }
+    if (buckets.hasChildren()) {
+      return openSingleLeaf(leaf);
+    }
+    Leaf single = Leaf.openLazily(() -> openSingleLeaf(leaf));
+    KeywordColumn column = source.findKeywords(leaf);
+    if (column == null) {
+      return single;
+    }
+    return Leaf.withBatches(
+        single,
+        (documents, count, owner) ->
+            keywordCounts.getOrCreate(owner).addAll(column, documents, count));
+  }
+
+  private Leaf openSingleLeaf(LeafReaderContext leaf) throws IOException {
+    hasSingleLeaf = true;
     ValueSource.Values values = source.openCodes(leaf, this::encodeTerm);
     BucketTable.Leaf collector = buckets.openLeaf(leaf);
     return (doc, owner) -> {
@@ -99,8 +124,26 @@ final class TermsAggregator implements Aggregator {
     };
   }
 
+  /** Returns the sum of the counts of terms that get no bucket, because they cannot be reported. */
+  private long drainKeywordCounts(int owner) {
+    KeywordCounts counts = keywordCounts.find(owner);
+    if (counts == null) {
+      return 0;
+    }
+    boolean needsOnlyTop =
+        aggregation.order().startsWithHighestCount()
+            && !hasSingleLeaf
+            && aggregation.include() == null
+            && aggregation.exclude() == null;
+    // The first term that is not reported gives the error bound.
+    return counts.drainTo(
+        needsOnlyTop ? aggregation.nodeSize() + 1L : Long.MAX_VALUE,
+        (term, count) -> buckets.addDocuments(owner, encodeTerm(term), count));
+  }
+
   @Override
   public Partial buildPartial(int owner) {
+    long unlistedCount = drainKeywordCounts(owner);
     allCodes.forEach(cursor -> buckets.addBucket(owner, cursor.value));
     List<Entry> entries = buckets.listEntries(owner, this::decodeKey);
     entries.removeIf(entry -> !isIncluded.test(entry.getKey()));
@@ -113,7 +156,7 @@ final class TermsAggregator implements Aggregator {
             .summaryStatistics();
     return new Buckets(
         selected.stream().map(Entry::buildBucket).toList(),
-        omitted.getSum(),
+        omitted.getSum() + unlistedCount,
         Math.max(0, omitted.getMax()));
   }
 }

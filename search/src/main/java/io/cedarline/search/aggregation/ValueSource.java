@@ -1,9 +1,12 @@
 package io.cedarline.search.aggregation;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.cedarline.search.batch.BatchSearcher;
 import io.cedarline.search.mapping.FieldType;
 import io.cedarline.search.mapping.NumberFieldType;
 import io.cedarline.search.mapping.NumericFieldType;
+import io.cedarline.search.resident.KeywordColumn;
+import io.cedarline.search.resident.NumericColumn;
 import java.io.IOException;
 import java.util.function.ToLongFunction;
 import org.apache.lucene.index.DocValues;
@@ -82,6 +85,33 @@ final class ValueSource {
       missingCode = key.value();
     }
     return new NumberValues(leaf, missingCode);
+  }
+
+  /** Returns the segment's resident keywords, or null if they cannot stand for the values. */
+  @Nullable KeywordColumn findKeywords(LeafReaderContext leaf) throws IOException {
+    BatchSearcher searcher = context.getBatchSearcher();
+    if (searcher == null || field == null || !format.getKind().hasTerms()) {
+      return null;
+    }
+    KeywordColumn column = searcher.getView().findKeywords(leaf.ord, field.getName());
+    return column != null && (options.missing() == null || column.getOffsets() == null)
+        ? column
+        : null;
+  }
+
+  /** Returns {@code single}, with batches going to {@code consumer} if the field allows it. */
+  Aggregator.Leaf addNumberBatches(
+      LeafReaderContext leaf, Aggregator.Leaf single, NumberBatches.Consumer consumer)
+      throws IOException {
+    BatchSearcher searcher = context.getBatchSearcher();
+    if (searcher == null || !(field instanceof NumericFieldType numeric)) {
+      return single;
+    }
+    NumericColumn column = searcher.getView().findNumbers(leaf.ord, numeric.getName());
+    return column == null || column.getOffsets() != null
+        ? single
+        : Aggregator.Leaf.withBatches(
+            single, new NumberBatches(numeric, column.getValues(), consumer));
   }
 
   private int getMissingCount() {

@@ -1,7 +1,6 @@
 package io.cedarline.search.batch;
 
 import io.cedarline.common.runtime.NodeCounter;
-import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.search.resident.NotResidentException;
 import io.cedarline.search.resident.ResidentView;
 import io.cedarline.search.resident.Segment;
@@ -47,13 +46,11 @@ public final class BatchSearcher {
   private final Map<ColumnFilter, SetFilter> materializedFilters = new HashMap<>();
   private @Nullable NodeCounter fallbackCause;
 
-  /** {@code searcher} must have the same segments as {@code view}. */
-  public BatchSearcher(
-      ResidentView view, IndexSchema schema, IndexSearcher searcher, QueryTimeout timeout) {
-    this.view = view;
+  public BatchSearcher(ResidentIndexSearcher searcher, QueryTimeout timeout) {
     this.searcher = searcher;
+    view = searcher.getView();
     scanner = new Scanner(timeout);
-    filters = new FilterPlanner(view, schema, searcher);
+    filters = searcher.getFilterPlanner();
     scorers = new ScorerPlanner(view, filters);
   }
 
@@ -159,6 +156,9 @@ public final class BatchSearcher {
       recordFallback(e);
       return OptionalLong.empty();
     }
+    if (collector instanceof BatchCollector batchCollector) {
+      batchCollector.setBatchSearcher(this);
+    }
     long matchCount = 0;
     for (Segment segment : view.getSegments()) {
       CollectorAdapter adapter =
@@ -196,6 +196,30 @@ public final class BatchSearcher {
       }
     }
     return true;
+  }
+
+  public ResidentView getView() {
+    return view;
+  }
+
+  /** Returns a matcher for the batches that a {@link BatchCollector} gets. */
+  public Optional<BatchMatcher> planMatcher(Query query) throws IOException {
+    AndFilter filter;
+    try {
+      filter = getConjunction(query);
+    } catch (UnsupportedSearchException | NotResidentException e) {
+      recordFallback(e);
+      return Optional.empty();
+    }
+    return Optional.of(
+        (segmentIndex, documents, count, matches) -> {
+          Batch batch =
+              new Batch(
+                  view.getSegments().get(segmentIndex), Scratch.getForCurrentThread(), matches);
+          batch.fill(documents, 0, count);
+          filter.retainMatches(batch);
+          return batch.count;
+        });
   }
 
   private AndFilter getConjunction(Query query) throws IOException {

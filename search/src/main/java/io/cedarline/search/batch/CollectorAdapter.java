@@ -32,9 +32,7 @@ final class CollectorAdapter extends Scorable implements Scanner.Consumer {
   public boolean consume(Batch batch) throws IOException {
     LeafCollector target = openLeafCollector();
     if (scorer == null) {
-      for (int slot = 0; slot < batch.count; slot++) {
-        target.collect(batch.documents[slot]);
-      }
+      collectAll(target, batch);
       matchCount += batch.count;
       return true;
     }
@@ -51,6 +49,16 @@ final class CollectorAdapter extends Scorable implements Scanner.Consumer {
     return true;
   }
 
+  private static void collectAll(LeafCollector target, Batch batch) throws IOException {
+    if (target instanceof BatchCollector.Leaf batchTarget) {
+      batchTarget.collectBatch(batch.documents, batch.count);
+      return;
+    }
+    for (int slot = 0; slot < batch.count; slot++) {
+      target.collect(batch.documents[slot]);
+    }
+  }
+
   private LeafCollector openLeafCollector() throws IOException {
     if (leafCollector == null) {
       leafCollector = collector.getLeafCollector(leaf);
@@ -62,7 +70,9 @@ final class CollectorAdapter extends Scorable implements Scanner.Consumer {
   /** Ends the segment, and returns its number of matches. */
   long finish() throws IOException {
     // An aggregation may report values of segments without a match.
-    openLeafCollector().finish();
+    if (leafCollector != null || collector instanceof BatchCollector) {
+      openLeafCollector().finish();
+    }
     return matchCount;
   }
 }

@@ -3,7 +3,7 @@ package io.cedarline.search.batch;
 import java.util.List;
 
 /** Decides which documents match a query, without scores. Deleted documents match too. */
-sealed interface Filter permits SetFilter, ColumnFilter, AndFilter, OrFilter {
+sealed interface Filter permits SetFilter, ColumnFilter, AndFilter, OrFilter, PhraseFilter {
   /** Returns an estimate of the number of matches in all segments. */
   long estimateCount();
 

@@ -25,6 +25,7 @@ import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.MatchNoDocsQuery;
 import org.apache.lucene.search.MultiTermQuery;
+import org.apache.lucene.search.PhraseQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.ScoreMode;
 import org.apache.lucene.search.SynonymQuery;
@@ -93,6 +94,8 @@ final class FilterPlanner {
       case DisjunctionMaxQuery disMax -> new OrFilter(planAll(disMax.getDisjuncts()), 1);
       case SynonymQuery synonyms ->
           new OrFilter(planAll(synonyms.getTerms().stream().map(TermQuery::new).toList()), 1);
+      case PhraseQuery phrase ->
+          createConjunction(List.of(planPhraseTerms(phrase), planPositions(phrase)), List.of());
       case FieldExistsQuery _ -> planCachedMatches(query, query);
       default -> planMultiTerm(query);
     };
@@ -132,6 +135,22 @@ final class FilterPlanner {
   static int getMinimumOptionalCount(BooleanQuery query) {
     boolean hasRequiredClause = query.clauses().stream().anyMatch(BooleanClause::isRequired);
     return Math.max(query.getMinimumNumberShouldMatch(), hasRequiredClause ? 0 : 1);
+  }
+
+  /** Returns the filter of the documents that have all terms of {@code phrase}. */
+  AndFilter planPhraseTerms(PhraseQuery phrase) throws IOException {
+    if (phrase.getSlop() > 0) {
+      throw new UnsupportedSearchException();
+    }
+    List<Filter> terms = new ArrayList<>();
+    for (Term term : phrase.getTerms()) {
+      terms.add(planScoredTerm(term).filter());
+    }
+    return createConjunction(terms, List.of());
+  }
+
+  PhraseFilter planPositions(PhraseQuery phrase) {
+    return new PhraseFilter(phrase, view.getSegments().size());
   }
 
   private SetFilter planTerm(Term term) throws IOException {

@@ -13,7 +13,7 @@ record OrFilter(List<Filter> filters, int minimumCount) implements Filter {
   public long estimateCount() {
     long count = 0;
     for (Filter filter : filters) {
-      count += filter.estimateCount();
+      count += Math.min(filter.estimateCount(), Integer.MAX_VALUE);
     }
     return count / minimumCount;
   }

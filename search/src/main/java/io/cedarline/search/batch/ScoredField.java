@@ -40,9 +40,9 @@ final class ScoredField {
     return Objects.requireNonNull(columns.get(segment));
   }
 
-  float computeWeight(float boost, long documentFrequency) {
+  float computeIdf(long documentFrequency) {
     double odds = (documentCount - documentFrequency + 0.5) / (documentFrequency + 0.5);
-    return boost * (float) Math.log(1 + odds);
+    return (float) Math.log(1 + odds);
   }
 
   float computeScore(float weight, float frequency, int norm) {

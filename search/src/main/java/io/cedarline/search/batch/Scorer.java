@@ -4,7 +4,8 @@ package io.cedarline.search.batch;
  * Scores documents as Lucene's scorer for the same query does, with the same floating-point
  * operations. Those are monotonic, so a bound needs no margin for rounding.
  */
-sealed interface Scorer permits TermScorer, ConstantScorer, BooleanScorer, DisMaxScorer {
+sealed interface Scorer
+    permits TermScorer, PhraseScorer, ConstantScorer, BooleanScorer, DisMaxScorer {
   /** The bound of a scorer that cannot match. Scores are never negative. */
   float NO_MATCH = -1;
 

@@ -6,12 +6,14 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.lucene.index.Term;
 import org.apache.lucene.index.TermStates;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.BoostQuery;
 import org.apache.lucene.search.DisjunctionMaxQuery;
+import org.apache.lucene.search.PhraseQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.SynonymQuery;
 import org.apache.lucene.search.TermQuery;
@@ -53,6 +55,10 @@ final class ScorerPlanner {
         required.add(filters.plan(term));
         yield scorer;
       }
+      case PhraseQuery phrase -> {
+        required.add(filters.planPhraseTerms(phrase));
+        yield planPhrase(phrase, boost, filters.createConjunction(List.of(), List.of()));
+      }
       case BooleanQuery bool -> {
         List<Scorer> scorers = new ArrayList<>();
         for (BooleanClause clause : bool) {
@@ -84,6 +90,7 @@ final class ScorerPlanner {
       case DisjunctionMaxQuery disMax ->
           new DisMaxScorer(
               planScorers(disMax.getDisjuncts(), boost), disMax.getTieBreakerMultiplier());
+      case PhraseQuery phrase -> planPhrase(phrase, boost, filters.planPhraseTerms(phrase));
       case SynonymQuery _ -> throw new UnsupportedSearchException();
       // Every other query that has a filter has a constant score.
       default -> new ConstantScorer(filters.plan(query), boost);
@@ -133,7 +140,24 @@ final class ScorerPlanner {
     long frequency = blended == null ? term.filter().estimateCount() : blended.docFreq();
     ScoredField field = getField(query.getTerm().field());
     return new TermScorer(
-        term.filter(), term.postings(), field, field.computeWeight(boost, frequency), prefiltered);
+        term.filter(), term.postings(), field, boost * field.computeIdf(frequency), prefiltered);
+  }
+
+  private Scorer planPhrase(PhraseQuery query, float boost, AndFilter candidates)
+      throws IOException {
+    ScoredField field = getField(query.getField());
+    double idfSum = 0;
+    for (Term term : query.getTerms()) {
+      idfSum += field.computeIdf(filters.planScoredTerm(term).filter().estimateCount());
+    }
+    float weight = boost * (float) idfSum;
+    FilterPlanner.ScoredTerm first = filters.planScoredTerm(query.getTerms()[0]);
+    return new PhraseScorer(
+        candidates,
+        filters.planPositions(query),
+        field,
+        weight,
+        new TermScorer(first.filter(), first.postings(), field, weight, false));
   }
 
   private ScoredField getField(String name) throws IOException {

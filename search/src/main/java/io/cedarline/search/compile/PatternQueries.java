@@ -102,7 +102,8 @@ final class PatternQueries {
         fuzziness.computeMaxEdits(text),
         fuzziness.prefixLength(),
         fuzziness.maxExpansions(),
-        fuzziness.transpositions());
+        fuzziness.transpositions(),
+        new FuzzyRewrite(fuzziness.maxExpansions()));
   }
 
   private static Automaton createLiteral(

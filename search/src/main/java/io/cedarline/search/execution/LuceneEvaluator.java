@@ -3,6 +3,7 @@ package io.cedarline.search.execution;
 import io.cedarline.search.request.SearchRequest;
 import java.io.IOException;
 import java.util.Collection;
+import org.apache.lucene.index.QueryTimeout;
 import org.apache.lucene.search.Collector;
 import org.apache.lucene.search.CollectorManager;
 import org.apache.lucene.search.FieldDoc;
@@ -19,6 +20,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Evaluates any query with Lucene's own scorers and collectors. It defines the right answer. */
 record LuceneEvaluator(IndexSearcher searcher) implements Evaluator {
+  static LuceneEvaluator create(IndexSearcher searcher, QueryTimeout timeout) {
+    searcher.setQueryCache(null);
+    searcher.setTimeout(timeout);
+    return new LuceneEvaluator(searcher);
+  }
+
   @Override
   public TopDocs findTopHits(
       Query query, Sort sort, int hitCount, @Nullable FieldDoc after, int countLimit)

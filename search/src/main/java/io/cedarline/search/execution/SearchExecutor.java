@@ -2,6 +2,7 @@ package io.cedarline.search.execution;
 
 import io.cedarline.common.runtime.NodeCounters;
 import io.cedarline.search.batch.BatchSearcher;
+import io.cedarline.search.batch.ResidentIndexSearcher;
 import io.cedarline.search.compile.CompileContext;
 import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.search.query.QueryLimits;
@@ -51,19 +52,18 @@ public final class SearchExecutor {
     List<DirectoryReader> readers =
         targets.stream().map(target -> (DirectoryReader) target.reader()).toList();
     try (MultiReader reader = new MultiReader(readers.toArray(IndexReader[]::new), false)) {
-      IndexSearcher searcher = new IndexSearcher(reader);
-      searcher.setQueryCache(null);
-      searcher.setTimeout(timeout);
-      CompileContext context = new CompileContext(schema, searcher, request.nowMillis());
-      LuceneEvaluator lucene = new LuceneEvaluator(searcher);
       if (!usesResidentData || reader.maxDoc() == 0) {
+        LuceneEvaluator lucene = LuceneEvaluator.create(new IndexSearcher(reader), timeout);
+        CompileContext context = new CompileContext(schema, lucene.searcher(), request.nowMillis());
         return new SearchExecution(request, targets, context, lucene).search();
       }
-      try (ResidentView view = cache.openView(readers)) {
-        BatchSearcher batches = new BatchSearcher(view, schema, searcher, timeout);
-        QueryResult result =
-            new SearchExecution(request, targets, context, new BatchEvaluator(batches, lucene))
-                .search();
+      try (ResidentView view = cache.openView(schema.getDefinition().uuid(), readers)) {
+        ResidentIndexSearcher searcher = new ResidentIndexSearcher(reader, view, schema);
+        BatchSearcher batches = new BatchSearcher(searcher, timeout);
+        Evaluator evaluator =
+            new BatchEvaluator(batches, LuceneEvaluator.create(searcher, timeout));
+        CompileContext context = new CompileContext(schema, searcher, request.nowMillis());
+        QueryResult result = new SearchExecution(request, targets, context, evaluator).search();
         batches.getFallbackCause().ifPresent(cause -> counters.add(cause, 1));
         return result;
       }

@@ -40,9 +40,7 @@ public final class NumericColumn {
     for (int doc = source.nextDoc(); doc != NO_MORE_DOCS; doc = source.nextDoc()) {
       int end = Math.addExact(valueCount, source.docValueCount());
       if (end > values.length) {
-        int grownLength = Math.max(end, values.length + values.length / 2);
-        reserver.accept((long) Long.BYTES * (grownLength - values.length));
-        values = Arrays.copyOf(values, grownLength);
+        values = Arrays.copyOf(values, Offsets.grow(values.length, end, Long.BYTES, reserver));
       }
       while (valueCount < end) {
         values[valueCount++] = source.nextValue();
@@ -51,10 +49,7 @@ public final class NumericColumn {
         offsets[doc + 1] = end;
       }
     }
-    for (int doc = 0; offsets != null && doc < maxDoc; doc++) {
-      offsets[doc + 1] = Math.max(offsets[doc], offsets[doc + 1]);
-    }
-    return new NumericColumn(values, offsets, valueCount);
+    return new NumericColumn(values, Offsets.fillGaps(offsets), valueCount);
   }
 
   /** Returns the values in document order. Those of one document ascend. */

@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexReader;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ResidentCache {
   private final MemoryBudget columnBudget;
+  private final TermDictionaries dictionaries;
 
   /** Bounds what running searches have loaded, since the cache may not admit it. */
   private final MemoryBudget loadBudget;
@@ -31,6 +33,7 @@ public final class ResidentCache {
 
   public ResidentCache(long maxBytes) {
     columnBudget = new MemoryBudget(maxBytes * 3 / 8);
+    dictionaries = new TermDictionaries(columnBudget);
     loadBudget = new MemoryBudget(maxBytes / 8);
     entries =
         Caffeine.newBuilder()
@@ -41,8 +44,9 @@ public final class ResidentCache {
   }
 
   /** Returns a view of {@code readers}, which must stay open until the view is closed. */
-  public ResidentView openView(List<DirectoryReader> readers) {
-    return new ResidentView(this, readers.stream().map(this::getSegments).toList(), loadBudget);
+  public ResidentView openView(UUID indexUuid, List<DirectoryReader> readers) {
+    return new ResidentView(
+        this, readers.stream().map(reader -> getSegments(indexUuid, reader)).toList(), loadBudget);
   }
 
   /** Returns the bytes held for columns and for cached entries. */
@@ -51,7 +55,7 @@ public final class ResidentCache {
         + entries.policy().eviction().orElseThrow().weightedSize().orElseThrow();
   }
 
-  private ShardSegments getSegments(DirectoryReader reader) {
+  private ShardSegments getSegments(UUID indexUuid, DirectoryReader reader) {
     IndexReader.CacheHelper helper = reader.getReaderCacheHelper();
     ShardSegments known = shards.get(helper.getKey());
     if (known != null) {
@@ -61,16 +65,16 @@ public final class ResidentCache {
         helper.getKey(),
         _ -> {
           helper.addClosedListener(shards::remove);
-          return new ShardSegments(reader, this::getColumns);
+          return new ShardSegments(reader, leaf -> getColumns(indexUuid, leaf));
         });
   }
 
-  private SegmentColumns getColumns(LeafReader reader) {
+  private SegmentColumns getColumns(UUID indexUuid, LeafReader reader) {
     IndexReader.CacheHelper helper = reader.getCoreCacheHelper();
     return columns.computeIfAbsent(
         helper.getKey(),
         _ -> {
-          SegmentColumns created = new SegmentColumns(columnBudget);
+          SegmentColumns created = new SegmentColumns(indexUuid, columnBudget, dictionaries);
           helper.addClosedListener(
               key -> {
                 columns.remove(key);

@@ -2,7 +2,9 @@ package io.cedarline.search.resident;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.index.Terms;
@@ -82,6 +84,35 @@ public final class ResidentView implements AutoCloseable {
       columns[segment.index()] = segment.columns().getText(segment.reader(), field);
     }
     return new PerSegment<>(columns);
+  }
+
+  /** Returns the numbers of the segment at {@code segmentIndex}, or null if they do not fit. */
+  public @Nullable NumericColumn findNumbers(int segmentIndex, String field) throws IOException {
+    Segment segment = segments.get(segmentIndex);
+    return findResident(() -> segment.columns().getNumbers(segment.reader(), field));
+  }
+
+  /** Returns the keywords of the segment at {@code segmentIndex}, or null if they do not fit. */
+  public @Nullable KeywordColumn findKeywords(int segmentIndex, String field) throws IOException {
+    Segment segment = segments.get(segmentIndex);
+    return findResident(() -> segment.columns().getKeywords(segment.reader(), field));
+  }
+
+  private static <C> @Nullable C findResident(IOSupplier<C> loader) throws IOException {
+    try {
+      return loader.get();
+    } catch (NotResidentException _) {
+      return null;
+    }
+  }
+
+  /** Returns dictionaries that together hold every indexed term of the field, among others. */
+  public Set<TermDictionary> getVocabularies(String field) throws IOException {
+    Set<TermDictionary> dictionaries = new LinkedHashSet<>();
+    for (Segment segment : segments) {
+      dictionaries.add(segment.columns().getVocabulary(segment.reader(), field));
+    }
+    return dictionaries;
   }
 
   public PerSegment<DocumentSet> getDocuments(SetKey.TermDocuments key) throws IOException {

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.json.Json;
+import io.cedarline.common.runtime.NodeCounter;
 import io.cedarline.search.aggregation.ResponseStyle;
 import io.cedarline.search.mapping.TestSchemas;
 import io.cedarline.search.request.SearchRequest;
@@ -40,10 +41,15 @@ class ExhaustiveComparisonTest {
     SkewedRequests requests = new SkewedRequests(random, catalog);
     // The largest corpus has segments that span several evaluation windows.
     int idCount = List.of(300, 6000, 90_000).get(seed % 3);
+    // With little memory, entries are evicted and some searches fall back to Lucene.
+    boolean lacksMemory = seed % 6 == 4;
     int nonEmptyCount = 0;
     try (TestShards shards =
         new TestShards(
-            directory, TestSchemas.createSchema(catalog.createMappings()), random.nextInt(1, 3))) {
+            directory,
+            TestSchemas.createSchema(catalog.createMappings()),
+            random.nextInt(1, 3),
+            lacksMemory ? 1 << 20 : 256 << 20)) {
       for (int round = 0; round < ROUND_COUNT; round++) {
         for (int i = 0; i < idCount >> (2 * round); i++) {
           String id = "d" + (round == 0 ? i : random.nextInt(2 * idCount));
@@ -67,6 +73,9 @@ class ExhaustiveComparisonTest {
           }
         }
       }
+      assertThat(shards.getCount(NodeCounter.SEARCH_QUERY_FALLBACKS))
+          .isLessThan(ROUND_COUNT * REQUESTS_PER_ROUND / 3);
+      assertThat(shards.getCount(NodeCounter.SEARCH_MEMORY_FALLBACKS) > 0).isEqualTo(lacksMemory);
     }
     assertThat(nonEmptyCount).isGreaterThan(ROUND_COUNT * REQUESTS_PER_ROUND / 3);
   }

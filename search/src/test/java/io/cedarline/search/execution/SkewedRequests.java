@@ -99,7 +99,8 @@ final class SkewedRequests {
                   operator,
                   random.nextInt(2) * 0.3);
       case 3 ->
-          "{'match_phrase':{'title':{'query':'%s','slop':%d}}}".formatted(text, random.nextInt(2));
+          "{'match_phrase':{'%s':{'query':'%s','slop':%d}}}"
+              .formatted(random.nextBoolean() ? "title" : "body", text, random.nextInt(6) / 5);
       default -> "{'match':{'%s':{'query':'%s','operator':'%s'}}}".formatted(field, text, operator);
     };
   }

@@ -1,0 +1,98 @@
+package io.cedarline.search.batch;
+
+import io.cedarline.search.compile.FuzzyRewrite;
+import io.cedarline.search.mapping.IndexSchema;
+import io.cedarline.search.resident.NotResidentException;
+import io.cedarline.search.resident.ResidentView;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.index.TermStates;
+import org.apache.lucene.index.Terms;
+import org.apache.lucene.index.TermsEnum;
+import org.apache.lucene.search.BooleanClause.Occur;
+import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.BoostQuery;
+import org.apache.lucene.search.FuzzyQuery;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.ScoreMode;
+import org.apache.lucene.search.TermQuery;
+import org.apache.lucene.search.Weight;
+
+/**
+ * A Lucene searcher that expands fuzzy queries from resident data, to the query that Lucene would
+ * build. The expanded terms are looked up in the segments only if Lucene has to evaluate them, so
+ * no other searcher may run a query that this one rewrote.
+ */
+public final class ResidentIndexSearcher extends IndexSearcher implements FuzzyRewrite.Expander {
+  /** The cost of measuring a distance is quadratic in the length. */
+  private static final int MAX_TERM_BYTES = 128;
+
+  private final ResidentView view;
+  private final FilterPlanner filters;
+
+  /** Queries whose term states have statistics, but no positions in the segments yet. */
+  private final List<TermQuery> unresolvedTerms = new ArrayList<>();
+
+  /** {@code reader} must have the same segments as {@code view}. */
+  public ResidentIndexSearcher(IndexReader reader, ResidentView view, IndexSchema schema) {
+    super(reader);
+    this.view = view;
+    filters = new FilterPlanner(view, schema, this);
+  }
+
+  ResidentView getView() {
+    return view;
+  }
+
+  FilterPlanner getFilterPlanner() {
+    return filters;
+  }
+
+  @Override
+  public Optional<Query> expandFuzzyQuery(FuzzyQuery query, int maxTermCount) throws IOException {
+    if (query.getTerm().bytes().length > MAX_TERM_BYTES) {
+      return Optional.empty();
+    }
+    try {
+      return Optional.of(
+          createQuery(query.getField(), FuzzyExpansion.find(query, maxTermCount, view, filters)));
+    } catch (NotResidentException _) {
+      return Optional.empty();
+    }
+  }
+
+  private Query createQuery(String field, FuzzyExpansion expansion) {
+    BooleanQuery.Builder union = new BooleanQuery.Builder();
+    for (FuzzyExpansion.BoostedTerm term : expansion.terms()) {
+      TermStates states = new TermStates(getTopReaderContext());
+      states.accumulateStatistics(expansion.documentFrequency(), expansion.documentFrequency());
+      TermQuery query = new TermQuery(new Term(field, term.text()), states);
+      unresolvedTerms.add(query);
+      union.add(term.boost() == 1 ? query : new BoostQuery(query, term.boost()), Occur.SHOULD);
+    }
+    return union.build();
+  }
+
+  @Override
+  public Weight createWeight(Query query, ScoreMode scoreMode, float boost) throws IOException {
+    while (!unresolvedTerms.isEmpty()) {
+      resolveTerm(unresolvedTerms.removeLast());
+    }
+    return super.createWeight(query, scoreMode, boost);
+  }
+
+  private void resolveTerm(TermQuery query) throws IOException {
+    for (LeafReaderContext leaf : getLeafContexts()) {
+      TermsEnum terms = Terms.getTerms(leaf.reader(), query.getTerm().field()).iterator();
+      if (terms.seekExact(query.getTerm().bytes())) {
+        query.getTermStates().register(terms.termState(), leaf.ord);
+      }
+    }
+  }
+}

@@ -1,0 +1,57 @@
+package io.cedarline.search.resident;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.UUID;
+
+/**
+ * Shares dictionaries among the segments of an index. When most terms of a dictionary belong to
+ * segments that are gone, new segments get a new one. Thread-safe.
+ */
+final class TermDictionaries {
+  private static final int MIN_REPLACED_SIZE = 4096;
+
+  private final MemoryBudget budget;
+
+  /** Guarded by this, as are the fields of each value. */
+  private final Map<Key, Usage> current = new HashMap<>();
+
+  /** A field has one dictionary for its doc values, and one for its indexed terms. */
+  record Key(UUID indexUuid, String field, boolean holdsDocValues) {}
+
+  /** One segment's use of a dictionary, until {@code release} is run. */
+  record Lease(TermDictionary dictionary, Runnable release) {}
+
+  private static final class Usage {
+    final TermDictionary dictionary;
+    long segmentTermCount;
+
+    Usage(TermDictionary dictionary) {
+      this.dictionary = dictionary;
+    }
+  }
+
+  TermDictionaries(MemoryBudget budget) {
+    this.budget = budget;
+  }
+
+  /** Returns the dictionary for a segment with {@code termCount} terms, one or more. */
+  synchronized Lease acquire(Key key, long termCount) {
+    Usage latest = current.get(key);
+    boolean usable =
+        latest != null
+            && latest.dictionary.getSize() <= 2 * latest.segmentTermCount + MIN_REPLACED_SIZE;
+    Usage usage = latest != null && usable ? latest : new Usage(new TermDictionary(budget));
+    current.put(key, usage);
+    usage.segmentTermCount += termCount;
+    return new Lease(usage.dictionary, () -> release(key, usage, termCount));
+  }
+
+  private synchronized void release(Key key, Usage usage, long termCount) {
+    usage.segmentTermCount -= termCount;
+    if (usage.segmentTermCount == 0) {
+      current.remove(key, usage);
+      usage.dictionary.release();
+    }
+  }
+}

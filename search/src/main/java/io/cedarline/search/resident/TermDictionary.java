@@ -1,0 +1,124 @@
+package io.cedarline.search.resident;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.IntConsumer;
+import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefHash;
+import org.apache.lucene.util.BytesRefIterator;
+
+/**
+ * Gives the terms of one field the same code in many segments and shards. It only grows, so it also
+ * holds terms of segments that are gone. Thread-safe.
+ */
+public final class TermDictionary {
+  private static final int BYTES_PER_TERM = 36;
+  private static final int FIXED_BYTES = 48 << 10;
+
+  /** Searches wait for at most this many additions. */
+  private static final int TERMS_PER_LOCK = 512;
+
+  private final MemoryBudget budget;
+  private final ReadWriteLock lock = new ReentrantReadWriteLock();
+
+  // The lock guards these three.
+  private final BytesRefHash terms = new BytesRefHash();
+  private long[] signatures = new long[0];
+  private long reservedBytes;
+
+  private volatile int size;
+
+  TermDictionary(MemoryBudget budget) {
+    this.budget = budget;
+    reserve(FIXED_BYTES);
+  }
+
+  /** Returns a number above every code that has been assigned. */
+  public int getSize() {
+    return size;
+  }
+
+  /** Adds the terms that are new, and passes the code of every term to {@code codeConsumer}. */
+  void addAll(BytesRefIterator source, IntConsumer codeConsumer) throws IOException {
+    BytesRef term = source.next();
+    while (term != null) {
+      Lock writeLock = lock.writeLock();
+      writeLock.lock();
+      try {
+        for (int i = 0; i < TERMS_PER_LOCK && term != null; i++) {
+          codeConsumer.accept(add(term));
+          term = source.next();
+        }
+      } finally {
+        writeLock.unlock();
+      }
+    }
+  }
+
+  private int add(BytesRef term) {
+    int code = terms.find(term);
+    if (code < 0) {
+      reserve(BYTES_PER_TERM + term.length);
+      code = terms.add(term);
+      signatures = ArrayUtil.grow(signatures, code + 1);
+      signatures[code] = TermSignature.compute(term);
+      size = code + 1;
+    }
+    return code;
+  }
+
+  private void reserve(int byteCount) {
+    budget.reserve(byteCount);
+    reservedBytes += byteCount;
+  }
+
+  /** Returns the terms of the first {@code count} of {@code codes}. */
+  public List<BytesRef> getTerms(int[] codes, int count) {
+    List<BytesRef> result = new ArrayList<>(count);
+    Lock readLock = lock.readLock();
+    readLock.lock();
+    try {
+      for (int i = 0; i < count; i++) {
+        result.add(terms.get(codes[i], new BytesRef()));
+      }
+    } finally {
+      readLock.unlock();
+    }
+    return result;
+  }
+
+  /** Returns every term within {@code maxEdits} of {@code term}, and some that are not. */
+  public List<BytesRef> findSimilarTerms(BytesRef term, int maxEdits) {
+    long[] candidates;
+    int candidateCount;
+    Lock readLock = lock.readLock();
+    readLock.lock();
+    try {
+      // Existing elements never change, so they are read without the lock.
+      candidates = signatures;
+      candidateCount = size;
+    } finally {
+      readLock.unlock();
+    }
+    long signature = TermSignature.compute(term);
+    int[] codes = new int[64];
+    int count = 0;
+    for (int code = 0; code < candidateCount; code++) {
+      if (TermSignature.mayBeWithin(signature, candidates[code], maxEdits)) {
+        codes = ArrayUtil.grow(codes, count + 1);
+        codes[count++] = code;
+      }
+    }
+    return getTerms(codes, count);
+  }
+
+  /** Call when no segment uses the dictionary any more. */
+  void release() {
+    budget.release(reservedBytes);
+  }
+}
