@@ -20,7 +20,7 @@ BATCH_SIZE = 2000
 CLIENT_COUNT = 4
 ROUND_COUNT = 3
 WARMUP_CPU_SECONDS = 8
-ROUND_CPU_SECONDS = 2
+ROUND_CPU_SECONDS = 4
 SYLLABLES = [consonant + vowel for consonant in "bdfgklmnprst" for vowel in "aeiou"]
 WORDS = ["".join(parts) for parts in itertools.product(SYLLABLES, repeat=3)]
 random.Random(0).shuffle(WORDS)
@@ -183,8 +183,9 @@ class Engine:
         return (self.read_cpu_seconds() - start) / len(bodies), totals
 
 
-def time_case(name, engines):
-    rng = random.Random(name)
+def warm_up(name, engines):
+    """Returns the lowest CPU seconds for each search."""
+    rng = random.Random("warm-up " + name)
     costs = []
     for engine in engines:
         start, count = engine.read_cpu_seconds(), 20
@@ -192,15 +193,20 @@ def time_case(name, engines):
             cost, _ = engine.run_searches([CASES[name](rng) for _ in range(count)])
             count = min(2 * count, 2000)
         costs.append(cost)
-    count = max(40, int(ROUND_CPU_SECONDS / min(costs)))
+    return min(costs)
+
+
+def time_case(name, engines, cost):
+    rng = random.Random(name)
+    count = max(40, int(ROUND_CPU_SECONDS / cost))
     results = [[] for _ in engines]
     for _ in range(ROUND_COUNT):
         bodies = [CASES[name](rng) for _ in range(count)]
         runs = [engine.run_searches(bodies) for engine in engines]
         if runs[0][1] != runs[1][1]:
             raise RuntimeError(f"the totals of case [{name}] differ")
-        for result, (cost, _) in zip(results, runs):
-            result.append(1000 * cost)
+        for result, (run_cost, _) in zip(results, runs):
+            result.append(1000 * run_cost)
     cells = [f"{statistics.median(r):.2f} ({min(r):.2f}-{max(r):.2f})" for r in results]
     ratio = statistics.median(results[1]) / statistics.median(results[0])
     print(f"| {name} | {cells[0]} | {cells[1]} | {ratio:.1f} |", flush=True)
@@ -211,7 +217,10 @@ if __name__ == "__main__":
         load_documents(int(sys.argv[2]), int(sys.argv[3]) if len(sys.argv) == 4 else 1_000_000)
     elif len(sys.argv) >= 4 and sys.argv[1] == "time":
         compared_engines = [Engine(address) for address in sys.argv[2:4]]
-        for case in sys.argv[4:] or CASES:
-            time_case(case, compared_engines)
+        # Compiling one case's code can deoptimise another's, so all are warmed up before any is timed.
+        for _ in range(2):
+            case_costs = {case: warm_up(case, compared_engines) for case in sys.argv[4:] or CASES}
+        for case, case_cost in case_costs.items():
+            time_case(case, compared_engines, case_cost)
     else:
         sys.exit(__doc__)

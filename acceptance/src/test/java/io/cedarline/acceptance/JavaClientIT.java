@@ -26,6 +26,7 @@ import org.opensearch.client.opensearch.core.IndexResponse;
 import org.opensearch.client.opensearch.core.SearchResponse;
 import org.opensearch.client.opensearch.core.bulk.BulkResponseItem;
 import org.opensearch.client.opensearch.core.search.Hit;
+import org.opensearch.client.opensearch.core.search.Pit;
 import org.opensearch.client.transport.OpenSearchTransport;
 import org.opensearch.client.transport.httpclient5.ApacheHttpClient5TransportBuilder;
 
@@ -119,6 +120,41 @@ class JavaClientIT {
     assertThatExceptionOfType(OpenSearchException.class)
         .isThrownBy(() -> client.index(i -> i.index("edited").document(Map.of("price", "low"))))
         .satisfies(e -> assertThat(e.error().type()).isEqualTo("mapper_parsing_exception"));
+  }
+
+  @Test
+  void pagesCollapsesAndHighlights() throws IOException {
+    createIndex("paged");
+    for (int price : List.of(1, 2)) {
+      client.index(i -> i.index("paged").document(new Listing("oak table", "tables", price)));
+    }
+    client.indices().refresh(r -> r.index("paged"));
+    String pointInTime =
+        client.createPit(p -> p.index("paged").keepAlive(t -> t.time("1m"))).pitId();
+
+    var hit =
+        client
+            .search(
+                s ->
+                    s.pit(Pit.of(p -> p.id(pointInTime)))
+                        .query(q -> q.simpleQueryString(text -> text.query("oak").fields("title")))
+                        .highlight(h -> h.fields("title", field -> field))
+                        .collapse(c -> c.field("category").innerHits(inner -> inner.name("all"))),
+                Listing.class)
+            .hits()
+            .hits()
+            .getFirst();
+    assertThat(hit.highlight().get("title")).containsExactly("<em>oak</em> table");
+    assertThat(hit.innerHits().get("all").hits().hits()).hasSize(2);
+    assertThat(client.getAllPits().pits()).hasSize(1);
+    assertThat(client.deletePit(d -> d.pitId(pointInTime)).pits().getFirst().successful()).isTrue();
+
+    String scrollId =
+        client
+            .search(s -> s.index("paged").size(1).scroll(t -> t.time("1m")), Listing.class)
+            .scrollId();
+    assertThat(client.scroll(s -> s.scrollId(scrollId), Listing.class).hits().hits()).hasSize(1);
+    assertThat(client.clearScroll(c -> c.scrollId(scrollId)).numFreed()).isEqualTo(1);
   }
 
   @Test

@@ -43,12 +43,19 @@ final class StorefrontIndex {
     return """
     {"settings": {"number_of_shards": %d, "number_of_replicas": %d, "analysis": {
        "filter": {"furniture": {"type": "synonym_graph", "synonyms": ["sofa, couch", "lamp, red chair"]}},
-       "analyzer": {"synonyms": {"tokenizer": "standard", "filter": ["lowercase", "furniture"]}}}},
+       "analyzer": {"synonyms": {"tokenizer": "standard", "filter": ["lowercase", "furniture"]},
+                      "prefixes": {"tokenizer": "prefixes", "filter": ["lowercase"]},
+                      "pairs": {"char_filter": ["html_strip"], "tokenizer": "standard",
+                                "filter": ["lowercase", "asciifolding", "shingle"]}},
+         "tokenizer": {"prefixes": {"type": "edge_ngram", "min_gram": 2, "max_gram": 5,
+                                    "token_chars": ["letter"]}}}},
      "mappings": {"properties": {
        "number": {"type": "long"}, "seller": {"type": "keyword"}, "group": {"type": "integer"},
        "weight": {"type": "float"}, "tags": {"type": "keyword"}, "everything": {"type": "text"},
        "title": {"type": "text", "analyzer": "standard", "search_analyzer": "synonyms",
-                 "fields": {"english": {"type": "text", "analyzer": "english"}}},
+                 "fields": {"english": {"type": "text", "analyzer": "english"},
+                              "prefixes": {"type": "text", "analyzer": "prefixes"},
+                              "pairs": {"type": "text", "analyzer": "pairs"}}},
        "description": {"type": "text"},
        "offers": {"type": "nested", "include_in_root": %b, "properties": {
          "price": {"type": "long"}, "rating": {"type": "double"}, "color": {"type": "keyword"},

@@ -125,6 +125,7 @@ final class StorefrontSearches {
     };
   }
 
+  /** Without {@code min_score}, the peer skips documents by the points of their nested objects. */
   ObjectNode createNestedSortSearch() {
     ObjectNode nested = createObject("path", OFFERS);
     random.addOption(nested, "filter", createObjectQuery(OFFERS, false));
@@ -156,6 +157,8 @@ final class StorefrontSearches {
         createRootQuery(false),
         "sort",
         List.of(createObject(field, key), "number"),
+        "min_score",
+        0,
         "size",
         30,
         "_source",
@@ -302,6 +305,10 @@ final class StorefrontSearches {
               createObject("description", createObject("query", "chiar walnot", "fuzziness", 1)));
       case 4 -> createObject("term", createObject("tags", index.createWords(1, 1)));
       case 5 -> createBool(this::createTextQuery);
+      case 8 ->
+          createObject(
+              "match",
+              createObject(random.pick("title.prefixes", "title.pairs"), index.createWords(1, 3)));
       case 6 ->
           createObject(
               "multi_match",

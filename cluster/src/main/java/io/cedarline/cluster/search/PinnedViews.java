@@ -13,7 +13,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The views that this node holds for points in time. A view is immutable and outlives its replica,
@@ -32,6 +34,7 @@ final class PinnedViews {
     private final long finalExpiryNanos;
     private Duration keepAlive;
     private long expiryNanos;
+    private @Nullable String scrollPosition;
 
     Entry(List<Pin> pins, Duration keepAlive, long nowNanos) {
       this.pins = pins;
@@ -97,13 +100,7 @@ final class PinnedViews {
   synchronized List<ShardView> acquireViews(
       PointInTimeReference reference, UUID indexUuid, HashRange range) {
     long now = clock.getNanoTime();
-    Entry entry = entries.get(reference.id());
-    if (entry == null || entry.isExpired(now)) {
-      throw new CedarlineException(
-          SearchErrors.CONTEXT_MISSING,
-          "the point in time or scroll has expired or been deleted, or node [%s] has restarted; open a new one"
-              .formatted(localNode));
-    }
+    Entry entry = requireEntry(reference.id());
     if (reference.keepAlive().compareTo(entry.keepAlive) > 0) {
       entry.keepAlive = reference.keepAlive();
     }
@@ -112,6 +109,26 @@ final class PinnedViews {
         .filter(pin -> pin.indexUuid().equals(indexUuid) && pin.range().equals(range))
         .map(pin -> pin.view().share())
         .toList();
+  }
+
+  private Entry requireEntry(String id) {
+    Entry entry = entries.get(id);
+    if (entry == null || entry.isExpired(clock.getNanoTime())) {
+      throw new CedarlineException(
+          SearchErrors.CONTEXT_MISSING,
+          "the point in time or scroll has expired or been deleted, or node [%s] has restarted; open a new one"
+              .formatted(localNode));
+    }
+    return entry;
+  }
+
+  /** Stores {@code position} unless it is null, and returns the scroll's stored position. */
+  synchronized Optional<String> updateScrollPosition(String id, @Nullable String position) {
+    Entry entry = requireEntry(id);
+    if (position != null) {
+      entry.scrollPosition = position;
+    }
+    return Optional.ofNullable(entry.scrollPosition);
   }
 
   synchronized List<PointInTimeReference> list() {

@@ -62,7 +62,7 @@ final class PointInTimeFanOut {
   }
 
   /** Returns the failure of a node's ranges, or throws if the request itself is at fault. */
-  private static CedarlineException explainFailure(NodeId node, Throwable failure) {
+  static CedarlineException explainFailure(NodeId node, Throwable failure) {
     CedarlineException error = SearchErrors.convertFailure(node, failure);
     if (error.getType().equals(SearchErrors.UNAVAILABLE)) {
       return new CedarlineException(

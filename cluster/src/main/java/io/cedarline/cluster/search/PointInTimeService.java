@@ -56,6 +56,20 @@ public final class PointInTimeService {
           new Codec<>((id, output) -> output.writeString(id), BinaryReader::readString),
           new Codec<>((found, output) -> output.writeBoolean(found), BinaryReader::readBoolean));
 
+  private static final Rpc<PositionUpdate, Optional<String>> POSITION =
+      new Rpc<>(
+          "search.point_in_time.position",
+          Lane.SEARCH,
+          new Codec<>(
+              (update, output) ->
+                  output.writeString(update.id()).writeNullableString(update.position()),
+              input -> new PositionUpdate(input.readString(), input.readNullableString())),
+          new Codec<>(
+              (position, output) -> output.writeNullableString(position.orElse(null)),
+              input -> Optional.ofNullable(input.readNullableString())));
+
+  private record PositionUpdate(String id, @Nullable String position) {}
+
   /** What became of a point in time that was to be deleted. */
   public enum Deletion {
     DELETED,
@@ -96,6 +110,11 @@ public final class PointInTimeService {
         (_, reference) ->
             CompletableFuture.runAsync(() -> pinnedViews.open(reference), loop)
                 .thenApply(_ -> Empty.INSTANCE));
+    transport.register(
+        POSITION,
+        (_, update) ->
+            CompletableFuture.supplyAsync(
+                () -> pinnedViews.updateScrollPosition(update.id(), update.position()), loop));
     transport.register(LIST, (_, _) -> CompletableFuture.supplyAsync(pinnedViews::list, loop));
     transport.register(
         DELETE, (_, id) -> CompletableFuture.supplyAsync(() -> pinnedViews.delete(id), loop));
@@ -201,6 +220,24 @@ public final class PointInTimeService {
         clock.getEpochMillis(),
         request.scroll(),
         parts);
+  }
+
+  /**
+   * Stores {@code position}, unless it is null, on the first node of a scroll's point in time, and
+   * returns the stored one.
+   */
+  public CompletableFuture<Optional<String>> updateScrollPosition(
+      String id, @Nullable String position) {
+    List<NodeId> nodes = PointInTimeId.decode(id).getNodes();
+    if (nodes.isEmpty()) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    return transport
+        .request(nodes.getFirst(), POSITION, new PositionUpdate(id, position), OPEN_TIMEOUT)
+        .exceptionally(
+            failure -> {
+              throw PointInTimeFanOut.explainFailure(nodes.getFirst(), failure);
+            });
   }
 
   /** Deletes nothing unless all of {@code ids} are well-formed. */

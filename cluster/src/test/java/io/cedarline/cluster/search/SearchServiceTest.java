@@ -135,6 +135,25 @@ class SearchServiceTest {
   }
 
   @Test
+  void routesEverySearchOfOnePreferenceToSameRow() {
+    startCluster(1, 2);
+    Set<List<NodeId>> rows = new HashSet<>();
+    for (int session = 0; session < 12; session++) {
+      Set<List<NodeId>> rowsOfSession = new HashSet<>();
+      for (SearchNode node : cluster.nodes) {
+        coordinator = node;
+        search(
+            "{'query':{'term':{'rank':%d}}}".formatted(cluster.nodes.indexOf(node)),
+            new SearchOptions("session" + session, false, true, () -> false));
+        rowsOfSession.add(takeSearchedNodes());
+      }
+      assertThat(rowsOfSession).hasSize(1);
+      rows.addAll(rowsOfSession);
+    }
+    assertThat(rows).hasSize(3);
+  }
+
+  @Test
   void hedgesPausedNodeThenAvoidsItUntilItResumes() {
     startCluster(1, 2);
     SearchNode paused = cluster.nodes.get(1);

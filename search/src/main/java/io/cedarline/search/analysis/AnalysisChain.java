@@ -17,7 +17,9 @@ final class AnalysisChain extends Analyzer {
     /** Changes or removes whole tokens. Also runs on the rules of a later synonym filter. */
     REWRITING,
     /** Adds tokens. */
-    EXPANDING
+    EXPANDING,
+    /** Adds tokens that join neighbours. Their paths through a text multiply with its length. */
+    JOINING
   }
 
   record Filter(Effect effect, UnaryOperator<TokenStream> wrapper) {}
@@ -33,6 +35,10 @@ final class AnalysisChain extends Analyzer {
     this.charFilters = List.copyOf(charFilters);
     this.tokenizerFactory = tokenizerFactory;
     this.filters = List.copyOf(filters);
+  }
+
+  boolean joinsTokens() {
+    return filters.stream().anyMatch(filter -> filter.effect() == Effect.JOINING);
   }
 
   @Override

@@ -95,7 +95,11 @@ final class ComponentResolver {
     List<Filter> filters = new ArrayList<>(tokenization.filters());
     for (JsonNode reference : filterReferences) {
       List<Filter> ruleFilters =
-          filters.stream().filter(filter -> filter.effect() != Effect.EXPANDING).toList();
+          filters.stream()
+              .filter(
+                  filter ->
+                      filter.effect() == Effect.NORMALIZING || filter.effect() == Effect.REWRITING)
+              .toList();
       try (Analyzer ruleAnalyzer = new AnalysisChain(charFilters, tokenizer, ruleFilters)) {
         filters.add(createFilter(reference, ruleAnalyzer));
       }

@@ -42,6 +42,11 @@ public final class IndexAnalyzers {
     return INSTANCES.get(settings.toJson(), _ -> new IndexAnalyzers(settings));
   }
 
+  /** Returns whether {@code analyzer} makes shingles or bigrams of neighbouring tokens. */
+  public static boolean joinsTokens(Analyzer analyzer) {
+    return analyzer instanceof AnalysisChain chain && chain.joinsTokens();
+  }
+
   /** Returns whether the settings define an analyzer called {@code name}. */
   public boolean isDefined(String name) {
     return analysis.path("analyzer").has(name);

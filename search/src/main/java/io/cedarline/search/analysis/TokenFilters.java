@@ -1,6 +1,7 @@
 package io.cedarline.search.analysis;
 
 import static io.cedarline.search.analysis.AnalysisChain.Effect.EXPANDING;
+import static io.cedarline.search.analysis.AnalysisChain.Effect.JOINING;
 import static io.cedarline.search.analysis.AnalysisChain.Effect.NORMALIZING;
 import static io.cedarline.search.analysis.AnalysisChain.Effect.REWRITING;
 
@@ -213,7 +214,7 @@ final class TokenFilters {
               .formatted(difference, maxDifference));
     }
     return new Filter(
-        EXPANDING,
+        JOINING,
         input -> {
           ShingleFilter filter = new ShingleFilter(input, minimum, maximum);
           filter.setOutputUnigrams(outputsUnigrams);
@@ -231,6 +232,6 @@ final class TokenFilters {
             | CJKBigramFilter.KATAKANA
             | CJKBigramFilter.HANGUL;
     boolean outputsUnigrams = parameters.getBoolean("output_unigrams", false);
-    return new Filter(EXPANDING, input -> new CJKBigramFilter(input, scripts, outputsUnigrams));
+    return new Filter(JOINING, input -> new CJKBigramFilter(input, scripts, outputsUnigrams));
   }
 }

@@ -2,6 +2,7 @@ package io.cedarline.search.compile;
 
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.cedarline.common.error.CedarlineException;
+import io.cedarline.search.analysis.IndexAnalyzers;
 import io.cedarline.search.mapping.FieldType;
 import io.cedarline.search.mapping.StringFieldType;
 import io.cedarline.search.mapping.TextFieldType;
@@ -52,6 +53,8 @@ class TextQueryBuilder extends QueryBuilder {
     this.options = options;
     this.field = field;
     this.lenient = lenient;
+    // Shingles that start at one position are alternatives of its word, not a phrase to require.
+    setEnableGraphQueries(!IndexAnalyzers.joinsTokens(analyzer));
     setAutoGenerateMultiTermSynonymsPhraseQuery(options.synonymPhrases() && hasPositions(field));
   }
 

@@ -16,8 +16,13 @@ import org.apache.lucene.search.Query;
 
 /** Highlights the fields of one hit after another. One thread owns an instance. */
 public final class Highlighter {
+  private record Target(StringFieldType field, HighlightOptions options, Query terms) {}
+
   private final IndexSchema schema;
-  private final Map<String, FieldHighlighter> fields = new LinkedHashMap<>();
+  private final Map<String, Target> targets = new LinkedHashMap<>();
+
+  /** Created on demand, because a pattern can name thousands of fields that no hit has. */
+  private final Map<String, FieldHighlighter> highlighters = new HashMap<>();
 
   /** A field that several of {@code fieldOptions} name gets the last. */
   public Highlighter(CompileContext context, List<HighlightOptions> fieldOptions, QueryNode query) {
@@ -30,7 +35,7 @@ public final class Highlighter {
               node -> HighlightedTerms.compile(context, node));
       for (FieldType field : schema.findFields(options.fieldPattern())) {
         if (field instanceof StringFieldType stringField) {
-          fields.put(field.getName(), new FieldHighlighter(stringField, options, terms));
+          targets.put(field.getName(), new Target(stringField, options, terms));
         }
       }
     }
@@ -38,16 +43,22 @@ public final class Highlighter {
 
   /** Returns the fragments of each field of {@code source} that has any. */
   public Map<String, List<String>> highlightSource(ObjectNode source) throws IOException {
-    Map<String, List<String>> values = schema.readStrings(source, fields.keySet());
+    Map<String, List<String>> values = schema.readStrings(source, targets.keySet());
     Map<String, List<String>> result = new LinkedHashMap<>();
-    for (Map.Entry<String, FieldHighlighter> field : fields.entrySet()) {
-      List<String> fieldValues = values.get(field.getKey());
+    for (String name : targets.keySet()) {
+      List<String> fieldValues = values.get(name);
       List<String> fragments =
-          fieldValues == null ? List.of() : field.getValue().createFragments(fieldValues);
+          fieldValues == null ? List.of() : getHighlighter(name).createFragments(fieldValues);
       if (!fragments.isEmpty()) {
-        result.put(field.getKey(), fragments);
+        result.put(name, fragments);
       }
     }
     return result;
+  }
+
+  private FieldHighlighter getHighlighter(String name) {
+    Target target = Objects.requireNonNull(targets.get(name));
+    return highlighters.computeIfAbsent(
+        name, _ -> new FieldHighlighter(target.field(), target.options(), target.terms()));
   }
 }

@@ -11,6 +11,8 @@ import io.cedarline.search.mapping.TestSchemas;
 import io.cedarline.search.request.SearchRequest;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -53,19 +55,44 @@ class SearchExamplesTest {
   @Test
   void findsCostlyPhrasePrefixInScoredConjunction(@TempDir Path directory) {
     try (TestShards repeated = new TestShards(directory, SCHEMA, 1)) {
-      for (int i = 0; i < 20; i++) {
-        repeated.upsert(
-            "d" + i,
-            parseJson("{'title':'%s oak table'}".formatted("table red oak red ".repeat(i))));
+      Random random = new Random(1);
+      List<String> words =
+          List.of("red", "oak", "tab", "tag", "tan", "tap", "tar", "tax", "lamp", "toy");
+      int expectedCount = 0;
+      for (int i = 0; i < 200; i++) {
+        String title =
+            random
+                .ints(random.nextInt(3, 40), 0, words.size())
+                .mapToObj(words::get)
+                .collect(Collectors.joining(" "));
+        expectedCount += title.contains("red oak ta") && title.contains("lamp") ? 1 : 0;
+        repeated.upsert("d" + i, parseJson("{'title':'%s'}".formatted(title)));
       }
       repeated.refresh();
 
       QueryResult result =
           repeated.search(
-              "{'size':20,'query':{'bool':{'must':[{'match_phrase_prefix':{'title':'oak"
-                  + " ta'}},{'match':{'title':'red'}}]}}}");
+              "{'size':200,'sort':['_id','_score'],'query':{'bool':{'must':[{'match_phrase_prefix':{'title':'red"
+                  + " oak ta'}},{'match':{'title':'lamp'}}]}}}");
 
-      assertThat(result.hits()).hasSize(19);
+      assertThat(result.hits()).hasSize(expectedCount).isNotEmpty();
+    }
+  }
+
+  @Test
+  void matchesAnyWordOfShingledText(@TempDir Path directory) {
+    IndexSchema schema =
+        TestSchemas.createSchema(
+            "{'analysis':{'analyzer':{'default':{'tokenizer':'standard','filter':['shingle']}}}}",
+            "{'properties':{'title':{'type':'text'}}}");
+    try (TestShards shingled = new TestShards(directory, schema, 1)) {
+      shingled.upsert("word", parseJson("{'title':'table lamp'}"));
+      shingled.upsert("pair", parseJson("{'title':'oak table'}"));
+      shingled.refresh();
+
+      assertThat(shingled.search("{'query':{'match':{'title':'oak table'}}}").hits())
+          .extracting(Hit::id)
+          .containsExactly("pair", "word");
     }
   }
 

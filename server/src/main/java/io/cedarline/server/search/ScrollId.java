@@ -16,16 +16,43 @@ import java.util.Base64;
  * @param matchCount the total of the first page
  */
 record ScrollId(
-    String pointInTimeId, ObjectNode search, long nowMillis, JsonNode after, long matchCount) {
+    String pointInTimeId,
+    ObjectNode search,
+    long nowMillis,
+    JsonNode after,
+    long matchCount,
+    Kind kind) {
   private static final int FORMAT_VERSION = 1;
+
+  /** What sending the id does. */
+  enum Kind {
+    /**
+     * Returned with the first page. OpenSearch's ids do not change, so some clients send this one
+     * for every page. It therefore continues from a position that a node stores.
+     */
+    FIRST,
+    /** Continues from its own position. */
+    LATER,
+    /**
+     * Returned when the first id was sent again. A client that sends this one follows the latest
+     * id, so it sent the first again as a retry, and has lost a page.
+     */
+    AFTER_REUSE
+  }
+
+  ScrollId moveTo(JsonNode newAfter) {
+    return new ScrollId(pointInTimeId, search, nowMillis, newAfter, matchCount, kind);
+  }
 
   /** Parses the output of {@link #encode}; other text raises a 400. */
   static ScrollId decode(String text) {
     JsonNode id;
+    Kind kind;
     try {
       id =
           Json.parseObject(
               Base64.getUrlDecoder().decode(text), ErrorType.ILLEGAL_ARGUMENT, "[scroll_id]");
+      kind = Kind.valueOf(id.path("kind").asText());
     } catch (IllegalArgumentException e) {
       throw new CedarlineException(ErrorType.ILLEGAL_ARGUMENT, describeInvalid(text), e);
     }
@@ -39,7 +66,8 @@ record ScrollId(
         search,
         id.path("now").asLong(),
         id.path("after"),
-        id.path("total").asLong());
+        id.path("total").asLong(),
+        kind);
   }
 
   private static String describeInvalid(String text) {
@@ -48,7 +76,10 @@ record ScrollId(
 
   String encode() {
     ObjectNode id = Json.MAPPER.createObjectNode().put("format", FORMAT_VERSION);
-    id.put("pit", pointInTimeId).put("now", nowMillis).put("total", matchCount);
+    id.put("pit", pointInTimeId)
+        .put("now", nowMillis)
+        .put("total", matchCount)
+        .put("kind", kind.name());
     id.set("search", search);
     id.set("after", after);
     return Base64.getUrlEncoder().withoutPadding().encodeToString(Json.toBytes(id));

@@ -71,27 +71,30 @@ final class ScrollPage {
     return request;
   }
 
-  RestResponse render(SearchResponse response, ResponseFormat format) {
+  /** Returns the id that continues after the hits of {@code response}. */
+  ScrollId createNextId(SearchResponse response, ScrollId.Kind kind) {
     List<FetchedHit> hits = cutPage(response.hits());
-    long matchCount = isFirst ? response.matchCount() : id.matchCount();
-    ScrollId next =
-        new ScrollId(
-            id.pointInTimeId(),
-            id.search().deepCopy().remove(List.of("aggs", "aggregations")),
-            id.nowMillis(),
-            hits.isEmpty()
-                ? id.after()
-                : Json.MAPPER.createArrayNode().addAll(hits.getLast().hit().sortValues()),
-            matchCount);
+    return new ScrollId(
+        id.pointInTimeId(),
+        id.search().deepCopy().remove(List.of("aggs", "aggregations")),
+        id.nowMillis(),
+        hits.isEmpty()
+            ? id.after()
+            : Json.MAPPER.createArrayNode().addAll(hits.getLast().hit().sortValues()),
+        isFirst ? response.matchCount() : id.matchCount(),
+        kind);
+  }
+
+  RestResponse render(SearchResponse response, ScrollId next, ResponseFormat format) {
     SearchResponse page =
         new SearchResponse(
             response.tookMillis(),
             response.timedOut(),
             response.shardCount(),
             response.failures(),
-            matchCount,
+            next.matchCount(),
             response.maxScore(),
-            hits.stream().map(this::hideTieBreaker).toList(),
+            cutPage(response.hits()).stream().map(this::hideTieBreaker).toList(),
             response.aggregations());
     return RestResponse.generateJson(
         200,

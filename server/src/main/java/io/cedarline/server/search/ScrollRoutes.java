@@ -3,7 +3,9 @@ package io.cedarline.server.search;
 import static io.cedarline.http.Method.DELETE;
 import static io.cedarline.http.Method.GET;
 import static io.cedarline.http.Method.POST;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.cluster.search.PointInTimeService;
 import io.cedarline.cluster.search.SearchOptions;
@@ -29,6 +31,8 @@ import java.util.concurrent.CompletableFuture;
 /** Starts, continues and clears scrolls. */
 final class ScrollRoutes {
   private static final String[] PATHS = {"/_search/scroll", "/_search/scroll/{scroll_id}"};
+
+  private record Page(RestResponse response, ScrollId next) {}
 
   private final SearchService searches;
   private final PointInTimeService pointsInTime;
@@ -63,8 +67,16 @@ final class ScrollRoutes {
         .thenComposeAsync(
             id ->
                 CompletableFuture.completedFuture(
-                        new ScrollId(id.encode(), body, search.nowMillis(), body.arrayNode(), 0))
-                    .thenCompose(scrollId -> readPage(request, scrollId, keepAlive))
+                        new ScrollId(
+                            id.encode(),
+                            body,
+                            search.nowMillis(),
+                            body.arrayNode(),
+                            0,
+                            ScrollId.Kind.LATER))
+                    .thenCompose(
+                        scrollId -> readPage(request, scrollId, keepAlive, ScrollId.Kind.FIRST))
+                    .thenApply(Page::response)
                     .whenComplete(
                         (_, failure) -> {
                           if (failure != null) {
@@ -88,18 +100,65 @@ final class ScrollRoutes {
     if (id.isEmpty()) {
       throw new CedarlineException(ErrorType.VALIDATION, "[scroll_id] is missing");
     }
-    return readPage(request, ScrollId.decode(id), keepAlive);
+    ScrollId scrollId = ScrollId.decode(id);
+    return switch (scrollId.kind()) {
+      case FIRST -> readStoredPage(request, scrollId, keepAlive);
+      case LATER ->
+          readPage(request, scrollId, keepAlive, ScrollId.Kind.LATER).thenApply(Page::response);
+      case AFTER_REUSE ->
+          throw new CedarlineException(
+              ErrorType.ILLEGAL_ARGUMENT,
+              "the first [scroll_id] of this scroll was sent twice, so its second page may have"
+                  + " been lost; start the scroll again");
+    };
+  }
+
+  private CompletableFuture<RestResponse> readStoredPage(
+      RestRequest request, ScrollId firstId, String keepAlive) {
+    String pointInTimeId = firstId.pointInTimeId();
+    return pointsInTime
+        .updateScrollPosition(pointInTimeId, null)
+        .thenComposeAsync(
+            stored ->
+                stored.isEmpty()
+                    ? readPage(request, firstId, keepAlive, ScrollId.Kind.LATER)
+                    : readPage(
+                        request,
+                        firstId.moveTo(parsePosition(stored.get())),
+                        keepAlive,
+                        ScrollId.Kind.AFTER_REUSE),
+            request.getExecutor())
+        .thenCompose(
+            page ->
+                pointsInTime
+                    .updateScrollPosition(pointInTimeId, formatPosition(page.next()))
+                    .thenApply(_ -> page.response()));
+  }
+
+  private static String formatPosition(ScrollId id) {
+    return Json.MAPPER.createObjectNode().set("after", id.after()).toString();
+  }
+
+  private static JsonNode parsePosition(String position) {
+    return Json.parseObject(position.getBytes(UTF_8), ErrorType.INTERNAL, "scroll position")
+        .path("after");
   }
 
   /** A partial page would make the next one skip documents, so none is returned. */
-  private CompletableFuture<RestResponse> readPage(
-      RestRequest request, ScrollId id, String keepAlive) {
+  private CompletableFuture<Page> readPage(
+      RestRequest request, ScrollId id, String keepAlive, ScrollId.Kind nextKind) {
     ResponseFormat format = ResponseFormat.parse(request.getParameters());
     ScrollPage page = new ScrollPage(id, keepAlive);
     return searches
         .search(
             _ -> List.of(), page.getRequest(), SearchOptions.DEFAULT, request.openReadReservation())
-        .thenCompose(response -> searches.finishSearch(() -> page.render(response, format)));
+        .thenCompose(
+            response ->
+                searches.finishSearch(
+                    () -> {
+                      ScrollId next = page.createNextId(response, nextKind);
+                      return new Page(page.render(response, next, format), next);
+                    }));
   }
 
   private CompletableFuture<RestResponse> handleClear(RestRequest request) {
