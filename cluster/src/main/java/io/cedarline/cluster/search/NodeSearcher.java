@@ -29,8 +29,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import org.apache.lucene.index.QueryTimeout;
 
 /** Serves queries and fetches from this node's replicas. Thread-safe; its methods block. */
@@ -40,6 +38,7 @@ final class NodeSearcher {
   private final PinnedViews pinnedViews;
   private final MetadataClient metadata;
   private final ViewLeases leases;
+  private final FetchCache fetchCache;
   private final Clock clock;
   private final SearchExecutor executor;
   private final NodeCounters counters;
@@ -49,11 +48,13 @@ final class NodeSearcher {
       PinnedViews pinnedViews,
       MetadataClient metadata,
       ViewLeases leases,
+      FetchCache fetchCache,
       NodeRuntime runtime) {
     this.shards = shards;
     this.pinnedViews = pinnedViews;
     this.metadata = metadata;
     this.leases = leases;
+    this.fetchCache = fetchCache;
     executor = new SearchExecutor(Runtime.getRuntime().maxMemory() * 2 / 5, runtime.getCounters());
     clock = runtime.getClock();
     counters = runtime.getCounters();
@@ -89,9 +90,7 @@ final class NodeSearcher {
           readHits(
               request.search(),
               views,
-              hits.subList(firstFetchedHit, hits.size()).stream()
-                  .map(hit -> new FetchItem(hit.targetIndex(), hit.id()))
-                  .toList(),
+              hits.subList(firstFetchedHit, hits.size()).stream().map(FetchItem::of).toList(),
               DocumentRead.estimateByteCount(request.search().size()));
       // If some ranges are unserved, the page may start before firstFetchedHit.
       fetchFollows =
@@ -102,12 +101,15 @@ final class NodeSearcher {
       return new QueryResponse(
           result,
           unservedRanges,
-          views.stream().map(ViewLeases::createKey).toList(),
+          views.stream().map(fetchCache::createViewKey).toList(),
           documents,
           cpuNanos,
           cacheLifetimeNanos);
     } finally {
-      views.forEach(fetchFollows ? leases::retain : ShardView::close);
+      views.forEach(
+          fetchFollows
+              ? view -> leases.retain(fetchCache.createViewKey(view), view)
+              : ShardView::close);
     }
   }
 
@@ -161,20 +163,17 @@ final class NodeSearcher {
         views ->
             search != null
                 ? readHits(search, views, request.items(), request.maxBytes())
-                : readDocuments(
-                    request.items(),
-                    item -> requireDocument(views.get(item.viewIndex()), item.id()),
-                    request.source(),
-                    request.maxBytes()));
+                : readDocuments(views, request.items(), request.source(), request.maxBytes()));
   }
 
   private List<DocumentRead> readHits(
       SearchRequest search, List<ShardView> views, List<FetchItem> items, long maxBytes) {
-    Function<FetchItem, Document> reader =
-        item -> requireDocument(views.get(item.viewIndex()), item.id());
+    if (items.isEmpty()) {
+      return List.of();
+    }
     HitDetails details = search.details();
-    if (details == null || items.isEmpty()) {
-      return readDocuments(items, reader, search.source(), maxBytes);
+    if (details == null) {
+      return readDocuments(views, items, search.source(), maxBytes);
     }
     return HitRenderer.callWith(
         details,
@@ -185,24 +184,21 @@ final class NodeSearcher {
             DocumentRead.readAll(
                 items,
                 item -> {
-                  Document stored = reader.apply(item);
+                  Document stored = requireDocument(views.get(item.viewIndex()), item.id());
                   byte[] hit = renderer.renderHit(item.viewIndex(), item.id(), stored.source());
                   return Optional.of(new Document(stored.version(), stored.sequence(), hit));
                 },
                 maxBytes));
   }
 
-  private static <T> List<DocumentRead> readDocuments(
-      List<T> items, Function<T, Document> reader, SourceFilter filter, long maxBytes) {
-    UnaryOperator<byte[]> selector = filter.createSelector();
-    return DocumentRead.readAll(
+  private List<DocumentRead> readDocuments(
+      List<ShardView> views, List<FetchItem> items, SourceFilter filter, long maxBytes) {
+    return fetchCache.readDocuments(
+        views,
         items,
-        item -> {
-          Document stored = reader.apply(item);
-          return Optional.of(
-              new Document(stored.version(), stored.sequence(), selector.apply(stored.source())));
-        },
-        maxBytes);
+        filter,
+        maxBytes,
+        item -> requireDocument(views.get(item.viewIndex()), item.id()));
   }
 
   /** The coordinator answers from another replica if this one is damaged. */

@@ -153,7 +153,7 @@ final class SearchClient {
         transport.send(peer.getNode(), SearchMessages.CANCEL, call.context.searchId());
       }
     } else if (late && !call.hedged) {
-      if (peer.isUnresponsive() || peer.computeShare(now) < 1 || admitVeryLateHedge(call)) {
+      if (peer.isUnresponsive() || peer.isRepeatedlyLate(now) || admitVeryLateHedge(call)) {
         counters.add(NodeCounter.SEARCH_HEDGES, 1);
         call.startHedge();
       } else if (!isLocal(peer)) {

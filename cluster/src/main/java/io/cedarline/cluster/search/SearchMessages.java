@@ -8,6 +8,7 @@ import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.transport.Lane;
 import io.cedarline.common.transport.Rpc;
+import io.cedarline.search.execution.Hit;
 import io.cedarline.search.execution.QueryResult;
 import io.cedarline.search.fetch.SourceFilter;
 import io.cedarline.search.request.SearchRequest;
@@ -61,14 +62,14 @@ final class SearchMessages {
   private SearchMessages() {}
 
   /** Identifies the contents of a view. */
-  record ViewKey(ShardId shardId, int generation, long logIndex) {
+  record ViewKey(ShardId shardId, long readerId) {
     static ViewKey read(BinaryReader input) {
-      return new ViewKey(ShardId.read(input), input.readVarInt(), input.readVarLong());
+      return new ViewKey(ShardId.read(input), input.readLong());
     }
 
     void write(BinaryWriter output) {
       shardId.write(output);
-      output.writeVarLong(generation).writeVarLong(logIndex);
+      output.writeLong(readerId);
     }
   }
 
@@ -149,13 +150,17 @@ final class SearchMessages {
   }
 
   /** A document in the view at {@code viewIndex} of its {@link FetchRequest}. */
-  record FetchItem(int viewIndex, String id) {
+  record FetchItem(int viewIndex, int document, String id) {
+    static FetchItem of(Hit hit) {
+      return new FetchItem(hit.targetIndex(), hit.document(), hit.id());
+    }
+
     static FetchItem read(BinaryReader input) {
-      return new FetchItem(input.readVarInt(), input.readString());
+      return new FetchItem(input.readVarInt(), input.readVarInt(), input.readString());
     }
 
     void write(BinaryWriter output) {
-      output.writeVarLong(viewIndex).writeString(id);
+      output.writeVarLong(viewIndex).writeVarLong(document).writeString(id);
     }
   }
 

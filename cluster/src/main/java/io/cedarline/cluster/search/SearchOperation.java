@@ -178,11 +178,7 @@ final class SearchOperation {
   private CompletableFuture<List<DocumentRead>> sendFetch(
       NodeAnswer answer, List<Candidate> candidates) {
     List<FetchItem> items =
-        candidates.stream()
-            .map(
-                candidate ->
-                    new FetchItem(candidate.getHit().targetIndex(), candidate.getHit().id()))
-            .toList();
+        candidates.stream().map(candidate -> FetchItem.of(candidate.getHit())).toList();
     boolean isLarge = candidates.stream().anyMatch(candidate -> candidate.getDeferredBytes() > 0);
     CompletableFuture<List<DocumentRead>> documents = new CompletableFuture<>();
     Futures.forward(

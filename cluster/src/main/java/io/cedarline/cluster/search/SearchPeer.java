@@ -69,6 +69,11 @@ final class SearchPeer {
     return share + (nowNanos - sampleNanos) * GROWTH_PER_IDLE_NANOSECOND;
   }
 
+  /** One late round trip can be a collector pause. After two, waiting is worse than hedging. */
+  boolean isRepeatedlyLate(long nowNanos) {
+    return computeShare(nowNanos) < MAX_SHARE / 3;
+  }
+
   long getMeanDelayNanos() {
     return meanDelayNanos;
   }

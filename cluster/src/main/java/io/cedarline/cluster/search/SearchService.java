@@ -49,7 +49,10 @@ public final class SearchService {
   private final PointInTimeService pointsInTime;
   private final Semaphore searchPermits = new Semaphore(MAX_CONCURRENT_SEARCHES);
 
-  /** Registers the search handlers with {@code transport}. */
+  /**
+   * Registers the search handlers with {@code transport}. Results take at most {@code cacheBytes}
+   * of heap, and fetched documents twice that outside it.
+   */
   public SearchService(
       NodeRuntime runtime,
       Transport transport,
@@ -65,7 +68,14 @@ public final class SearchService {
     queue = new SearchQueue(runtime.getExecutor(WorkerPool.SEARCH), clock);
     leases = new ViewLeases(clock, loop);
     pinnedViews = new PinnedViews(localNode, shards, clock, loop);
-    NodeSearcher searcher = new NodeSearcher(shards, pinnedViews, metadata, leases, runtime);
+    NodeSearcher searcher =
+        new NodeSearcher(
+            shards,
+            pinnedViews,
+            metadata,
+            leases,
+            new FetchCache(runtime, 2 * cacheBytes),
+            runtime);
     grants = new CacheGrants(transport, metadata, clock, loop);
     cache = new ResultCache(runtime, cacheBytes);
     transport.register(

@@ -7,6 +7,7 @@ import io.cedarline.common.runtime.EventLoop;
 import io.cedarline.shard.ShardView;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,21 +46,15 @@ final class ViewLeases {
     this.loop = loop;
   }
 
-  static ViewKey createKey(ShardView view) {
-    return new ViewKey(
-        view.getShardId(), view.getSchema().getDefinition().generation(), view.getLogIndex());
-  }
-
   /** Takes over the caller's reference to {@code view}, and starts or extends its lease. */
-  void retain(ShardView view) {
-    if (!renewLease(view)) {
+  void retain(ViewKey key, ShardView view) {
+    if (!renewLease(key, view)) {
       view.close();
     }
   }
 
   /** Returns whether a new lease holds {@code view}. */
-  private synchronized boolean renewLease(ShardView view) {
-    ViewKey key = createKey(view);
+  private synchronized boolean renewLease(ViewKey key, ShardView view) {
     Lease lease = leases.get(key);
     boolean created = lease == null;
     if (lease == null) {
@@ -124,12 +119,14 @@ final class ViewLeases {
     List<ShardView> expired = new ArrayList<>();
     synchronized (this) {
       long now = clock.getNanoTime();
-      for (Lease lease : leases.values()) {
+      Iterator<Lease> iterator = leases.values().iterator();
+      while (iterator.hasNext()) {
+        Lease lease = iterator.next();
         if (closed || now - lease.expiryNanos >= 0) {
           expired.add(lease.view);
+          iterator.remove();
         }
       }
-      expired.forEach(view -> leases.remove(createKey(view)));
     }
     expired.forEach(ShardView::close);
   }

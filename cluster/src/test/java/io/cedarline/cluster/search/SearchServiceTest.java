@@ -354,6 +354,20 @@ class SearchServiceTest {
   }
 
   @Test
+  void fetchedDocumentIsReusedOnlyForTheSameVersionAndFilter() {
+    startCluster(1, 1);
+    searchAndCheckPage();
+    cluster.nodes.forEach(node -> node.storeDamaged = true);
+    searchAndCheckPage();
+    cluster.nodes.forEach(node -> node.storeDamaged = false);
+
+    SearchResponse filtered = search("{'sort':'rank','from':7,'_source':'rank'}", UNCACHED);
+    assertThat(filtered.hits().getFirst().document().source()).asString().isEqualTo("{\"rank\":7}");
+    installRevision(1);
+    assertThat(searchRevision()).isOne();
+  }
+
+  @Test
   void fetchesFromViewThatMatched() {
     startCluster(1, 2);
     runOnRequest(

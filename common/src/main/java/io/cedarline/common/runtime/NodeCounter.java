@@ -11,6 +11,10 @@ public enum NodeCounter {
   SEARCHES("Searches that this node coordinated, including those answered from its cache."),
   SEARCH_CACHE_HITS("Searches that this coordinator answered with the result of an equal one."),
   SEARCH_CACHE_MISSES("Searches that could use the cache of this coordinator, but had to run."),
+  SEARCH_FETCHED_DOCUMENTS(
+      "Documents that this node fetched for hits without highlights or fields."),
+  SEARCH_FETCH_STORE_READS(
+      "Those of them that it read from the store, and not from its fetch cache."),
   SEARCH_HEDGES("Late search requests that this node also sent to other replicas."),
   SEARCH_QUERIES("Query phases that this node ran on its own replicas."),
   SEARCH_QUERY_CPU_NANOS("CPU time of those query phases, without fetching."),

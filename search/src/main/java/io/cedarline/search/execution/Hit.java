@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param score NaN if the request neither sorts by nor tracks scores
  * @param sortValues one value for each sort clause
  * @param targetIndex the index of the {@link SearchTarget} that holds the document
+ * @param document its number in the reader of that target
  * @param collapseKey null unless the request collapses; JSON null for a document without the field
  */
 public record Hit(
@@ -24,6 +25,7 @@ public record Hit(
     float score,
     List<JsonNode> sortValues,
     int targetIndex,
+    int document,
     @Nullable JsonNode collapseKey)
     implements SortPosition {
 
@@ -39,12 +41,16 @@ public record Hit(
         Float.intBitsToFloat(input.readInt()),
         input.readList(SortValues::read),
         input.readVarInt(),
+        input.readVarInt(),
         input.readNullable(SortValues::read));
   }
 
   public void write(BinaryWriter output) {
     output.writeString(id).writeInt((int) routingHash).writeInt(Float.floatToIntBits(score));
-    output.writeList(sortValues, SortValues::write).writeVarLong(targetIndex);
+    output
+        .writeList(sortValues, SortValues::write)
+        .writeVarLong(targetIndex)
+        .writeVarLong(document);
     output.writeNullable(collapseKey, SortValues::write);
   }
 }

@@ -20,6 +20,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import org.apache.lucene.index.ReaderUtil;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.FieldDoc;
@@ -155,7 +156,11 @@ final class SearchExecution {
                 restrictToTargets(
                     compile(() -> compiler.compileRestricted(new QueryNode.MatchAll()))),
             evaluator::collectMatches,
-            (document, id) -> targets.get(findTargetIndex(document)).sourceReader().apply(id));
+            (document, id) ->
+                targets
+                    .get(ReaderUtil.subIndex(document, computeTargetStarts()))
+                    .sourceReader()
+                    .apply(id));
     AggregationCollector collector =
         aggregations.createCollector(
             scope,
@@ -174,9 +179,11 @@ final class SearchExecution {
     if (allHitsTie || (scoreClause < 0 && request.trackScores())) {
       evaluator.populateScores(query, documents);
     }
+    int[] targetStarts = computeTargetStarts();
     List<Hit> hits = new ArrayList<>(documents.length);
     for (ScoreDoc document : documents) {
       FieldDoc sorted = (FieldDoc) document;
+      int targetIndex = ReaderUtil.subIndex(document.doc, targetStarts);
       List<JsonNode> sortValues =
           allHitsTie ? List.of(FloatNode.valueOf(document.score)) : sort.getSortValues(sorted);
       hits.add(
@@ -185,19 +192,19 @@ final class SearchExecution {
               sort.getRoutingHash(sorted),
               scoreClause < 0 ? document.score : sortValues.get(scoreClause).floatValue(),
               sortValues,
-              findTargetIndex(document.doc),
+              targetIndex,
+              document.doc - targetStarts[targetIndex],
               document instanceof CollapsingCollector.GroupDoc group ? group.key : null));
     }
     return hits;
   }
 
-  private int findTargetIndex(int document) {
-    int index = 0;
-    int end = targets.getFirst().reader().maxDoc();
-    while (document >= end) {
-      end += targets.get(++index).reader().maxDoc();
+  private int[] computeTargetStarts() {
+    int[] starts = new int[targets.size()];
+    for (int i = 1; i < starts.length; i++) {
+      starts[i] = starts[i - 1] + targets.get(i - 1).reader().maxDoc();
     }
-    return index;
+    return starts;
   }
 
   private float findMaxScore(List<Hit> hits, Query query) throws IOException {

@@ -119,7 +119,14 @@ final class ScrollPage {
     List<JsonNode> sortValues = hit.sortValues().subList(0, visibleRequest.sort().size());
     return new FetchedHit(
         fetched.indexName(),
-        new Hit(hit.id(), hit.routingHash(), hit.score(), sortValues, hit.targetIndex(), null),
+        new Hit(
+            hit.id(),
+            hit.routingHash(),
+            hit.score(),
+            sortValues,
+            hit.targetIndex(),
+            hit.document(),
+            null),
         fetched.document());
   }
 }

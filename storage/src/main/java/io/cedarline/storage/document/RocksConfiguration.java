@@ -13,6 +13,7 @@ import org.rocksdb.RocksDBException;
 /** The RocksDB options for a memory budget, and the load limits that go with them. */
 final class RocksConfiguration implements AutoCloseable {
   private static final long MIB = 1 << 20;
+  private static final long MIN_UNPARTITIONED_CACHE_BYTES = 512 * MIB;
   private static final int MAX_MEMTABLE_COUNT = 5;
   private static final int STALL_LEVEL0_FILE_COUNT = 48;
   private static final long STALL_PENDING_COMPACTION_BYTES = 64L << 30;
@@ -24,16 +25,18 @@ final class RocksConfiguration implements AutoCloseable {
   /** Gives half of {@code memoryBytes} or more to the block cache, and the rest to memtables. */
   RocksConfiguration(long memoryBytes, int backgroundThreadCount) {
     long memtableBytes = Math.clamp(memoryBytes / 2 / MAX_MEMTABLE_COUNT, MIB, 128 * MIB);
-    blockCache = new LRUCache(Math.max(MIB, memoryBytes - MAX_MEMTABLE_COUNT * memtableBytes));
-    // Partitioned indexes and filters stay within the cache without evicting each other whole.
+    long cacheBytes = Math.max(MIB, memoryBytes - MAX_MEMTABLE_COUNT * memtableBytes);
+    blockCache = new LRUCache(cacheBytes);
+    // In a small cache, whole indexes and filters would evict each other. Partitions cost a lookup.
+    boolean partitioned = cacheBytes < MIN_UNPARTITIONED_CACHE_BYTES;
     BlockBasedTableConfig tables =
         new BlockBasedTableConfig()
             .setBlockCache(blockCache)
             .setBlockSize(8192)
             .setFilterPolicy(filter)
             .setCacheIndexAndFilterBlocks(true)
-            .setIndexType(IndexType.kTwoLevelIndexSearch)
-            .setPartitionFilters(true)
+            .setIndexType(partitioned ? IndexType.kTwoLevelIndexSearch : IndexType.kBinarySearch)
+            .setPartitionFilters(partitioned)
             .setPinL0FilterAndIndexBlocksInCache(true);
     options =
         new Options()

@@ -1,0 +1,116 @@
+package io.cedarline.cluster.search;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import io.cedarline.cluster.search.SearchMessages.FetchItem;
+import io.cedarline.cluster.search.SearchMessages.ViewKey;
+import io.cedarline.common.runtime.NodeCounter;
+import io.cedarline.common.runtime.NodeCounters;
+import io.cedarline.common.runtime.NodeRuntime;
+import io.cedarline.search.fetch.SourceFilter;
+import io.cedarline.shard.Document;
+import io.cedarline.shard.DocumentRead;
+import io.cedarline.shard.ShardView;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.ReaderUtil;
+
+/**
+ * The filtered documents of recent hits, which take a small part of the time of a read from the
+ * store. A document of a Lucene segment never changes, so its address there is a key that needs no
+ * invalidation. Thread-safe.
+ */
+final class FetchCache {
+  private static final int STRIPE_BYTES = 1 << 20;
+
+  /** The ids of filters with this many characters in all are remembered. */
+  private static final int MAX_FILTER_WEIGHT = 1 << 18;
+
+  private static final int WEIGHT_PER_PATTERN = 32;
+
+  private final DocumentRing[] stripes;
+  private final NodeCounters counters;
+
+  /** It starts at random, so that an id of an earlier process means nothing to this one. */
+  private final AtomicLong lastId;
+
+  private final LoadingCache<Object, Long> readerIds;
+  private final LoadingCache<Object, Long> segmentIds;
+  private final LoadingCache<SourceFilter, Long> filterIds;
+
+  FetchCache(NodeRuntime runtime, long maxBytes) {
+    counters = runtime.getCounters();
+    stripes = new DocumentRing[Math.clamp(maxBytes / STRIPE_BYTES, 1, 1 << 16)];
+    Arrays.setAll(stripes, _ -> new DocumentRing((int) Math.min(maxBytes, STRIPE_BYTES)));
+    lastId = new AtomicLong(runtime.createRandom().nextLong());
+    AtomicLong lastSegmentId = new AtomicLong();
+    readerIds = startCache().weakKeys().build(_ -> lastId.incrementAndGet());
+    segmentIds = startCache().weakKeys().build(_ -> lastSegmentId.incrementAndGet());
+    filterIds =
+        startCache()
+            .maximumWeight(MAX_FILTER_WEIGHT)
+            .weigher((SourceFilter filter, Long _) -> weigh(filter))
+            .build(_ -> lastId.incrementAndGet());
+  }
+
+  private static Caffeine<Object, Object> startCache() {
+    return Caffeine.newBuilder().executor(Runnable::run);
+  }
+
+  private static int weigh(SourceFilter filter) {
+    return WEIGHT_PER_PATTERN
+        + Stream.concat(filter.includes().stream(), filter.excludes().stream())
+            .mapToInt(pattern -> WEIGHT_PER_PATTERN + pattern.length())
+            .sum();
+  }
+
+  /** Two views at one log index can number their documents differently, after a merge. */
+  ViewKey createViewKey(ShardView view) {
+    return new ViewKey(view.getShardId(), readerIds.get(view.getReader().getLuceneReader()));
+  }
+
+  /** Reads the filtered documents of {@code items}, with {@code store} for those that it lacks. */
+  List<DocumentRead> readDocuments(
+      List<ShardView> views,
+      List<FetchItem> items,
+      SourceFilter filter,
+      long maxBytes,
+      Function<FetchItem, Document> store) {
+    long filterId = filterIds.get(filter);
+    UnaryOperator<byte[]> selector = filter.createSelector();
+    counters.add(NodeCounter.SEARCH_FETCHED_DOCUMENTS, items.size());
+    return DocumentRead.readAll(
+        items,
+        item -> {
+          long address = computeAddress(views.get(item.viewIndex()), item.document());
+          long hash = new SplittableRandom(address ^ Long.reverse(filterId)).nextLong();
+          DocumentRing stripe = stripes[(int) ((hash >>> Integer.SIZE) & 0xffff) % stripes.length];
+          Document document = stripe.find(address, filterId, hash);
+          if (document == null) {
+            counters.add(NodeCounter.SEARCH_FETCH_STORE_READS, 1);
+            Document stored = store.apply(item);
+            document =
+                new Document(stored.version(), stored.sequence(), selector.apply(stored.source()));
+            stripe.add(address, filterId, hash, document);
+          }
+          return Optional.of(document);
+        },
+        maxBytes);
+  }
+
+  /** The segment's id has 33 bits, which last for 27 years at ten new segments a second. */
+  private long computeAddress(ShardView view, int document) {
+    List<LeafReaderContext> leaves = view.getReader().getLuceneReader().leaves();
+    LeafReaderContext leaf = leaves.get(ReaderUtil.subIndex(document, leaves));
+    long segmentId = segmentIds.get(leaf.reader().getCoreCacheHelper().getKey());
+    return Math.multiplyExact(segmentId - (1L << Integer.SIZE), 1L << 31)
+        + (document - leaf.docBase);
+  }
+}
