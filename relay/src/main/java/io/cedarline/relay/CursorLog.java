@@ -12,9 +12,12 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One consumer's records in the cursor topic, which the relays into one topic share. */
 final class CursorLog {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CursorLog.class);
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
   private static final Duration READ_TIMEOUT = Duration.ofMinutes(2);
 
@@ -42,6 +45,9 @@ final class CursorLog {
   @Nullable CursorRecord readLatest() throws RelayException, InterruptedException {
     long highWatermark = topics.fetchHighWatermarks(List.of(partition)).getFirst();
     try (Consumer<byte[], byte[]> reader = KafkaClients.createConsumer(config)) {
+      if (fetchStableOffset(reader) < highWatermark) {
+        LOGGER.info("waiting for another producer's transaction in [{}]", partition);
+      }
       return readUpTo(reader, highWatermark);
     }
   }
@@ -49,8 +55,12 @@ final class CursorLog {
   /** Returns the last record before any open transaction, without waiting for those. */
   @Nullable CursorRecord readLatestStable() throws RelayException {
     try (Consumer<byte[], byte[]> reader = KafkaClients.createConsumer(config)) {
-      return readUpTo(reader, reader.endOffsets(List.of(partition)).values().iterator().next());
+      return readUpTo(reader, fetchStableOffset(reader));
     }
+  }
+
+  private long fetchStableOffset(Consumer<byte[], byte[]> reader) {
+    return reader.endOffsets(List.of(partition)).values().iterator().next();
   }
 
   private @Nullable CursorRecord readUpTo(Consumer<byte[], byte[]> reader, long endOffset)

@@ -11,6 +11,7 @@ import io.cedarline.acceptance.fixture.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
@@ -92,12 +93,14 @@ class KafkaRelayFaultIT {
       Polling.waitUntil(
           "the relay commits behind the open transaction",
           () -> broker.readTopic("shared", "read_committed").size() > visibleCount);
+      first.kill();
       CommandProcess second = fixture.startRelay();
       Polling.waitUntil(
-          "the second relay has fenced the first",
-          () -> Files.readString(first.outputFile()).contains("retrying"));
-      first.kill();
-      load.awaitMoreEdits(1000);
+          "the second relay has read the cursor topic as far as it is stable",
+          () ->
+              Pattern.compile("waiting for|relaying")
+                  .matcher(Files.readString(second.outputFile()))
+                  .find());
       other.abortTransaction();
       awaitSession(second, 1);
       fixture.checkTopic(load.stopAndGetEdits());

@@ -38,6 +38,7 @@ final class Figures {
               add("cpu_micros_per_search", micros);
               add("searches_per_cpu_second", 1e6 / micros);
             });
+    addMixCost(mixed);
     addQueryCost("", mixed);
     mixed.searchCounters().keySet().stream()
         .filter(name -> name.endsWith(HITS_SUFFIX))
@@ -53,7 +54,7 @@ final class Figures {
   }
 
   /** Adds the CPU cost of a search together with its share of the edits. */
-  void addMixCost(PhaseResult mixed) {
+  private void addMixCost(PhaseResult mixed) {
     Double cpuSeconds = mixed.serverCpuSeconds();
     if (cpuSeconds != null && mixed.searchCount() > 0) {
       add("cpu_micros_per_search_with_edits", 1e6 * cpuSeconds / mixed.searchCount());

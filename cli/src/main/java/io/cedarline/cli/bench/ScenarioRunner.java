@@ -17,7 +17,9 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -93,16 +95,15 @@ final class ScenarioRunner {
         new Phase("saturated searches", getEditPace(), sizes.bulkSize(), saturation, false);
     warmUp(saturated);
     for (int round = 0; round < options.roundCount; round++) {
-      PhaseResult editsOnly = measureEditsOnly();
       PhaseResult mixed = measurePhase(saturated);
+      Map<SearchKind, PhaseResult> resultsByKind = measureKinds(saturated);
+      double searchRate = selectRate(sizes.searchRate(), mixed.getSearchesPerSecond());
+      PhaseResult openLoop = measurePhase(createMixedPhase("open loop", searchRate));
+      PhaseResult editsOnly = measureEditsOnly();
       figures.add("searches_per_second", mixed.getSearchesPerSecond());
       figures.addSearchCost(editsOnly, mixed);
       figures.addEditCost("", editsOnly);
-      if (options.kindDuration != null) {
-        measureKinds(saturated, editsOnly, options.kindDuration);
-      }
-      double searchRate = selectRate(sizes.searchRate(), mixed.getSearchesPerSecond());
-      PhaseResult openLoop = measurePhase(createMixedPhase("open loop", searchRate));
+      resultsByKind.forEach((kind, result) -> figures.addKindCost(kind, editsOnly, result));
       Double cpuSeconds = openLoop.serverCpuSeconds();
       if (options.scenario == Scenario.PEAK && cpuSeconds != null) {
         double searchesPerCore = openLoop.searchCount() / cpuSeconds;
@@ -115,13 +116,17 @@ final class ScenarioRunner {
     }
   }
 
-  private void measureKinds(Phase saturated, PhaseResult editsOnly, Duration duration)
+  private Map<SearchKind, PhaseResult> measureKinds(Phase saturated)
       throws IOException, InterruptedException {
-    for (SearchKind kind : run.getWorkload().getSearchKinds()) {
-      Phase phase = saturated.restrictTo(kind);
-      figures.addKindCost(
-          kind, editsOnly, measurePhase(phase, run.createPause(phase.name(), duration)));
+    Map<SearchKind, PhaseResult> resultsByKind = new LinkedHashMap<>();
+    Duration duration = options.kindDuration;
+    if (duration != null) {
+      for (SearchKind kind : run.getWorkload().getSearchKinds()) {
+        Phase phase = saturated.restrictTo(kind);
+        resultsByKind.put(kind, measurePhase(phase, run.createPause(phase.name(), duration)));
+      }
     }
+    return resultsByKind;
   }
 
   /** Both rates are fixed, so that two servers do the same work and differ only in its cost. */
@@ -137,16 +142,21 @@ final class ScenarioRunner {
             false);
     warmUp(mixed);
     for (int round = 0; round < options.roundCount; round++) {
-      PhaseResult editsOnly = measureEditsOnly();
       PhaseResult result = measurePhase(mixed);
-      figures.addMixCost(result);
+      PhaseResult editsOnly = measureEditsOnly();
       figures.addSearchCost(editsOnly, result);
       figures.addEditCost("", editsOnly);
     }
   }
 
+  /**
+   * Ends a round. Its CPU time is subtracted from that of searches, so work that is left over from
+   * the warm-up, such as compilation, must not fall into it.
+   */
   private PhaseResult measureEditsOnly() throws IOException, InterruptedException {
-    return measurePhase(new Phase("edits only", getEditPace(), sizes.bulkSize(), null, false));
+    Phase phase = new Phase("edits only", getEditPace(), sizes.bulkSize(), null, false);
+    results.add(run.runPhase(phase, run.createPause(phase.name(), options.duration)));
+    return results.getLast();
   }
 
   private void runEditRounds(String name, int bulkSize, int defaultConcurrency)

@@ -1,0 +1,57 @@
+package io.cedarline.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cedarline.client.ScriptedNode.Response;
+import io.cedarline.client.feed.FeedPage;
+import io.cedarline.client.feed.FeedProcessor;
+import io.cedarline.client.feed.FeedStore;
+import io.cedarline.client.feed.ReadOptions;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class FeedProcessorTest {
+  private static final String EVENT =
+      "{\"event_id\":\"e1\",\"id\":\"自転車\",\"op\":\"create\",\"origin\":\"client\","
+          + "\"after\":{\"id\": \"inner\",\n\"cursor\": \"}\", \"price\": 1.50}}";
+
+  private static Response createError(int status, String type) {
+    return new Response(status, "{\"error\":{\"type\":\"" + type + "\",\"reason\":\"text\"}}");
+  }
+
+  @Test
+  void waitsThroughFailuresAndAPauseAndCommitsNothingThatWasNotStored() throws Exception {
+    List<FeedPage> pages = new ArrayList<>();
+    FeedStore<SQLException> failingStore =
+        new FeedStore<>() {
+          @Override
+          public String loadCursor() {
+            return null;
+          }
+
+          @Override
+          public void storePage(FeedPage page) throws SQLException {
+            pages.add(page);
+            throw new SQLException("the disk is full");
+          }
+        };
+    try (ScriptedNode node =
+        new ScriptedNode(
+            ScriptedNode.DISCONNECT,
+            createError(503, "consumer_not_ready_exception"),
+            createError(409, "consumer_paused_exception"),
+            new Response(200, "{\"events\":[" + EVENT + "],\"cursor\":\"c1\"}"))) {
+      CedarlineClient client = CedarlineClient.create(List.of(node.getUrl()));
+      FeedProcessor processor = new FeedProcessor(client.getConsumer("audit"), ReadOptions.DEFAULT);
+      assertThatThrownBy(() -> processor.run(failingStore)).hasMessage("the disk is full");
+      assertThat(node.bodies).allMatch(body -> body.contains("max_events"));
+    }
+    assertThat(pages).map(FeedPage::endCursor).containsExactly("c1");
+    assertThat(pages.get(0).events().get(0).documentId()).isEqualTo("自転車");
+    assertThat(pages.get(0).events().get(0).json()).isEqualTo(EVENT.getBytes(UTF_8));
+  }
+}
