@@ -38,6 +38,11 @@ final class Candidate implements Role {
   }
 
   @Override
+  public void postponeCampaign() {
+    election.postponeTimeout();
+  }
+
+  @Override
   public Role tick() {
     election.tick();
     return election.isTimedOut() ? new PreCandidate(state, failedElectionCount + 1) : this;

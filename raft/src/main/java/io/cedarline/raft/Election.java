@@ -11,15 +11,14 @@ import java.util.TreeMap;
 final class Election {
   private final ReplicaState state;
   private final boolean preVote;
-  private final int timeoutTicks;
+  private final ElectionTimer timer;
   private final Map<ReplicaId, Boolean> suspectByGranter = new TreeMap<>();
-  private int elapsedTicks;
 
   /** Starts the round and sends its requests. */
   Election(ReplicaState state, boolean preVote, int timeoutTicks) {
     this.state = state;
     this.preVote = preVote;
-    this.timeoutTicks = timeoutTicks;
+    timer = new ElectionTimer(timeoutTicks);
     suspectByGranter.put(state.id, state.isSuspect());
     sendRequests();
   }
@@ -41,17 +40,21 @@ final class Election {
    */
   void tick() {
     if (state.isHardStateDurable()) {
-      elapsedTicks++;
+      timer.tick();
       sendRequests();
     }
   }
 
   boolean isInFirstTick() {
-    return elapsedTicks == 0;
+    return timer.getElapsedTicks() == 0;
   }
 
   boolean isTimedOut() {
-    return elapsedTicks >= timeoutTicks;
+    return timer.isExpired();
+  }
+
+  void postponeTimeout() {
+    timer.postponeOnce();
   }
 
   boolean isWon() {

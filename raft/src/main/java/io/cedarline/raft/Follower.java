@@ -18,8 +18,7 @@ final class Follower implements Role {
 
   private final ReplicaState state;
   private final TrackedLog log;
-  private final int electionTimeoutTicks;
-  private int elapsedTicks;
+  private final ElectionTimer timer;
   private @Nullable ReplicaId leader;
 
   /** The log equals the leader's up to this index. */
@@ -39,7 +38,7 @@ final class Follower implements Role {
   Follower(ReplicaState state) {
     this.state = state;
     log = state.log;
-    electionTimeoutTicks = state.drawElectionTimeout();
+    timer = new ElectionTimer(state.drawElectionTimeout());
   }
 
   @Override
@@ -54,7 +53,12 @@ final class Follower implements Role {
 
   @Override
   public boolean hasActiveLeader() {
-    return leader != null && elapsedTicks < state.config.minElectionTicks();
+    return leader != null && timer.getElapsedTicks() < state.config.minElectionTicks();
+  }
+
+  @Override
+  public void postponeCampaign() {
+    timer.postponeOnce();
   }
 
   @Override
@@ -77,7 +81,7 @@ final class Follower implements Role {
           "both %s and %s act as the leader of term %d".formatted(leader, sender, append.term()));
     }
     leader = sender;
-    elapsedTicks = 0;
+    timer.restart();
     readRound = Math.max(readRound, append.readRound());
     LogPosition previous = append.previous();
     if (!log.contains(previous.term(), previous.index())) {
@@ -132,13 +136,13 @@ final class Follower implements Role {
     forwardedReadId = 0;
     // A vote that is still being synced has not reached the candidate yet.
     if (state.isHardStateDurable()) {
-      elapsedTicks++;
+      timer.tick();
     }
     boolean isSoleVoter = log.getMembership().voters().size() == 1 && leader == null;
-    if (state.isVoter() && (elapsedTicks >= electionTimeoutTicks || isSoleVoter)) {
+    if (state.isVoter() && (timer.isExpired() || isSoleVoter)) {
       return new PreCandidate(state, 0);
     }
-    return elapsedTicks >= electionTimeoutTicks ? new Follower(state) : this;
+    return timer.isExpired() ? new Follower(state) : this;
   }
 
   @Override

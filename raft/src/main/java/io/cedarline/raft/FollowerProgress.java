@@ -36,6 +36,13 @@ final class FollowerProgress {
   private boolean probing;
   private boolean needsCopy;
   private boolean responseRequired = true;
+
+  /**
+   * Whether a message may be sent only to report a new commit index. After one, the next append or
+   * heartbeat reports it, which saves a message per commit under load.
+   */
+  private boolean mayReportCommit = true;
+
   private boolean hasResponded;
   private int ticksSinceResponse;
   private @Nullable CatchUpTarget catchUpTarget;
@@ -68,6 +75,7 @@ final class FollowerProgress {
 
   void tick() {
     ticksSinceResponse++;
+    mayReportCommit = true;
     requireResponse();
   }
 
@@ -160,7 +168,10 @@ final class FollowerProgress {
       inflightBytes += byteCount;
     }
     boolean hasNewCommit = !probing && Math.min(log.getCommitIndex(), sentIndex) > sentCommitIndex;
-    if (responseRequired || hasNewCommit) {
+    if (responseRequired) {
+      sendAppend(List.of(), currentReadRound);
+    } else if (hasNewCommit && mayReportCommit) {
+      mayReportCommit = false;
       sendAppend(List.of(), currentReadRound);
     }
   }

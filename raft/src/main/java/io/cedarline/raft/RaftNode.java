@@ -92,6 +92,9 @@ public final class RaftNode {
         role = new Follower(state);
       }
     }
+    if (granted && request.preVote()) {
+      role.postponeCampaign();
+    }
     state.send(
         candidate,
         new VoteResponse(getTerm(), request.preVote(), request.nonce(), granted, isSuspect()));

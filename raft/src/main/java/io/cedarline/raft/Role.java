@@ -28,6 +28,13 @@ sealed interface Role permits Recovering, Follower, PreCandidate, Candidate, Lea
     return false;
   }
 
+  /**
+   * Keeps this role from starting a pre-vote in the next tick, in which the replica that just got
+   * its pre-vote can win. It has effect only once, so that a candidate that cannot win blocks
+   * nobody.
+   */
+  default void postponeCampaign() {}
+
   /** Returns the voters whose responses this role lacks. */
   default List<ReplicaId> getAwaitedVoters() {
     return List.of();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import io.cedarline.common.id.ReplicaId;
 import io.cedarline.raft.RaftMessage.Append;
+import io.cedarline.raft.RaftMessage.VoteResponse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -195,6 +196,60 @@ class ReplicationTest {
             current.withLearner(first.id),
             current.withVoter(group.createReplicaId()))) {
       assertThatIllegalArgumentException().isThrownBy(() -> leader.node.proposeMembership(next));
+    }
+  }
+
+  @Test
+  void commitsUnderLoadAreReportedWithTheNextAppend() {
+    List<Append> emptyAppends = new ArrayList<>();
+    group.dropFilter =
+        envelope -> {
+          if (envelope.target().equals(first.id)
+              && envelope.message() instanceof Append append
+              && append.entries().isEmpty()) {
+            emptyAppends.add(append);
+          }
+          return false;
+        };
+    long index = 0;
+    for (int i = 0; i < 200; i++) {
+      index = group.propose(leader);
+      group.scheduler.runFor(Duration.ofMillis(5));
+    }
+    group.scheduler.runFor(RaftConfig.TICK_INTERVAL.multipliedBy(2));
+
+    // At most a heartbeat and one commit report in each of 22 ticks.
+    assertThat(emptyAppends).hasSizeLessThanOrEqualTo(46);
+    assertThat(first.node.getCommitIndex()).isEqualTo(index);
+  }
+
+  /** The followers tick in phase, so that their timeouts often end a moment apart. */
+  @Test
+  void preVoteThatArrivesJustBeforeATimeoutDoesNotSplitTheVote() {
+    for (long seed = 1; seed <= 50; seed++) {
+      TestGroup other = new TestGroup(seed, 3, RaftConfig.DEFAULT);
+      TestReplica oldLeader = other.awaitLeader();
+      long term = oldLeader.node.getTerm();
+      List<TestReplica> followers = other.getOthers(oldLeader).reversed();
+      followers.forEach(follower -> follower.ticksSuspended = true);
+      other.propose(oldLeader);
+      other.scheduler.runFor(Duration.ofMillis(20));
+      oldLeader.crash();
+
+      List<TestGroup.Envelope> responses = new ArrayList<>();
+      other.dropFilter =
+          envelope -> envelope.message() instanceof VoteResponse && responses.add(envelope);
+      while (responses.isEmpty()) {
+        for (TestReplica follower : followers) {
+          follower.run(RaftNode::tick);
+          other.scheduler.runFor(Duration.ofMillis(5));
+        }
+      }
+      other.dropFilter = _ -> false;
+      responses.forEach(other::deliver);
+      followers.forEach(follower -> follower.ticksSuspended = false);
+
+      assertThat(other.awaitLeader().node.getTerm()).as("seed %d", seed).isEqualTo(term + 1);
     }
   }
 }
