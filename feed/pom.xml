@@ -16,6 +16,14 @@
       <artifactId>cedarline-shard</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-codec-http</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-handler</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.cedarline</groupId>
       <artifactId>cedarline-common</artifactId>
       <version>${project.version}</version>

@@ -2,7 +2,6 @@ package io.cedarline.feed;
 
 import io.cedarline.shard.ShardReplica;
 import io.cedarline.shard.event.Event;
-import io.cedarline.shard.event.EventPage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,9 +18,14 @@ public final class EventScan {
   private static final int MAX_PAGE_EVENT_COUNT = 1 << 16;
   private static final int MIN_PAGE_BYTES = 128 << 10;
 
-  /** Every matching event below {@code nextSequence}, in order. */
-  public record Result(List<FeedEvent> events, long nextSequence) {}
+  /**
+   * Every matching event below {@code nextSequence}, in order.
+   *
+   * @param truncated whether a limit ended the scan before the end of the log
+   */
+  public record Result(List<FeedEvent> events, long nextSequence, boolean truncated) {}
 
+  private final RenderingPage.Source source;
   private final ShardReplica replica;
   private final EventFilter filter;
   private final int maxEventCount;
@@ -34,11 +38,13 @@ public final class EventScan {
    * page, or on {@code executor}.
    */
   public EventScan(
+      RenderingPage.Source source,
       ShardReplica replica,
       EventFilter filter,
       int maxEventCount,
       int maxByteCount,
       Executor executor) {
+    this.source = source;
     this.replica = replica;
     this.filter = filter;
     this.maxEventCount = maxEventCount;
@@ -55,8 +61,9 @@ public final class EventScan {
     // A further page is read only if a whole page was filtered out, so each covers four times more.
     long sequenceCount = (long) maxEventCount << (2 * pageCount);
     pageCount++;
-    CompletableFuture<EventPage> page =
-        replica.readEvents(
+    CompletableFuture<RenderingPage> page =
+        source.readPage(
+            replica,
             fromSequence,
             (int) Math.min(sequenceCount, MAX_PAGE_EVENT_COUNT),
             Math.max(maxByteCount, MIN_PAGE_BYTES));
@@ -66,25 +73,24 @@ public final class EventScan {
         : page.thenCompose(this::consumePage);
   }
 
-  private CompletableFuture<Result> consumePage(EventPage page) {
+  private CompletableFuture<Result> consumePage(RenderingPage page) {
     List<FeedEvent> events = new ArrayList<>();
     long byteCount = 0;
-    for (Event event : page.events()) {
+    for (int index = 0; index < page.getEvents().size(); index++) {
+      Event event = page.getEvents().get(index);
       if (!filter.matches(event)) {
         continue;
       }
       if (events.size() >= maxEventCount || byteCount >= maxByteCount) {
-        return CompletableFuture.completedFuture(new Result(events, event.id().sequence()));
+        return CompletableFuture.completedFuture(new Result(events, event.id().sequence(), true));
       }
-      events.add(FeedEvent.render(event, filter.consumer()));
+      events.add(page.renderEvent(index, filter.consumer()));
       byteCount += events.getLast().json().length;
     }
-    boolean done =
-        !events.isEmpty()
-            || pageCount == MAX_PAGE_COUNT
-            || page.nextSequence() >= replica.getFeedState().nextSequence();
+    boolean done = !events.isEmpty() || pageCount == MAX_PAGE_COUNT || page.reachesEnd();
     return done
-        ? CompletableFuture.completedFuture(new Result(events, page.nextSequence()))
-        : readPage(page.nextSequence());
+        ? CompletableFuture.completedFuture(
+            new Result(events, page.getNextSequence(), !page.reachesEnd()))
+        : readPage(page.getNextSequence());
   }
 }

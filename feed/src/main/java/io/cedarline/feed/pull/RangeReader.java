@@ -9,6 +9,7 @@ import io.cedarline.feed.EventFilter;
 import io.cedarline.feed.EventScan;
 import io.cedarline.feed.FeedErrors;
 import io.cedarline.feed.FeedEvent;
+import io.cedarline.feed.RenderingPage;
 import io.cedarline.shard.ShardReplica;
 import io.cedarline.shard.consumer.ConsumerPosition;
 import io.cedarline.shard.consumer.FeedState;
@@ -96,7 +97,13 @@ public final class RangeReader {
   private CompletableFuture<RangePage> scanRange(
       ShardReplica replica, RangeRead read, HashRange range, EventFilter filter) {
     long endSequence = replica.getFeedState().nextSequence();
-    return new EventScan(replica, filter, read.maxEventCount(), read.maxByteCount(), renderer)
+    return new EventScan(
+            RenderingPage::read,
+            replica,
+            filter,
+            read.maxEventCount(),
+            read.maxByteCount(),
+            renderer)
         .start()
         .thenApply(scan -> createPage(read, range, filter, scan, endSequence))
         .exceptionallyCompose(failure -> CompletableFuture.failedFuture(translateFailure(failure)));

@@ -9,13 +9,14 @@ import io.cedarline.feed.EventFilter;
 import io.cedarline.feed.EventScan;
 import io.cedarline.feed.FeedErrors;
 import io.cedarline.feed.FeedEvent;
+import io.cedarline.feed.RenderingPage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 
 /**
  * Fills one append request. Shards are read one after another, so that the request exceeds its byte
@@ -31,10 +32,11 @@ final class BatchCollector {
   record Item(ShardDelivery delivery, SinkBatch batch) {}
 
   private final ConsumerConfig consumer;
+  private final RenderingPage.Source pages;
   private final EventLoop loop;
   private final Executor renderer;
   private final Queue<Item> candidates;
-  private final Consumer<BatchCollector> onComplete;
+  private final CompletableFuture<BatchCollector> completion = new CompletableFuture<>();
   private final List<Item> items = new ArrayList<>();
   private int remainingBytes = REQUEST_BYTE_BUDGET;
   private boolean backlogged;
@@ -42,15 +44,15 @@ final class BatchCollector {
   /** {@code candidates} hold empty batches, in the order in which they get the budget. */
   BatchCollector(
       ConsumerConfig consumer,
+      RenderingPage.Source pages,
       EventLoop loop,
       Executor renderer,
-      List<Item> candidates,
-      Consumer<BatchCollector> onComplete) {
+      List<Item> candidates) {
     this.consumer = consumer;
+    this.pages = pages;
     this.loop = loop;
     this.renderer = renderer;
     this.candidates = new ArrayDeque<>(candidates);
-    this.onComplete = onComplete;
   }
 
   /** Returns the batches in the order in which they were filled. */
@@ -67,7 +69,13 @@ final class BatchCollector {
     return backlogged || !candidates.isEmpty();
   }
 
-  void collectBatches() {
+  /** Call it once. The future completes on the loop, and never fails. */
+  CompletableFuture<BatchCollector> start() {
+    collectBatches();
+    return completion;
+  }
+
+  private void collectBatches() {
     while (!candidates.isEmpty()
         && remainingBytes > 0
         && items.size() < SinkProtocol.MAX_BATCH_COUNT) {
@@ -79,15 +87,15 @@ final class BatchCollector {
       }
       items.add(candidate);
     }
-    onComplete.accept(this);
+    completion.complete(this);
   }
 
   private void fillBatch(Item candidate, int maxByteCount) {
     ShardDelivery delivery = candidate.delivery();
     SinkBatch empty = candidate.batch();
-    long endSequence = delivery.getReplica().getFeedState().nextSequence();
     EventFilter filter = new EventFilter(consumer, RangePositions.of(empty.range(), empty.from()));
-    new EventScan(delivery.getReplica(), filter, MAX_BATCH_EVENT_COUNT, maxByteCount, renderer)
+    new EventScan(
+            pages, delivery.getReplica(), filter, MAX_BATCH_EVENT_COUNT, maxByteCount, renderer)
         .start()
         .whenComplete(
             (scan, failure) ->
@@ -95,7 +103,7 @@ final class BatchCollector {
                     () -> {
                       if (failure == null) {
                         addBatch(candidate, scan);
-                        backlogged |= scan.nextSequence() < endSequence;
+                        backlogged |= scan.truncated();
                       } else {
                         delivery.suspend(FeedErrors.describeFailure(failure));
                       }

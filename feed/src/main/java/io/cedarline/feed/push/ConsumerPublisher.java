@@ -8,6 +8,7 @@ import io.cedarline.common.runtime.NodeRuntime;
 import io.cedarline.common.runtime.WorkerPool;
 import io.cedarline.common.sink.AppendRequest;
 import io.cedarline.common.sink.BatchResult;
+import io.cedarline.common.sink.SinkBatch;
 import io.cedarline.feed.ConsumerConfig;
 import io.cedarline.feed.FeedErrors;
 import io.cedarline.feed.SinkClient;
@@ -17,7 +18,9 @@ import io.cedarline.shard.ShardReplica;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -28,14 +31,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Delivers the shards that this node leads to one consumer's sink, with one request in flight. The
- * feed loop owns the state.
+ * Delivers the shards that this node leads to one consumer's sink, with one request in flight.
+ * During a backlog, the next request is collected meanwhile. The feed loop owns the state.
  */
 final class ConsumerPublisher {
   private static final Logger logger = LoggerFactory.getLogger(ConsumerPublisher.class);
-
-  /** Under steady load, this batches events rather than paying a request and an fsync for each. */
-  private static final Duration MIN_REQUEST_INTERVAL = Duration.ofMillis(10);
 
   private static final Duration MIN_BACKOFF = Duration.ofMillis(50);
   private static final Duration MAX_BACKOFF = Duration.ofSeconds(2);
@@ -44,6 +44,7 @@ final class ConsumerPublisher {
   private final EventLoop loop;
   private final Executor renderer;
   private final SinkClient sinkClient;
+  private final DeliveryRounds rounds;
   private final SinkConfig sink;
   private final NavigableMap<ShardId, ShardDelivery> deliveries = new TreeMap<>();
   private ConsumerConfig consumer;
@@ -51,7 +52,7 @@ final class ConsumerPublisher {
   /** True from the start of a request until the delay after it has passed. */
   private boolean busy;
 
-  private long requestStartNanos;
+  private long requestRound;
   private final Backoff backoff = new Backoff(MIN_BACKOFF, MAX_BACKOFF);
   private @Nullable String sinkError;
 
@@ -59,11 +60,16 @@ final class ConsumerPublisher {
   private @Nullable ShardId lastServedShard;
 
   ConsumerPublisher(
-      ConsumerConfig consumer, NodeRuntime runtime, EventLoop loop, SinkClient sinkClient) {
+      ConsumerConfig consumer,
+      NodeRuntime runtime,
+      EventLoop loop,
+      SinkClient sinkClient,
+      DeliveryRounds rounds) {
     this.consumer = consumer;
     this.runtime = runtime;
     this.loop = loop;
     this.sinkClient = sinkClient;
+    this.rounds = rounds;
     renderer = runtime.getExecutor(WorkerPool.READ);
     sink = Objects.requireNonNull(consumer.sink());
   }
@@ -110,19 +116,31 @@ final class ConsumerPublisher {
     if (busy || consumer.paused()) {
       return;
     }
-    List<Item> candidates = findCandidates();
+    List<Item> candidates = findCandidates(List.of());
     if (!candidates.isEmpty()) {
       busy = true;
-      requestStartNanos = runtime.getClock().getNanoTime();
-      new BatchCollector(consumer, loop, renderer, candidates, this::sendRequest).collectBatches();
+      requestRound = rounds.getCurrentRound();
+      sendWhenCollected(collectBatches(candidates));
     }
   }
 
-  private List<Item> findCandidates() {
+  private CompletableFuture<BatchCollector> collectBatches(List<Item> candidates) {
+    return new BatchCollector(consumer, rounds, loop, renderer, candidates).start();
+  }
+
+  private void sendWhenCollected(CompletableFuture<BatchCollector> collection) {
+    collection.thenAccept(collector -> loop.execute(() -> sendRequest(collector)));
+  }
+
+  private List<Item> findCandidates(List<Item> inFlight) {
+    Map<ShardDelivery, SinkBatch> inFlightBatches = new HashMap<>();
+    inFlight.forEach(item -> inFlightBatches.put(item.delivery(), item.batch()));
     List<Item> candidates = new ArrayList<>();
     int servedCount = 0;
     for (ShardDelivery delivery : deliveries.values()) {
-      delivery.prepareBatch().ifPresent(batch -> candidates.add(new Item(delivery, batch)));
+      delivery
+          .prepareBatch(inFlightBatches.get(delivery))
+          .ifPresent(batch -> candidates.add(new Item(delivery, batch)));
       if (lastServedShard != null
           && delivery.getReplica().getShardId().compareTo(lastServedShard) <= 0) {
         servedCount = candidates.size();
@@ -143,6 +161,7 @@ final class ConsumerPublisher {
         new AppendRequest(consumer.toFeedId(), items.stream().map(Item::batch).toList());
     List<ShardDelivery> senders = items.stream().map(Item::delivery).toList();
     boolean backlogged = collector.isBacklogged();
+    CompletableFuture<BatchCollector> nextCollection = backlogged ? collectAhead(items) : null;
     // The client encodes on the calling thread, which must not be the loop that consumers share.
     CompletableFuture.completedFuture(request)
         .thenComposeAsync(each -> sinkClient.append(sink, each), renderer)
@@ -151,29 +170,45 @@ final class ConsumerPublisher {
                 loop.execute(
                     () -> {
                       if (failure == null) {
-                        handleResults(senders, results, backlogged);
+                        handleResults(senders, results);
+                        continueDelivery(results, backlogged, nextCollection);
                       } else {
                         handleFailure(senders, failure);
                       }
                     }));
   }
 
-  private void handleResults(
-      List<ShardDelivery> senders, List<BatchResult> results, boolean backlogged) {
+  /** Returns null if the position of some shard is not known yet. */
+  private @Nullable CompletableFuture<BatchCollector> collectAhead(List<Item> inFlight) {
+    return deliveries.values().stream().allMatch(ShardDelivery::isConfirmed)
+        ? collectBatches(findCandidates(inFlight))
+        : null;
+  }
+
+  private void handleResults(List<ShardDelivery> senders, List<BatchResult> results) {
     boolean carriedEvents = senders.stream().anyMatch(ShardDelivery::isConfirmed);
     for (int i = 0; i < senders.size(); i++) {
       senders.get(i).handleResult(results.get(i), loop);
     }
     // A sink that answers queries but refuses events, as on a full disk, has not recovered.
-    if (carriedEvents || findCandidates().isEmpty()) {
+    if (carriedEvents || findCandidates(List.of()).isEmpty()) {
       if (sinkError != null) {
         logger.info("the sink of consumer [{}] has recovered", consumer.name());
       }
       sinkError = null;
       backoff.reset();
     }
-    long elapsedNanos = runtime.getClock().getNanoTime() - requestStartNanos;
-    resumeAfter(backlogged ? Duration.ZERO : MIN_REQUEST_INTERVAL.minusNanos(elapsedNanos));
+  }
+
+  private void continueDelivery(
+      List<BatchResult> results,
+      boolean backlogged,
+      @Nullable CompletableFuture<BatchCollector> nextCollection) {
+    if (nextCollection != null && results.stream().allMatch(BatchResult::accepted)) {
+      sendWhenCollected(nextCollection);
+    } else {
+      resumeAfter(backlogged ? Duration.ZERO : rounds.getTimeUntilEnd(requestRound));
+    }
   }
 
   private void handleFailure(List<ShardDelivery> senders, Throwable failure) {

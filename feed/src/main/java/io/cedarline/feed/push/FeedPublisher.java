@@ -28,6 +28,7 @@ public final class FeedPublisher implements ShardListener {
   private final NodeRuntime runtime;
   private final EventLoop loop;
   private final SinkClient sinkClient;
+  private final DeliveryRounds rounds;
   private final Map<UUID, ConsumerPublisher> publishers = new TreeMap<>();
   private final Set<ShardReplica> leaders = new LinkedHashSet<>();
   private boolean ticking;
@@ -39,6 +40,7 @@ public final class FeedPublisher implements ShardListener {
     this.runtime = runtime;
     this.loop = loop;
     this.sinkClient = sinkClient;
+    rounds = new DeliveryRounds(runtime.getClock());
   }
 
   /** Replaces the set of consumers. Pull consumers among them need no publisher. */
@@ -60,7 +62,7 @@ public final class FeedPublisher implements ShardListener {
         publisher = null;
       }
       if (publisher == null) {
-        publisher = new ConsumerPublisher(consumer, runtime, loop, sinkClient);
+        publisher = new ConsumerPublisher(consumer, runtime, loop, sinkClient, rounds);
         leaders.forEach(publisher::updateRole);
       }
       publisher.setConfig(consumer);
@@ -80,6 +82,7 @@ public final class FeedPublisher implements ShardListener {
         TICK_INTERVAL,
         () -> {
           ticking = false;
+          rounds.releaseOldPages();
           publishers.values().forEach(ConsumerPublisher::tick);
           scheduleTick();
         });

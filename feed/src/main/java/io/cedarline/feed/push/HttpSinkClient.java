@@ -10,30 +10,41 @@ import io.cedarline.common.sink.AppendResponseJson;
 import io.cedarline.common.sink.BatchResult;
 import io.cedarline.feed.SinkClient;
 import io.cedarline.feed.SinkConfig;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.ConnectException;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpRequest.BodyPublishers;
-import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodyHandlers;
+import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
 
 /** Speaks the append protocol over HTTP. It uses no proxy and follows no redirects. Thread-safe. */
 public final class HttpSinkClient implements SinkClient, AutoCloseable {
   private static final ErrorType SINK_FAILED = new ErrorType(502, "sink_exception");
   private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(20);
-  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
-  private static final int MAX_RESPONSE_BYTES = 1 << 20;
   private static final int MAX_REASON_LENGTH = 300;
 
   private final Duration timeout;
-  private final HttpClient client;
+  private final EventLoopGroup threads =
+      new MultiThreadIoEventLoopGroup(
+          1, new DefaultThreadFactory("sink-client", true), NioIoHandler.newFactory());
+  private final SinkConnections connections;
 
   /** {@code tls} decides which https sinks are trusted. Host names are verified with any. */
   public HttpSinkClient(SSLContext tls) {
@@ -43,39 +54,32 @@ public final class HttpSinkClient implements SinkClient, AutoCloseable {
   /** {@code timeout} covers a whole exchange, including the response body. */
   public HttpSinkClient(SSLContext tls, Duration timeout) {
     this.timeout = timeout;
-    client =
-        HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .followRedirects(HttpClient.Redirect.NEVER)
-            .proxy(HttpClient.Builder.NO_PROXY)
-            .connectTimeout(CONNECT_TIMEOUT)
-            .sslContext(tls)
-            .build();
+    connections = new SinkConnections(threads.next(), tls);
   }
 
   @Override
   public CompletableFuture<List<BatchResult>> append(SinkConfig sink, AppendRequest request) {
-    HttpRequest.Builder httpRequest =
-        HttpRequest.newBuilder(sink.toAppendUri())
-            .header("Content-Type", "application/json")
-            .POST(BodyPublishers.ofByteArray(AppendRequestJson.encode(request)));
+    URI uri = URI.create(sink.toAppendUri().toASCIIString());
+    byte[] body = AppendRequestJson.encode(request);
+    FullHttpRequest httpRequest =
+        new DefaultFullHttpRequest(
+            HttpVersion.HTTP_1_1, HttpMethod.POST, uri.getRawPath(), Unpooled.wrappedBuffer(body));
+    httpRequest
+        .headers()
+        .set(HttpHeaderNames.HOST, uri.getRawAuthority())
+        .set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
+        .setInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
     if (sink.authorization() != null) {
-      httpRequest.header("Authorization", sink.authorization());
+      httpRequest.headers().set(HttpHeaderNames.AUTHORIZATION, sink.authorization());
     }
-    CompletableFuture<HttpResponse<byte[]>> exchange =
-        client.sendAsync(
-            httpRequest.build(),
-            BodyHandlers.limiting(BodyHandlers.ofByteArray(), MAX_RESPONSE_BYTES));
-    return exchange
-        .copy()
-        .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS)
+    return connections
+        .sendRequest(uri, httpRequest, timeout)
         .handle(
             (response, failure) -> {
-              if (failure == null) {
-                return parseResponse(sink, request, response);
+              if (failure != null) {
+                throw createError(sink, describeFailure(Futures.unwrap(failure)));
               }
-              exchange.cancel(true);
-              throw createError(sink, describeFailure(Futures.unwrap(failure)));
+              return parseResponse(sink, request, response);
             });
   }
 
@@ -83,22 +87,24 @@ public final class HttpSinkClient implements SinkClient, AutoCloseable {
     return switch (cause) {
       case TimeoutException _ -> "no response within " + timeout.toMillis() + " ms";
       case ConnectException _ -> "cannot connect; the sink is down, or its host or port is wrong";
+      case TooLongFrameException _ ->
+          "the response exceeds capacity: " + SinkConnections.MAX_RESPONSE_BYTES + " bytes";
+      case DecoderException _ when cause.getCause() instanceof SSLException tlsError ->
+          tlsError.toString();
       default -> cause.toString();
     };
   }
 
   private static List<BatchResult> parseResponse(
-      SinkConfig sink, AppendRequest request, HttpResponse<byte[]> response) {
-    if (response.statusCode() == 401 || response.statusCode() == 403) {
+      SinkConfig sink, AppendRequest request, SinkConnections.Response response) {
+    if (response.status() == 401 || response.status() == 403) {
       // The sink's own reason could quote the credentials.
       throw createError(
           sink,
-          "status "
-              + response.statusCode()
-              + ": the credentials are missing, wrong or insufficient");
+          "status " + response.status() + ": the credentials are missing, wrong or insufficient");
     }
-    if (response.statusCode() != 200) {
-      throw createError(sink, "status " + response.statusCode() + findReason(response.body()));
+    if (response.status() != 200) {
+      throw createError(sink, "status " + response.status() + findReason(response.body()));
     }
     try {
       return AppendResponseJson.parse(response.body(), request);
@@ -132,6 +138,6 @@ public final class HttpSinkClient implements SinkClient, AutoCloseable {
 
   @Override
   public void close() {
-    client.shutdownNow();
+    threads.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 }

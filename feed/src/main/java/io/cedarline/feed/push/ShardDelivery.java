@@ -61,14 +61,21 @@ final class ShardDelivery {
     return confirmed;
   }
 
-  /** Returns an empty batch at the presumed position, if there is anything to tell the sink. */
-  Optional<SinkBatch> prepareBatch() {
+  /**
+   * Returns an empty batch at the presumed position, if there is anything to tell the sink.
+   *
+   * @param inFlight the batch that the sink is presumed to accept first
+   */
+  Optional<SinkBatch> prepareBatch(@Nullable SinkBatch inFlight) {
     FeedState state = replica.getFeedState();
     ConsumerPosition logged = state.findConsumer(consumerUuid).orElse(null);
     if (logged == null || suspendedUntilTick) {
       return Optional.empty();
     }
-    long from = delivered.findMinimum().orElseGet(logged::getLowestAcknowledged);
+    long from =
+        inFlight != null
+            ? inFlight.to()
+            : delivered.findMinimum().orElseGet(logged::getLowestAcknowledged);
     return confirmed && from >= state.nextSequence()
         ? Optional.empty()
         : Optional.of(new SinkBatch(range, logged.startSequence(), from, from, List.of()));

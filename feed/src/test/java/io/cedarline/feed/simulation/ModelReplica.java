@@ -106,6 +106,7 @@ final class ModelReplica implements ShardReplica {
 
   @Override
   public CompletableFuture<EventPage> readEvents(long from, int maxEventCount, int maxByteCount) {
+    shard.readCount++;
     return CompletableFuture.supplyAsync(
         () -> readPage(from, maxEventCount, maxByteCount), runtime.getExecutor(WorkerPool.READ));
   }

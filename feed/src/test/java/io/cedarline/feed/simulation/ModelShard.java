@@ -23,6 +23,7 @@ final class ModelShard {
   private final Map<UUID, ConsumerPosition> consumers = new TreeMap<>();
   private long floorSequence;
   int acknowledgementCount;
+  int readCount;
 
   ModelShard(ShardId id) {
     this.id = id;

@@ -234,4 +234,35 @@ class PushDeliveryTest {
                 single.getRuntime(0).getClock().getEpochMillis()));
     assertThat(lag).isEqualTo(new ShardLag(4, 2000, leader.measureRetainedBytes(0).join()));
   }
+
+  @Test
+  void consumersThatKeepUpShareTheirReads() {
+    ConsumerConfig audit = cluster.addConsumer("audit", true, Origin.values());
+    ConsumerConfig fraud = cluster.addConsumer("fraud", true, Origin.CLIENT);
+    for (int i = 0; i < 1000; i++) {
+      commitAndRun(4, Duration.ofMillis(1));
+    }
+
+    List.of(pricing, audit, fraud).forEach(cluster::assertDeliveredExactly);
+    // Each of the 100 rounds would otherwise read the shard three times.
+    assertThat(cluster.leaders.get(firstShard).shard.readCount).isLessThan(200);
+  }
+
+  @Test
+  void backlogIsReadAheadWhileARequestIsInFlight() {
+    cluster.scheduler.runFor(LONG_DELAY);
+    cluster.updateConsumer(pricing.withPaused(true));
+    for (int i = 0; i < 1000; i++) {
+      cluster.commitEvent("L" + i, Origin.CLIENT, 10_000);
+    }
+    topic.setRequestDelay(LONG_DELAY);
+    cluster.updateConsumer(pricing);
+    cluster.scheduler.runFor(SHORT_DELAY);
+    assertThat(cluster.leaders.get(firstShard).shard.readCount).isEqualTo(2);
+
+    // The request is then refused, and what was read ahead must be discarded.
+    topic.setRequestDelay(Duration.ZERO);
+    moveAllLeaders(1, LONG_DELAY.multipliedBy(2));
+    cluster.assertDeliveredExactly(pricing);
+  }
 }

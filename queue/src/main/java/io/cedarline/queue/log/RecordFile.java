@@ -39,12 +39,15 @@ final class RecordFile {
 
   /** Adds a frame to {@code output}, whose first byte goes to {@code outputPosition}. */
   static void encodeFrame(LogRecord record, BinaryWriter output, long outputPosition) {
-    byte[] payload = LogRecord.CODEC.encode(record);
-    if (payload.length > MAX_PAYLOAD_BYTES) {
-      throw new IllegalStateException("a record of " + payload.length + " bytes is too large");
+    int frameOffset = output.size();
+    LogRecord.CODEC.encoder().accept(record, output.writeInt(0).writeInt(0));
+    ByteBuffer payload = output.toByteBuffer().position(frameOffset + FRAME_HEADER_BYTES);
+    int length = payload.remaining();
+    if (length > MAX_PAYLOAD_BYTES) {
+      throw new IllegalStateException("a record of " + length + " bytes is too large");
     }
-    int checksum = computeChecksum(outputPosition + output.size(), payload);
-    output.writeInt(payload.length).writeInt(checksum).writeRawBytes(payload, 0, payload.length);
+    int checksum = computeChecksum(outputPosition + frameOffset, payload);
+    output.toByteBuffer().position(frameOffset).putInt(length).putInt(checksum);
   }
 
   /** Returns the frame at {@code position}, unless it is damaged or extends past {@code limit}. */
@@ -65,6 +68,10 @@ final class RecordFile {
   }
 
   static int computeChecksum(long position, byte[] payload) {
+    return computeChecksum(position, ByteBuffer.wrap(payload));
+  }
+
+  private static int computeChecksum(long position, ByteBuffer payload) {
     CRC32C checksum = new CRC32C();
     checksum.update(ByteBuffer.allocate(Long.BYTES).putLong(0, position));
     checksum.update(payload);
