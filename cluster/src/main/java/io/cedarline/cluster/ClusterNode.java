@@ -109,17 +109,18 @@ public final class ClusterNode {
     RoutedMetadataClient client =
         new RoutedMetadataClient(runtime, timers, localState, leaders, commandTypes);
     metadata = client;
+    formation = new ClusterFormation(transport, localState, config.seeds());
     metadataGroup =
         new MetadataGroup(
             runtime,
             transport,
+            formation,
             ports.disk(),
             metadataDirectory,
             controlLoop,
             localState,
             commandTypes);
     metadataGroup.registerHandlers(endpoint);
-    formation = new ClusterFormation(transport, localState, config.seeds());
     heartbeats = new HeartbeatSender(controlLoop, client, formation, this::createReport);
 
     shards =

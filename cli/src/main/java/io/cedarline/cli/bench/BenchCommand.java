@@ -2,6 +2,7 @@ package io.cedarline.cli.bench;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.cedarline.cli.cluster.ResourceOptions;
+import io.cedarline.cli.launcher.LinkProxies;
 import io.cedarline.cli.launcher.ManagedProcess;
 import io.cedarline.cli.reconciliation.Reconciliation;
 import io.cedarline.cli.run.Engine;
@@ -141,11 +142,13 @@ public final class BenchCommand implements Callable<Integer> {
       throw new IllegalArgumentException("--queue-url, --pid and --state need --url");
     }
     Sizes sizes = options.getSizes(null);
-    try (TemporaryCluster local =
-        clusterOptions.createCluster(
-            sizes.nodeCount(),
-            resources.createPlan(sizes.nodeCount()),
-            resources.getJvmOptions())) {
+    try (LinkProxies proxies = options.scenario == Scenario.FAILOVER ? new LinkProxies() : null;
+        TemporaryCluster local =
+            clusterOptions.createCluster(
+                sizes.nodeCount(),
+                resources.createPlan(sizes.nodeCount()),
+                resources.getJvmOptions(),
+                proxies)) {
       local.getCluster().start(getProgressOutput());
       ManagedProcess queue = local.getCluster().getQueue();
       ManagedProcess lastQueue = queue;

@@ -2,6 +2,7 @@ package io.cedarline.cli.bench;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.cedarline.cli.launcher.LinkProxies;
 import io.cedarline.cli.launcher.ManagedProcess;
 import io.cedarline.cli.run.Feed;
 import io.cedarline.cli.run.Phase;
@@ -230,6 +231,10 @@ final class ScenarioRunner {
       measureFault("killed", killed::kill, killed::start);
       ManagedProcess frozen = cluster.findLeader(run.getIndex());
       measureFault("frozen", frozen::pause, frozen::resume);
+      String isolated = cluster.findLeader(run.getIndex()).getName();
+      LinkProxies proxies = cluster.getProxies();
+      measureFault(
+          "isolated", () -> proxies.isolateNode(isolated), () -> proxies.reconnectNode(isolated));
     }
   }
 

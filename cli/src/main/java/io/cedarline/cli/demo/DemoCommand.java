@@ -72,7 +72,8 @@ public final class DemoCommand implements Callable<Integer> {
     Workload workload = new Workload(Workload.createSeed(), listingCount);
     long memoryBytes = Math.min(MAX_MEMORY_BYTES, ResourcePlan.computeDefaultBytes(NODE_COUNT));
     ResourcePlan resources = ResourcePlan.divide(NODE_COUNT, memoryBytes, coreCount);
-    try (TemporaryCluster local = clusterOptions.createCluster(NODE_COUNT, resources, List.of())) {
+    try (TemporaryCluster local =
+        clusterOptions.createCluster(NODE_COUNT, resources, List.of(), null)) {
       printLine("Starting " + NODE_COUNT + " nodes and the queue in " + local.getDirectory());
       local.getCluster().start(command.commandLine().getErr());
       boolean isCorrect = runWorkload(local, workload);

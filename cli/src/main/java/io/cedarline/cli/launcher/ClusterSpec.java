@@ -109,15 +109,26 @@ public record ClusterSpec(
     return basePort + nodeCount + 1 + index;
   }
 
-  ManagedProcess createNode(int index, ClusterAccess access) {
-    String seeds =
-        IntStream.range(0, Math.min(nodeCount, MAX_SEED_COUNT))
-            .mapToObj(seed -> getNodeName(seed) + "=" + HOST + ":" + getTransportPort(seed))
-            .collect(Collectors.joining(","));
+  /** A node keeps the configured address of a seed, so with proxies every node is a seed. */
+  private String formatSeeds(int index, @Nullable LinkProxies proxies) throws IOException {
+    int seedCount = proxies == null ? Math.min(nodeCount, MAX_SEED_COUNT) : nodeCount;
+    List<String> seeds = new ArrayList<>();
+    for (int seed = 0; seed < seedCount; seed++) {
+      int port = getTransportPort(seed);
+      if (proxies != null && seed != index) {
+        port = proxies.openLink(getNodeName(index), getNodeName(seed), port);
+      }
+      seeds.add(getNodeName(seed) + "=" + HOST + ":" + port);
+    }
+    return String.join(",", seeds);
+  }
+
+  ManagedProcess createNode(int index, ClusterAccess access, @Nullable LinkProxies proxies)
+      throws IOException {
     List<String> arguments = new ArrayList<>(List.of("node", "start"));
     arguments.addAll(List.of("--name", getNodeName(index)));
     arguments.addAll(List.of("--transport-port", Integer.toString(getTransportPort(index))));
-    arguments.addAll(List.of("--seeds", seeds));
+    arguments.addAll(List.of("--seeds", formatSeeds(index, proxies)));
     arguments.addAll(List.of("--native-memory", (resources.nativeBytes() >> 20) + "mb"));
     arguments.addAll(
         List.of("--heartbeat-interval", resources.heartbeatInterval().toMillis() + "ms"));

@@ -11,10 +11,11 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Node processes and a queue process on loopback. It reuses existing data, and never restarts a
@@ -39,6 +40,11 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Locks the directory, and starts nothing yet. */
   public LocalCluster(ClusterSpec spec) throws IOException {
+    this(spec, null);
+  }
+
+  /** With {@code proxies}, the nodes reach each other only through those. */
+  public LocalCluster(ClusterSpec spec, @Nullable LinkProxies proxies) throws IOException {
     this.spec = spec;
     String firstUnusedName = ClusterSpec.getNodeName(spec.nodeCount());
     if (Files.exists(spec.directory().resolve(firstUnusedName))) {
@@ -49,10 +55,11 @@ public final class LocalCluster implements AutoCloseable {
     Files.createDirectories(spec.directory().resolve("logs"));
     directoryLock = new FileSystemDisk().lock(spec.directory().resolve("cluster.lock"));
     access = spec.prepareAccess();
-    nodes =
-        IntStream.range(0, spec.nodeCount())
-            .mapToObj(index -> spec.createNode(index, access))
-            .toList();
+    List<ManagedProcess> createdNodes = new ArrayList<>();
+    for (int index = 0; index < spec.nodeCount(); index++) {
+      createdNodes.add(spec.createNode(index, access, proxies));
+    }
+    nodes = List.copyOf(createdNodes);
     queue = spec.createQueue(access);
     client =
         new ApiClient(nodes.stream().map(ManagedProcess::getUrl).toList(), access.nodeSettings());

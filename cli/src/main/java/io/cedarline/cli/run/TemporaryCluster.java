@@ -1,6 +1,7 @@
 package io.cedarline.cli.run;
 
 import io.cedarline.cli.launcher.ClusterSpec;
+import io.cedarline.cli.launcher.LinkProxies;
 import io.cedarline.cli.launcher.LocalCluster;
 import io.cedarline.cli.launcher.ManagedProcess;
 import io.cedarline.cli.launcher.Ports;
@@ -10,9 +11,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A local cluster in a new directory and on free ports, with a second queue that a run may start.
@@ -24,6 +27,7 @@ public final class TemporaryCluster implements AutoCloseable {
   private final Path directory;
   private final LocalCluster cluster;
   private final ManagedProcess secondQueue;
+  private final @Nullable LinkProxies proxies;
   private boolean keepsLogs = true;
   private boolean closed;
 
@@ -33,7 +37,8 @@ public final class TemporaryCluster implements AutoCloseable {
       Path parentDirectory,
       int firstPort,
       ResourcePlan resources,
-      List<String> jvmOptions)
+      List<String> jvmOptions,
+      @Nullable LinkProxies proxies)
       throws IOException {
     int portCount = ClusterSpec.countPorts(nodeCount) + 1;
     int basePort =
@@ -53,7 +58,8 @@ public final class TemporaryCluster implements AutoCloseable {
     ClusterSpec spec =
         new ClusterSpec(
             nodeCount, directory, basePort, resources, directory.resolve("runtime"), jvmOptions);
-    cluster = new LocalCluster(spec);
+    this.proxies = proxies;
+    cluster = new LocalCluster(spec, proxies);
     secondQueue = spec.createQueue("second-queue", basePort + portCount - 1, cluster.getAccess());
     Foreground.closeOnExit(this);
   }
@@ -64,6 +70,11 @@ public final class TemporaryCluster implements AutoCloseable {
 
   public ManagedProcess getSecondQueue() {
     return secondQueue;
+  }
+
+  /** Requires a cluster that was created with proxies. */
+  public LinkProxies getProxies() {
+    return Objects.requireNonNull(proxies);
   }
 
   public Path getDirectory() {

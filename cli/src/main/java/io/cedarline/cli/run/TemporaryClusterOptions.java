@@ -1,9 +1,11 @@
 package io.cedarline.cli.run;
 
+import io.cedarline.cli.launcher.LinkProxies;
 import io.cedarline.cli.launcher.ResourcePlan;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that locate a {@link TemporaryCluster}, as a picocli mixin. */
@@ -23,7 +25,9 @@ public final class TemporaryClusterOptions {
   private int firstPort;
 
   public TemporaryCluster createCluster(
-      int nodeCount, ResourcePlan resources, List<String> jvmOptions) throws IOException {
-    return new TemporaryCluster(nodeCount, parentDirectory, firstPort, resources, jvmOptions);
+      int nodeCount, ResourcePlan resources, List<String> jvmOptions, @Nullable LinkProxies proxies)
+      throws IOException {
+    return new TemporaryCluster(
+        nodeCount, parentDirectory, firstPort, resources, jvmOptions, proxies);
   }
 }

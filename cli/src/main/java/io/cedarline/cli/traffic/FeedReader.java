@@ -80,6 +80,7 @@ public final class FeedReader implements AutoCloseable {
   private CompletableFuture<Void> requestPage() {
     String path = "/topics/" + topic + "/events?limit=5000&wait=1s&offset=" + feed.getEventCount();
     return client
+        .createAttempts()
         .send(new Request(HttpMethod.GET, path, new byte[0], null), REQUEST_TIMEOUT)
         .handle((response, cause) -> cause == null && recordPage(response))
         .thenCompose(

@@ -17,6 +17,8 @@ import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -67,17 +69,33 @@ final class LoopClient {
     return loop;
   }
 
-  /** Makes one attempt. {@code timeout} applies to connecting, and then to the response. */
-  CompletableFuture<ApiResponse> send(Request request, Duration timeout) {
-    Node node = selectNode();
-    return acquireConnection(node, timeout)
-        .thenCompose(connection -> sendOnConnection(node, connection, request, timeout))
-        .whenComplete(
-            (_, failure) -> {
-              if (failure != null) {
-                node.avoidedUntilNanos = System.nanoTime() + AVOIDANCE_NANOS;
-              }
-            });
+  /**
+   * The attempts of one request. During an election every node can be late, and so be avoided. A
+   * request therefore tries each node before it returns to one that gave it no response.
+   */
+  final class Attempts {
+    private final List<Node> silentNodes = new ArrayList<>();
+
+    /** Makes one attempt. {@code timeout} applies to connecting, and then to the response. */
+    CompletableFuture<ApiResponse> send(Request request, Duration timeout) {
+      if (silentNodes.size() == nodes.size()) {
+        silentNodes.removeFirst();
+      }
+      Node node = selectNode(silentNodes);
+      return acquireConnection(node, timeout)
+          .thenCompose(connection -> sendOnConnection(node, connection, request, timeout))
+          .whenComplete(
+              (_, failure) -> {
+                if (failure != null) {
+                  node.avoidedUntilNanos = System.nanoTime() + AVOIDANCE_NANOS;
+                  silentNodes.add(node);
+                }
+              });
+    }
+  }
+
+  Attempts createAttempts() {
+    return new Attempts();
   }
 
   CompletableFuture<Void> createTimer(Duration delay) {
@@ -86,15 +104,20 @@ final class LoopClient {
     return timer;
   }
 
-  private Node selectNode() {
+  /** If every candidate is avoided, returns the one whose last failure is the oldest. */
+  private Node selectNode(List<Node> excludedNodes) {
     long nowNanos = System.nanoTime();
-    for (int i = 0; i <= nodes.size(); i++) {
+    for (int i = 0; i < nodes.size(); i++) {
       nodeIndex = (nodeIndex + 1) % nodes.size();
-      if (nowNanos - nodes.get(nodeIndex).avoidedUntilNanos >= 0) {
-        break;
+      Node node = nodes.get(nodeIndex);
+      if (nowNanos - node.avoidedUntilNanos >= 0 && !excludedNodes.contains(node)) {
+        return node;
       }
     }
-    return nodes.get(nodeIndex);
+    return nodes.stream()
+        .filter(node -> !excludedNodes.contains(node))
+        .min(Comparator.comparingLong(node -> node.avoidedUntilNanos - nowNanos))
+        .orElseThrow();
   }
 
   private CompletableFuture<Connection> acquireConnection(Node node, Duration timeout) {

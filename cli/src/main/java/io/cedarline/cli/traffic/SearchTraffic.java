@@ -82,13 +82,14 @@ public final class SearchTraffic {
       Measurements measurements) {
     Search search = workload.createSearch(nextSequence.getAndIncrement(), kind);
     Request request = Request.createPost(endpoint.getSearchPath(), Json.toBytes(search.toJson()));
-    CompletableFuture<ApiResponse> attempts = client.send(request, endpoint.attemptTimeout());
+    LoopClient.Attempts sender = client.createAttempts();
+    CompletableFuture<ApiResponse> attempts = sender.send(request, endpoint.attemptTimeout());
     for (int attempt = 1; attempt < MAX_ATTEMPTS; attempt++) {
       attempts =
           attempts.exceptionallyCompose(
               _ -> {
                 measurements.recordRetry();
-                return client.send(request, endpoint.attemptTimeout());
+                return sender.send(request, endpoint.attemptTimeout());
               });
     }
     return attempts.handle(

@@ -67,6 +67,7 @@ public final class SearchabilityProbe {
         .forEach(body.putObject("query").putObject("ids").putArray("values")::add);
     // A poll without a response is repeated by the next one.
     return client
+        .createAttempts()
         .send(
             Request.createPost(endpoint.getSearchPath(), Json.toBytes(body)),
             endpoint.attemptTimeout())

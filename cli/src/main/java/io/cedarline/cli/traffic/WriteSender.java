@@ -25,6 +25,7 @@ final class WriteSender {
   record BulkAnswer(List<Map<String, WriteAnswer>> items) {}
 
   private final LoopClient client;
+  private final LoopClient.Attempts attempts;
   private final Endpoint endpoint;
   private final Measurements measurements;
   private final BiConsumer<Write, WriteAnswer> listener;
@@ -38,6 +39,7 @@ final class WriteSender {
       Measurements measurements,
       BiConsumer<Write, WriteAnswer> listener) {
     this.client = client;
+    attempts = client.createAttempts();
     this.endpoint = endpoint;
     this.measurements = measurements;
     this.listener = listener;
@@ -48,7 +50,7 @@ final class WriteSender {
         writes.size() == 1
             ? writes.getFirst().toRequest(endpoint.index())
             : Write.toBulkRequest(endpoint.index(), writes);
-    return client
+    return attempts
         .send(request, endpoint.attemptTimeout())
         .handle(
             (response, failure) ->

@@ -70,7 +70,7 @@ public final class ClusterFormation {
   }
 
   /** A seed's configured address stands until the seed registers with a different one. */
-  private void registerAddresses(ClusterState state) {
+  public void registerAddresses(ClusterState state) {
     for (NodeMetadata node : state.nodes().values()) {
       String address = node.info().address();
       String previous = storedAddresses.put(node.id(), address);

@@ -34,6 +34,7 @@ public final class MetadataGroup implements StateMachineFactory {
 
   private final NodeRuntime runtime;
   private final Transport transport;
+  private final ClusterFormation formation;
   private final Disk disk;
   private final Path directory;
   private final EventLoop controlLoop;
@@ -46,6 +47,7 @@ public final class MetadataGroup implements StateMachineFactory {
   public MetadataGroup(
       NodeRuntime runtime,
       Transport transport,
+      ClusterFormation formation,
       Disk disk,
       Path directory,
       EventLoop controlLoop,
@@ -53,6 +55,7 @@ public final class MetadataGroup implements StateMachineFactory {
       CommandTypes commandTypes) {
     this.runtime = runtime;
     this.transport = transport;
+    this.formation = formation;
     this.disk = disk;
     this.directory = directory;
     this.controlLoop = controlLoop;
@@ -91,7 +94,13 @@ public final class MetadataGroup implements StateMachineFactory {
   MetadataLeader startLeader(ReplicatedGroup group, MetadataImage image) {
     MetadataLeader started =
         new MetadataLeader(
-            runtime.getClock(), transport, group, image, localState::get, this::runControllers);
+            runtime.getClock(),
+            transport,
+            formation,
+            group,
+            image,
+            localState::get,
+            this::runControllers);
     leader = started;
     started.start();
     return started;

@@ -63,6 +63,7 @@ final class MetadataLeader {
   MetadataLeader(
       Clock clock,
       Transport transport,
+      ClusterFormation formation,
       ReplicatedGroup group,
       MetadataImage image,
       Supplier<ClusterState> localState,
@@ -74,7 +75,7 @@ final class MetadataLeader {
     this.controllers = controllers;
     monitor = new NodeMonitor(clock);
     probe = new NodeProbe(transport);
-    publisher = new StatePublisher(transport, group.getLoop(), image::getState);
+    publisher = new StatePublisher(transport, formation, group.getLoop(), image::getState);
   }
 
   void start() {

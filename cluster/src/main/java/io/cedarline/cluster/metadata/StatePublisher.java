@@ -23,12 +23,18 @@ final class StatePublisher {
   private static final int MAX_DELTA_COUNT = 64;
 
   private final Transport transport;
+  private final ClusterFormation formation;
   private final EventLoop loop;
   private final Supplier<ClusterState> stateSupplier;
   private final Deque<StateDelta> recentDeltas = new ArrayDeque<>();
   private final Map<NodeId, Long> nodeVersions = new HashMap<>();
 
-  StatePublisher(Transport transport, EventLoop loop, Supplier<ClusterState> stateSupplier) {
+  StatePublisher(
+      Transport transport,
+      ClusterFormation formation,
+      EventLoop loop,
+      Supplier<ClusterState> stateSupplier) {
+    this.formation = formation;
     this.transport = transport;
     this.loop = loop;
     this.stateSupplier = stateSupplier;
@@ -56,6 +62,7 @@ final class StatePublisher {
    * ended.
    */
   CompletableFuture<Void> publish(StateDelta delta) {
+    formation.registerAddresses(stateSupplier.get());
     recentDeltas.addLast(delta);
     if (recentDeltas.size() > MAX_DELTA_COUNT) {
       recentDeltas.removeFirst();
@@ -68,7 +75,6 @@ final class StatePublisher {
   }
 
   private CompletableFuture<Void> sendUpdate(NodeMetadata node) {
-    transport.setAddress(node.id(), node.info().address());
     long version = stateSupplier.get().version();
     CompletableFuture<Void> settled = new CompletableFuture<>();
     // A request can fail at once while the node keeps serving under its lease.

@@ -45,6 +45,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
 
   private final TransportConfig config;
   private final EventLoopGroup replicationThreads;
+  private final EventLoopGroup controlThreads;
   private final EventLoopGroup generalThreads;
   private final HandlerRegistry handlers = new HandlerRegistry();
   private final Map<NodeId, Peer> peers = new ConcurrentHashMap<>();
@@ -53,6 +54,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
   public NettyTransport(TransportConfig config) {
     this.config = config;
     replicationThreads = createThreads("transport-replication", (config.threadCount() + 1) / 2);
+    controlThreads = createThreads("transport-control", 1);
     generalThreads = createThreads("transport", config.threadCount());
   }
 
@@ -62,7 +64,11 @@ public final class NettyTransport implements Transport, AutoCloseable {
   }
 
   private EventLoopGroup getThreads(Lane lane) {
-    return lane == Lane.REPLICATION ? replicationThreads : generalThreads;
+    return switch (lane) {
+      case REPLICATION -> replicationThreads;
+      case CONTROL -> controlThreads;
+      default -> generalThreads;
+    };
   }
 
   /** Starts to accept connections, and returns the bound address. Register handlers first. */
@@ -220,7 +226,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
   public void close() {
     peers.values().forEach(Peer::close);
     peers.clear();
-    for (EventLoopGroup threads : List.of(replicationThreads, generalThreads)) {
+    for (EventLoopGroup threads : List.of(replicationThreads, controlThreads, generalThreads)) {
       threads.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
     }
   }

@@ -10,6 +10,6 @@ public enum Lane {
   WRITE,
   SEARCH,
   FEED,
-  /** Metadata, health and administration. */
+  /** Metadata, leader probes, health and administration. This lane also has its own thread. */
   CONTROL
 }
