@@ -17,13 +17,13 @@ public final class SecretFiles {
     return key;
   }
 
-  /** Blanks are part of a password; line ends are not. */
+  /** No password starts or ends with white space, so any there is dropped. */
   public static String readPassword(Path file) throws IOException {
     List<String> lines = TextFiles.readText(file).lines().filter(line -> !line.isBlank()).toList();
     if (lines.size() != 1) {
       throw new IOException(
           "[" + file + "] must contain one line with the password, but has " + lines.size());
     }
-    return lines.getFirst();
+    return lines.getFirst().strip();
   }
 }

@@ -68,6 +68,8 @@ class NodeOptionsTest {
   @CsvSource({
     "prot = 1, unknown key [prot]",
     "port = high, --port",
+    "security =, empty or quoted",
+    "security = \"/etc/cedarline\", empty or quoted",
     "port = 70000, [port]",
     "name = ../a, [name]",
     "seeds = a=nowhere, host:port",
