@@ -63,10 +63,14 @@ final class NodeDefaults implements IDefaultValueProvider {
         throw new ParameterException(
             command.commandLine(), "[" + file + "] has the unknown key [" + key + "]");
       }
-// Both would otherwise be valid paths, relative to the working directory.
-String value = properties.getProperty(key).strip();
-if (value.isEmpty() || value.startsWith("\"") || value.startsWith("'")) {
- throw new ParameterException(command.commandLine(), "[%s] has an empty or quoted value for key [%s]; remove the key or the quotes".formatted(file, key)); }
+      // Both would otherwise be valid paths, relative to the working directory.
+      String value = properties.getProperty(key).strip();
+      if (value.isEmpty() || value.startsWith("\"") || value.startsWith("'")) {
+        throw new ParameterException(
+            command.commandLine(),
+            "[%s] has an empty or quoted value for key [%s]; remove the key or the quotes"
+                .formatted(file, key));
+      }
     }
     return properties;
   }

@@ -9,6 +9,7 @@ import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.RangePositions;
+import io.cedarline.common.json.Json;
 import io.cedarline.common.sink.AppendRequest;
 import io.cedarline.common.sink.AppendRequestJson;
 import io.cedarline.common.sink.AppendResponseJson;
@@ -23,12 +24,15 @@ import java.net.InetSocketAddress;
 import java.net.http.HttpClient;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class HttpSinkClientTest {
@@ -70,6 +74,27 @@ class HttpSinkClientTest {
       exchange.sendResponseHeaders(status, body.length);
       exchange.getResponseBody().write(body);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {401, 500})
+  void keepsTheCredentialsOutOfAnErrorThatQuotesThem(int status) {
+    server.createContext(
+        "/topics/prices/append",
+        exchange -> {
+          String reason = "bad header " + exchange.getRequestHeaders().getFirst("Authorization");
+          sendResponse(exchange, status, Json.toBytes(Map.of("error", Map.of("reason", reason))));
+        });
+    SinkConfig sink =
+        new SinkConfig(
+            "http://127.0.0.1:" + server.getAddress().getPort(), "prices", "Bearer s3cret");
+    try (HttpSinkClient client = new HttpSinkClient(HttpClient.newHttpClient().sslContext())) {
+      assertThatThrownBy(() -> client.append(sink, REQUEST).join())
+          .hasMessageContaining(
+              status == 401 ? "credentials are missing, wrong" : "bad header Bearer [redacted]")
+          .hasMessageNotContaining("s3cret");
+    }
+    assertThat(sink.toString()).doesNotContain("s3cret");
   }
 
   @Test

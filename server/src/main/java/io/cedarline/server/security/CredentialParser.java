@@ -54,8 +54,10 @@ public final class CredentialParser {
           "[password] must have from %d to %d characters"
               .formatted(MIN_PASSWORD_LENGTH, MAX_PASSWORD_LENGTH));
     }
-    if (!password.equals(password.strip())) { throw options.createError("[password] must not start or end with white space"); }
-if (password.startsWith(ApiKeys.PREFIX)) {
+    if (!password.equals(password.strip())) {
+      throw options.createError("[password] must not start or end with white space");
+    }
+    if (password.startsWith(ApiKeys.PREFIX)) {
       throw options.createError(
           "[password] must not start with [" + ApiKeys.PREFIX + "], which marks an API key");
     }
