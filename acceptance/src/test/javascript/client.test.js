@@ -1,7 +1,10 @@
 // Runs the official OpenSearch JavaScript client against the cluster at CEDARLINE_URL.
 import assert from 'node:assert/strict';
+import { once } from 'node:events';
+import net from 'node:net';
 import process from 'node:process';
 import { after, test } from 'node:test';
+import { URL } from 'node:url';
 import { promisify } from 'node:util';
 import { Client } from '@opensearch-project/opensearch';
 
@@ -64,4 +67,60 @@ test('loads with the bulk helper and searches', async () => {
   assert.equal(response.body.hits.total.value, 250);
   assert.equal(response.body.aggregations.cheapest.value, 0);
   assert.deepEqual(await client.helpers.search({ index, body }), [listings[498], listings[496]]);
+});
+
+/** Forwards connections to the cluster, and resets the first one in place of its response. */
+async function startLossyProxy() {
+  const target = new URL(process.env.CEDARLINE_URL);
+  let connectionCount = 0;
+  const server = net.createServer((socket) => {
+    const upstream = net.connect(Number(target.port), target.hostname);
+    socket.on('close', () => upstream.destroy()).on('error', () => upstream.destroy());
+    socket.pipe(upstream);
+    if (connectionCount++ === 0) {
+      upstream.once('data', () => socket.resetAndDestroy());
+    } else {
+      upstream.pipe(socket);
+    }
+  });
+  await once(server.listen(0, '127.0.0.1'), 'listening');
+  return server;
+}
+
+for (const [index, headers, expectedCount] of [
+  ['resent-with-key', { 'Idempotency-Key': 'lamp-1' }, 1],
+  ['resent-without-key', {}, 2],
+]) {
+  test(`resends a write whose response is lost: ${index}`, async () => {
+    const proxy = await startLossyProxy();
+    const lossyClient = new Client({ node: `http://127.0.0.1:${proxy.address().port}` });
+    try {
+      await lossyClient.index({ index, refresh: true, body: { title: 'Lamp' } }, { headers });
+    } finally {
+      await lossyClient.close();
+      proxy.close();
+    }
+    assert.equal((await client.count({ index })).body.count, expectedCount);
+  });
+}
+
+test('reads every document with the scroll helper', async () => {
+  const index = 'scrolled';
+  const body = Array.from({ length: 25 }, (_, price) => [{ index: {} }, { price }]).flat();
+  await client.bulk({ index, body, refresh: true });
+  const prices = [];
+  const search = { index, body: { size: 10, sort: ['price'] } };
+  for await (const document of client.helpers.scrollDocuments(search)) {
+    prices.push(document.price);
+  }
+  assert.deepEqual(prices, [...Array(25).keys()]);
+});
+
+test('answers the requests that surround a benchmark', async () => {
+  const health = await client.cluster.health({ wait_for_nodes: '>=3', wait_for_status: 'green' });
+  assert.equal(health.body.timed_out, false);
+  assert.equal(Object.keys((await client.nodes.info({ node_id: '_all' })).body.nodes).length, 3);
+  await client.indices.forcemerge({ index: '_all' });
+  const statistics = await client.indices.stats({ index: '_all', metric: '_all' });
+  assert.equal(statistics.body._all.total.merges.current, 0);
 });

@@ -24,7 +24,7 @@ unsupported:
     'unknown setting \[index\.(append_only\.enabled|mapping\.ignore_malformed|mapping\.nested_objects\.limit|max_terms_count|highlight\.max_analyzed_offset)]'
   "Cluster settings": 'no handler found for uri \[/_cluster/settings]'
   "Closed indices": 'no handler found for uri \[/\w+/_close]'
-  "`_stats`, `_forcemerge`": 'no handler found for uri \[/\w+/_(stats|forcemerge)'
+  "Cache statistics": '^\[_stats] supports only .* found \[request_cache]'
   "Date math in index names": '^date math in the index name'
   "`wait_for_active_shards` above 1": '\[wait_for_active_shards] with value \[all]'
   "Rollover of an alias to a new index":
@@ -204,15 +204,6 @@ differences:
   "The sort value of `_shard_doc` is the id":
     'search/95_search_after_shard_doc.yml: accept _shard_doc with PIT + paginate with search_after (multi-shard)':
       '^lt hits\.hits\.\d\.sort\.0:'
-  "A scroll id names a position, so reusing one repeats its page":
-    'scroll/10_basic.yml: Basic scroll':
-      '^length hits\.hits: expected <0>'
-    'scroll/10_basic.yml: Basic scroll with 1 shard':
-      '^length hits\.hits: expected <0>'
-    'scroll/10_basic.yml: Scroll with new response format':
-      '^length hits\.hits: expected <0>'
-    'scroll/10_basic_timeseries.yml: Basic scroll on time series workload for reversed leaf sorter':
-      '^length hits\.hits: expected <0>'
 
 # Likewise, for steps that fail only sometimes.
 timing_differences:

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.cedarline.acceptance.fixture.TestCluster;
 import java.io.IOException;
+import java.io.StringReader;
 import java.util.List;
 import java.util.Map;
 import org.apache.hc.core5.http.HttpHost;
@@ -23,10 +24,12 @@ import org.opensearch.client.opensearch._types.SortOrder;
 import org.opensearch.client.opensearch.core.BulkRequest;
 import org.opensearch.client.opensearch.core.BulkResponse;
 import org.opensearch.client.opensearch.core.IndexResponse;
+import org.opensearch.client.opensearch.core.SearchRequest;
 import org.opensearch.client.opensearch.core.SearchResponse;
 import org.opensearch.client.opensearch.core.bulk.BulkResponseItem;
 import org.opensearch.client.opensearch.core.search.Hit;
 import org.opensearch.client.opensearch.core.search.Pit;
+import org.opensearch.client.opensearch.indices.stats.IndicesStatsMetric;
 import org.opensearch.client.transport.OpenSearchTransport;
 import org.opensearch.client.transport.httpclient5.ApacheHttpClient5TransportBuilder;
 
@@ -189,5 +192,169 @@ class JavaClientIT {
         .extracting(bucket -> bucket.key() + "=" + bucket.docCount())
         .containsExactly("sport=2");
     assertThat(client.count(count -> count.index("searched")).count()).isEqualTo(3);
+  }
+
+  @Test
+  void reportsMissingDocumentsAndIndices() throws IOException {
+    createIndex("sparse");
+    client.indices().putAlias(alias -> alias.index("sparse").name("thin"));
+    assertThat(client.indices().existsAlias(alias -> alias.name("thin")).value()).isTrue();
+    assertThat(client.indices().existsAlias(alias -> alias.name("absent")).value()).isFalse();
+    assertThat(client.get(g -> g.index("thin").id("absent"), Listing.class).found()).isFalse();
+    assertThat(
+            client
+                .msearch(
+                    m ->
+                        m.searches(s -> s.header(h -> h.index("thin")).body(b -> b.size(1)))
+                            .searches(s -> s.header(h -> h.index("absent")).body(b -> b.size(1))),
+                    Listing.class)
+                .responses())
+        .extracting(
+            item ->
+                item.isFailure() ? item.failure().error().rootCause().getFirst().type() : "found")
+        .containsExactly("found", "index_not_found_exception");
+  }
+
+  @Test
+  void repeatsABulkUnderOneIdempotencyHeader() throws IOException {
+    createIndex("repeated");
+    OpenSearchClient keyed =
+        client.withTransportOptions(
+            transport.options().with(options -> options.addHeader("Idempotency-Key", "import-1")));
+    BulkRequest bulk =
+        BulkRequest.of(
+            b ->
+                b.index("repeated")
+                    .refresh(Refresh.True)
+                    .operations(o -> o.index(i -> i.document(new Listing("Sofa", "home", 200)))));
+    String id = keyed.bulk(bulk).items().getFirst().id();
+    assertThat(keyed.bulk(bulk).items().getFirst().id()).isEqualTo(id);
+    assertThat(
+            client
+                .indices()
+                .forcemerge(f -> f.index("repeated").maxNumSegments(1L))
+                .shards()
+                .successful())
+        .isEqualTo(6);
+    assertThat(
+            client
+                .indices()
+                .stats(s -> s.index("repeated").metric(IndicesStatsMetric.Docs))
+                .all()
+                .primaries()
+                .docs()
+                .count())
+        .isEqualTo(1);
+  }
+
+  /** The client chooses a parser by the type that {@code typed_keys} gives each aggregation. */
+  @Test
+  void parsesEveryAggregationType() throws IOException {
+    client
+        .indices()
+        .create(
+            index ->
+                index
+                    .index("faceted")
+                    .mappings(
+                        mappings ->
+                            mappings
+                                .properties("place", field -> field.geoPoint(point -> point))
+                                .properties("offers", field -> field.nested(nested -> nested))));
+    client.index(
+        i ->
+            i.index("faceted")
+                .refresh(Refresh.True)
+                .document(
+                    Map.of(
+                        "tag",
+                        "a",
+                        "price",
+                        7,
+                        "weight",
+                        1.5,
+                        "day",
+                        "2026-01-31",
+                        "place",
+                        "52.5,13.4",
+                        "offers",
+                        Map.of("price", 5))));
+    String body =
+"""
+{"aggs": {
+  "Sterms": {"terms": {"field": "tag.keyword"}},
+  "Lterms": {"terms": {"field": "price"}},
+  "Dterms": {"terms": {"field": "weight"}},
+  "Range": {"range": {"field": "price", "ranges": [{"to": 9}]}},
+  "DateRange": {"date_range": {"field": "day", "ranges": [{"to": "now"}]}},
+  "GeoDistance": {"geo_distance": {"field": "place", "origin": "52,13", "ranges": [{"to": 9}]}},
+  "Histogram": {"histogram": {"field": "price", "interval": 5}},
+  "DateHistogram": {"date_histogram": {"field": "day", "calendar_interval": "day"}},
+  "Filter": {"filter": {"match_all": {}}},
+  "Filters": {"filters": {"filters": {"all": {"match_all": {}}}}},
+  "Missing": {"missing": {"field": "price"}},
+  "Global": {"global": {}},
+  "Nested": {"nested": {"path": "offers"}, "aggs": {"root": {"reverse_nested": {}}}},
+  "Min": {"min": {"field": "price"}},
+  "Max": {"max": {"field": "unmapped"}},
+  "Sum": {"sum": {"field": "price"}},
+  "Avg": {"avg": {"field": "price"}},
+  "Stats": {"stats": {"field": "day"}},
+  "ExtendedStats": {"extended_stats": {"field": "price"}},
+  "ValueCount": {"value_count": {"field": "price"}},
+  "Cardinality": {"cardinality": {"field": "price"}},
+  "TdigestPercentiles": {"percentiles": {"field": "price"}},
+  "TdigestPercentileRanks": {"percentile_ranks": {"field": "price", "values": [7]}},
+  "TopHits": {"top_hits": {"sort": [{"price": "asc"}], "docvalue_fields": ["price"]}}}}
+""";
+    SearchRequest request =
+        SearchRequest._DESERIALIZER.deserialize(
+            transport.jsonpMapper().jsonProvider().createParser(new StringReader(body)),
+            transport.jsonpMapper());
+    assertThat(
+            client
+                .search(request.toBuilder().index("faceted").build(), Object.class)
+                .aggregations())
+        .hasSize(24)
+        .allSatisfy((name, aggregate) -> assertThat(aggregate._kind().name()).isEqualTo(name));
+  }
+
+  @Test
+  void pagesWithScrollAndPointInTime() throws IOException {
+    createIndex("paged");
+    for (int price = 1; price <= 2; price++) {
+      Listing listing = new Listing("Oak table", "home", price);
+      client.index(i -> i.index("paged").refresh(Refresh.True).document(listing));
+    }
+    String scrollId =
+        client
+            .search(s -> s.index("paged").size(1).scroll(t -> t.time("1m")), Listing.class)
+            .scrollId();
+    assertThat(
+            client
+                .scroll(s -> s.scrollId(scrollId).scroll(t -> t.time("1m")), Listing.class)
+                .hits()
+                .hits())
+        .hasSize(1);
+    assertThat(client.clearScroll(c -> c.scrollId(scrollId)).succeeded()).isTrue();
+
+    String pointInTime =
+        client.createPit(c -> c.index("paged").keepAlive(t -> t.time("1m"))).pitId();
+    SearchResponse<Listing> found =
+        client.search(
+            s ->
+                s.pit(Pit.of(p -> p.id(pointInTime)))
+                    .query(q -> q.match(m -> m.field("title").query(FieldValue.of("oak"))))
+                    .collapse(c -> c.field("category").innerHits(i -> i.name("all")))
+                    .highlight(h -> h.fields("title", f -> f)),
+            Listing.class);
+    assertThat(found.hits().hits())
+        .singleElement()
+        .satisfies(
+            hit -> {
+              assertThat(hit.highlight().get("title")).containsExactly("<em>Oak</em> table");
+              assertThat(hit.innerHits().get("all").hits().hits()).hasSize(2);
+            });
+    assertThat(client.deletePit(d -> d.pitId(pointInTime)).pits()).hasSize(1);
   }
 }

@@ -26,6 +26,7 @@ import io.cedarline.cluster.routing.LeaderEndpoint;
 import io.cedarline.cluster.routing.RetryingShardRouter;
 import io.cedarline.cluster.routing.ShardRouter;
 import io.cedarline.cluster.search.SearchService;
+import io.cedarline.cluster.segments.SegmentService;
 import io.cedarline.cluster.state.NodeInfo;
 import io.cedarline.cluster.task.TaskController;
 import io.cedarline.cluster.task.TaskService;
@@ -74,6 +75,7 @@ public final class ClusterNode {
   private final FeedService feed;
   private final SearchService search;
   private final BackupService backups;
+  private final SegmentService segments;
 
   /** Reads the stored cluster state, so it blocks. */
   public ClusterNode(ClusterConfig config, NodePorts ports) {
@@ -160,6 +162,7 @@ public final class ClusterNode {
             runtime, metadata, router, shards, ports.sinkClient(), config.maxInFlightWriteBytes());
 
     backups = new BackupService(runtime, metadata, router, indices, documents);
+    segments = new SegmentService(transport, metadata, shards);
     tasks = new TaskService(clock, timers, editor);
     metadataGroup.addController(new TaskController(clock, controlLoop, metadata, router));
     placement =
@@ -253,6 +256,10 @@ public final class ClusterNode {
 
   public BackupService getBackups() {
     return backups;
+  }
+
+  public SegmentService getSegments() {
+    return segments;
   }
 
   public TaskService getTasks() {

@@ -58,6 +58,13 @@ public interface ShardReplica {
   CompletableFuture<Void> awaitSearchable(boolean immediate);
 
   /**
+   * Starts the merges of {@code goal}. Completes once no merge runs, and the view has their result.
+   */
+  CompletableFuture<Void> mergeSegments(MergeGoal goal);
+
+  CompletableFuture<SegmentStatus> describeSegments();
+
+  /**
    * Returns how long after its ReadIndex a view of any replica may serve, as of the applied state.
    * For a while after {@code index.search.max_staleness} is lowered, that is the previous bound.
    */

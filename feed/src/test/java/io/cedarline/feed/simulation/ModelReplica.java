@@ -5,6 +5,8 @@ import io.cedarline.common.runtime.WorkerPool;
 import io.cedarline.common.simulation.SimulatedRuntime;
 import io.cedarline.replication.NotLeaderException;
 import io.cedarline.shard.DocumentRead;
+import io.cedarline.shard.MergeGoal;
+import io.cedarline.shard.SegmentStatus;
 import io.cedarline.shard.ShardListener;
 import io.cedarline.shard.ShardReplica;
 import io.cedarline.shard.ShardStatus;
@@ -144,6 +146,16 @@ final class ModelReplica implements ShardReplica {
   public CompletableFuture<List<DocumentRead>> getDocuments(
       List<String> documentIds, long maxBytes) {
     throw new AssertionError("the feed must read only the log");
+  }
+
+  @Override
+  public CompletableFuture<Void> mergeSegments(MergeGoal goal) {
+    throw new AssertionError("the feed must not depend on search");
+  }
+
+  @Override
+  public CompletableFuture<SegmentStatus> describeSegments() {
+    throw new AssertionError("the feed must not depend on search");
   }
 
   @Override

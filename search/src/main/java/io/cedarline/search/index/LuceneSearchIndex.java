@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.Lock;
+import org.apache.lucene.index.ConcurrentMergeScheduler;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
@@ -200,6 +201,16 @@ final class LuceneSearchIndex implements SearchIndex {
   @Override
   public void dropDeletedDocuments() {
     LuceneCalls.run(id, () -> writer.forceMergeDeletes(false));
+  }
+
+  @Override
+  public void startMerges(int maxSegmentCount) {
+    LuceneCalls.run(id, () -> writer.forceMerge(maxSegmentCount, false));
+  }
+
+  @Override
+  public int countMerges() {
+    return ((ConcurrentMergeScheduler) writer.getConfig().getMergeScheduler()).mergeThreadCount();
   }
 
   @Override

@@ -54,6 +54,12 @@ public interface SearchIndex extends AutoCloseable {
    */
   void dropDeletedDocuments();
 
+  /** Starts throttled background merges down to {@code maxSegmentCount}, without waiting. */
+  void startMerges(int maxSegmentCount);
+
+  /** Returns the number of merges that are running, or waiting for their turn. */
+  int countMerges();
+
   /** Discards the changes since the last commit. */
   @Override
   void close();

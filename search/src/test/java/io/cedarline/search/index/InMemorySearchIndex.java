@@ -73,6 +73,16 @@ final class InMemorySearchIndex implements SearchIndex {
 
   /** Deleted documents take no space here. */
   @Override
+  public void startMerges(int maxSegmentCount) {
+    requireOpen();
+  }
+
+  @Override
+  public int countMerges() {
+    return 0;
+  }
+
+  @Override
   public void dropDeletedDocuments() {
     requireOpen();
   }

@@ -63,11 +63,13 @@ public final class RefreshRoutes {
             indices ->
                 Futures.collectAll(
                         indices.stream().map(index -> documents.refresh(index, timeout)).toList())
-                    .thenApply(confirmedCounts -> renderCounts(indices, confirmedCounts)));
+                    .thenApply(
+                        confirmedCounts ->
+                            RestResponse.ofJson(200, renderCounts(indices, confirmedCounts))));
   }
 
-  private static RestResponse renderCounts(
-      List<IndexMetadata> indices, List<Integer> confirmedCounts) {
+  /** Returns a body with {@code _shards}, given how many replicas of each index answered. */
+  static ObjectNode renderCounts(List<IndexMetadata> indices, List<Integer> confirmedCounts) {
     int copyCount = 0;
     for (IndexMetadata index : indices) {
       IndexSettings settings = index.parseSettings();
@@ -79,6 +81,6 @@ public final class RefreshRoutes {
         .put("total", Math.max(copyCount, confirmedCount))
         .put("successful", confirmedCount)
         .put("failed", 0);
-    return RestResponse.ofJson(200, body);
+    return body;
   }
 }

@@ -12,6 +12,7 @@ import io.cedarline.server.index.AnalyzeRoutes;
 import io.cedarline.server.index.IndexChangeRoutes;
 import io.cedarline.server.index.IndexInfoRoutes;
 import io.cedarline.server.index.RefreshRoutes;
+import io.cedarline.server.index.SegmentRoutes;
 import io.cedarline.server.metrics.MetricsRoutes;
 import io.cedarline.server.monitoring.CatAliasRoutes;
 import io.cedarline.server.monitoring.CatRoutes;
@@ -40,6 +41,7 @@ final class Routes {
     new IndexChangeRoutes(node.getIndices()).register(router);
     new IndexInfoRoutes(node.getMetadata()).register(router);
     new AnalyzeRoutes(node.getMetadata(), node.getSearch()).register(router);
+    new SegmentRoutes(node.getMetadata(), node.getDocuments(), node.getSegments()).register(router);
     new RefreshRoutes(node.getMetadata(), node.getDocuments()).register(router);
     new NodeInfoRoutes(config.clusterName(), config.name(), node.getMetadata()).register(router);
     new HealthRoutes(config.clusterName(), node.getHealth()).register(router);

@@ -11,6 +11,8 @@ import io.cedarline.replication.NotLeaderException;
 import io.cedarline.replication.ReplicatedGroup;
 import io.cedarline.replication.StateMachine;
 import io.cedarline.shard.DocumentRead;
+import io.cedarline.shard.MergeGoal;
+import io.cedarline.shard.SegmentStatus;
 import io.cedarline.shard.ShardReplica;
 import io.cedarline.shard.ShardStatus;
 import io.cedarline.shard.ShardUnavailableException;
@@ -236,6 +238,16 @@ final class LocalReplica implements ShardReplica, ShardStateMachine.Observer {
   @Override
   public CompletableFuture<Void> awaitSearchable(boolean immediate) {
     return callOnLoop(() -> machine.getViews().awaitSearchable(immediate));
+  }
+
+  @Override
+  public CompletableFuture<Void> mergeSegments(MergeGoal goal) {
+    return callOnLoop(() -> machine.getViews().mergeSegments(goal));
+  }
+
+  @Override
+  public CompletableFuture<SegmentStatus> describeSegments() {
+    return callOnLoop(() -> machine.getViews().describeSegments(isLeader()));
   }
 
   @Override

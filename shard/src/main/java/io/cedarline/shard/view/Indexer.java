@@ -9,6 +9,7 @@ import io.cedarline.search.index.DocumentVersion;
 import io.cedarline.search.index.SearchIndex;
 import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.shard.Document;
+import io.cedarline.shard.MergeGoal;
 import io.cedarline.shard.command.ShardCommand;
 import io.cedarline.shard.log.ShardEntry;
 import io.cedarline.shard.state.Generations;
@@ -203,6 +204,19 @@ final class Indexer implements AutoCloseable {
   void exportTo(Path directory) {
     commit();
     index.exportCommit(directory);
+  }
+
+  void startMerges(MergeGoal goal) {
+    if (goal.maxSegmentCount() != null) {
+      index.startMerges(goal.maxSegmentCount());
+    }
+    if (goal.dropsDeletedDocuments()) {
+      index.dropDeletedDocuments();
+    }
+  }
+
+  int countMerges() {
+    return index.countMerges();
   }
 
   void dropDeletedDocuments() {

@@ -9,6 +9,8 @@ import io.cedarline.common.index.IndexSettings;
 import io.cedarline.common.runtime.Futures;
 import io.cedarline.common.runtime.WorkerPool;
 import io.cedarline.search.index.SearchIndexId;
+import io.cedarline.shard.MergeGoal;
+import io.cedarline.shard.SegmentStatus;
 import io.cedarline.shard.ShardUnavailableException;
 import io.cedarline.shard.ShardView;
 import io.cedarline.shard.state.Generations;
@@ -26,8 +28,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import org.apache.lucene.index.IndexReader;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +44,7 @@ public final class ReplicaViews {
   /** A leader stops evaluating writes while more than this waits to be indexed. */
   private static final long MAX_BACKLOG_BYTES = 16 << 20;
 
+  private static final Duration MERGE_POLL_INTERVAL = Duration.ofMillis(200);
   private static final int CONFIRMATIONS_PER_LEASE = 4;
   private static final Duration MIN_CONFIRMATION_DELAY = Duration.ofMillis(50);
 
@@ -206,6 +212,65 @@ public final class ReplicaViews {
                         .filter(each -> each.hasStartedView() || each.getId().equals(getActiveId()))
                         .map(ViewMaintainer::awaitView)
                         .toArray(CompletableFuture<?>[]::new)));
+  }
+
+  /** See {@code ShardReplica.mergeSegments}. */
+  public CompletableFuture<Void> mergeSegments(MergeGoal goal) {
+    return submitToActive(indexer -> indexer.startMerges(goal)).thenCompose(_ -> awaitMerges());
+  }
+
+  private CompletableFuture<Void> awaitMerges() {
+    CompletableFuture<Void> merged = new CompletableFuture<>();
+    pollMerges(merged);
+    return merged.thenCompose(_ -> requireActive().awaitReopenedView());
+  }
+
+  private void pollMerges(CompletableFuture<Void> merged) {
+    countMerges()
+        .whenComplete(
+            (mergeCount, failure) -> {
+              if (failure != null) {
+                merged.completeExceptionally(failure);
+              } else if (mergeCount == 0) {
+                merged.complete(null);
+              } else {
+                context.group().getLoop().schedule(MERGE_POLL_INTERVAL, () -> pollMerges(merged));
+              }
+            });
+  }
+
+  public CompletableFuture<SegmentStatus> describeSegments(boolean leader) {
+    return countMerges()
+        .thenApply(
+            mergeCount -> {
+              try (ShardView view = acquireOwnView()) {
+                IndexReader reader = view.getReader().getLuceneReader();
+                return new SegmentStatus(
+                    leader,
+                    reader.numDocs(),
+                    reader.numDeletedDocs(),
+                    reader.leaves().size(),
+                    mergeCount);
+              }
+            });
+  }
+
+  private CompletableFuture<Integer> countMerges() {
+    AtomicInteger mergeCount = new AtomicInteger();
+    return submitToActive(indexer -> mergeCount.set(indexer.countMerges()))
+        .thenApply(_ -> mergeCount.get());
+  }
+
+  private CompletableFuture<Void> submitToActive(Consumer<Indexer> step) {
+    return CompletableFuture.completedFuture(step).thenCompose(_ -> requireActive().submit(step));
+  }
+
+  private ViewMaintainer requireActive() {
+    ViewMaintainer active = maintainers.get(getActiveId().generation());
+    if (active == null || !active.isBuilt()) {
+      throw createUnavailable("has no complete search index");
+    }
+    return active;
   }
 
   public boolean isIndexingLagging() {

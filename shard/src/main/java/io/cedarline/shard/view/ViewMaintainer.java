@@ -168,6 +168,15 @@ final class ViewMaintainer {
     return request.done;
   }
 
+  /** Completes once a view has been opened after every change to the segments so far. */
+  CompletableFuture<Void> awaitReopenedView() {
+    Waiter waiter = new Waiter(lastChangeIndex, new CompletableFuture<>());
+    waiters.add(waiter);
+    reopenRequested = true;
+    startNextStep();
+    return waiter.searchable;
+  }
+
   /** Withdraws the view, and rebuilds the index from the store, unless that is in progress. */
   void rebuild(CorruptDataException damage) {
     if (rebuildRequested || !isBuilt()) {

@@ -1,0 +1,2 @@
+/** Describes and merges the segments of an index on all nodes. */
+package io.cedarline.cluster.segments;
