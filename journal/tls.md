@@ -55,5 +55,17 @@ nodes' CPU time, after two warm-up rounds for searches and one for edits, and in
 A profile of a secured node under edits, searches and four feeds agrees: of 14,969 CPU samples, 509 were in the
 JDK's TLS engine and 432 in the code around it, 6.3% together.
 
+The same with the JDK's engine on an 8-core machine that ran nothing else, but that the two clusters and the
+driver saturated (load average 21):
+
+| | Without TLS | Added by TLS, each round |
+|---|---|---|
+| Search | 1,343 to 1,524 µs | 149, 149, 143, 131, 161, 165 µs |
+| Single edit | 2,863 to 4,773 µs | 275, 132, 217, 275, 256 µs |
+
+The loop above predicts a few tens of microseconds for the messages of one search, several times less than this.
+Cold caches are a guess at the cause, which was not checked. Edits in bulk were measured only while the JIT
+compiler was still warming up, where TLS changed their cost by -3% to 8%.
+
 The JDK's engine stays. BoringSSL's gain is within the spread of these rounds, and it would add a native library
 for each platform. Its handshakes are three times faster, which would matter for clients without keep-alive.
