@@ -5,12 +5,14 @@ import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.search.aggregation.BucketKey.TermKey;
 import io.cedarline.search.parse.JsonOptions;
+import io.cedarline.search.parse.TermPatterns;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.automaton.Automaton;
 import org.apache.lucene.util.automaton.Operations;
+import org.apache.lucene.util.automaton.RegExp;
 import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +35,9 @@ sealed interface TermFilter {
           key, "a list of values, or a pattern of at most " + MAX_PATTERN_LENGTH + " characters");
     }
     try {
-      return new RegularExpression(TermPatterns.compile(value.asText()));
+      return new RegularExpression(
+          TermPatterns.compile(
+              new RegExp(value.asText()), Operations.DEFAULT_DETERMINIZE_WORK_LIMIT));
     } catch (IllegalArgumentException | TooComplexToDeterminizeException e) {
       throw options.createError("[" + key + "] is an invalid pattern: " + e.getMessage());
     }

@@ -2,8 +2,8 @@ package io.cedarline.search.compile;
 
 import io.cedarline.search.mapping.FieldType;
 import io.cedarline.search.mapping.StringFieldType;
+import io.cedarline.search.parse.TermPatterns;
 import io.cedarline.search.query.Fuzziness;
-import io.cedarline.search.query.QueryLimits;
 import io.cedarline.search.query.QueryNode;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,15 +18,12 @@ import org.apache.lucene.util.automaton.Automata;
 import org.apache.lucene.util.automaton.Automaton;
 import org.apache.lucene.util.automaton.Operations;
 import org.apache.lucene.util.automaton.RegExp;
-import org.jspecify.annotations.Nullable;
 
 /** Creates the queries that match many terms of a text or keyword field. */
 final class PatternQueries {
   /** A wildcard, an escaped character, or a run of literal characters. */
   private static final Pattern WILDCARD_TOKEN =
       Pattern.compile("\\*+|\\?|\\\\(.)|[^*?\\\\]+|\\\\", Pattern.DOTALL);
-
-  private static final int MAX_REGEXP_SIZE = 2000;
 
   private PatternQueries() {}
 
@@ -70,30 +67,10 @@ final class PatternQueries {
             regexp.pattern(),
             regexp.syntaxFlags(),
             regexp.caseInsensitive() ? RegExp.CASE_INSENSITIVE : 0);
-    long _ = checkExpandedSize(expression);
+
     return new AutomatonQuery(
         new Term(field.getName(), regexp.pattern()),
-        Operations.determinize(expression.toAutomaton(), regexp.workLimit()));
-  }
-
-  /** Lucene copies an expression once for each repetition, without a limit. Returns the size. */
-  private static long checkExpandedSize(@Nullable RegExp expression) {
-    if (expression == null) {
-      return 0;
-    }
-    long first = checkExpandedSize(expression.exp1);
-    long second = checkExpandedSize(expression.exp2);
-    long size =
-        switch (expression.kind) {
-          case REGEXP_REPEAT_MIN -> first * (expression.min + 1L);
-          case REGEXP_REPEAT_MINMAX -> first * Math.max(1, expression.max);
-          case REGEXP_INTERSECTION -> first * second;
-          case REGEXP_STRING -> Math.max(1, expression.s.length());
-          default -> Math.max(1, first + second);
-        };
-    QueryLimits.checkLimit(
-        "the length of a [regexp] with its repetitions expanded", size, MAX_REGEXP_SIZE);
-    return size;
+        TermPatterns.compile(expression, regexp.workLimit()));
   }
 
   static Query createFuzzy(FieldType field, String text, Fuzziness fuzziness) {

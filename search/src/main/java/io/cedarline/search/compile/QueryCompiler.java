@@ -1,6 +1,8 @@
 package io.cedarline.search.compile;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
 import io.cedarline.search.mapping.FieldType;
 import io.cedarline.search.mapping.GeoPointFieldType;
 import io.cedarline.search.mapping.MetadataFields;
@@ -11,6 +13,8 @@ import io.cedarline.search.query.Fuzziness;
 import io.cedarline.search.query.MinimumShouldMatch;
 import io.cedarline.search.query.QueryNode;
 import io.cedarline.search.query.ScoreFunction;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.function.Function;
 import org.apache.lucene.queries.function.FunctionScoreQuery;
@@ -25,6 +29,7 @@ import org.apache.lucene.search.MatchNoDocsQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.TermInSetQuery;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.IOSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Compiles query trees. A query on an unmapped field matches nothing. */
@@ -125,6 +130,22 @@ public final class QueryCompiler {
       case QueryNode.Regexp _ -> true;
       case QueryNode.Fuzzy _, QueryNode.MultiMatch _, QueryNode.SimpleQueryString _ -> false;
     };
+  }
+
+  /** Runs {@code compilation}, and raises a 400 if Lucene or a field refuses one of its values. */
+  public static Query reportErrors(IOSupplier<Query> compilation) {
+    try {
+      return compilation.get();
+    } catch (CedarlineException | IllegalArgumentException e) {
+      if (e instanceof CedarlineException error
+          && !error.getType().equals(ErrorType.ILLEGAL_ARGUMENT)) {
+        throw e;
+      }
+      throw new CedarlineException(
+          CompileContext.QUERY_SHARD, "failed to create query: " + e.getMessage(), e);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Returns the documents of {@code query} that score at least {@code minScore}. */

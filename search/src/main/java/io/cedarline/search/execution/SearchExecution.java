@@ -2,8 +2,6 @@ package io.cedarline.search.execution;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.FloatNode;
-import io.cedarline.common.error.CedarlineException;
-import io.cedarline.common.error.ErrorType;
 import io.cedarline.search.aggregation.AggregationCollector;
 import io.cedarline.search.aggregation.Aggregations;
 import io.cedarline.search.aggregation.SearchScope;
@@ -16,7 +14,6 @@ import io.cedarline.search.request.SearchRequest;
 import io.cedarline.search.sort.LuceneSort;
 import io.cedarline.search.sort.SortClause;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -129,18 +126,7 @@ final class SearchExecution {
 
   /** Rewrites at once, because several passes use the query and expanding fuzzy terms is slow. */
   private Query compile(Supplier<Query> compilation) {
-    try {
-      return searcher.rewrite(compilation.get());
-    } catch (CedarlineException | IllegalArgumentException e) {
-      if (e instanceof CedarlineException error
-          && !error.getType().equals(ErrorType.ILLEGAL_ARGUMENT)) {
-        throw e;
-      }
-      throw new CedarlineException(
-          CompileContext.QUERY_SHARD, "failed to create query: " + e.getMessage(), e);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return QueryCompiler.reportErrors(() -> context.searcher().rewrite(compilation.get()));
   }
 
   private static Query addFilter(Query query, Query filter) {

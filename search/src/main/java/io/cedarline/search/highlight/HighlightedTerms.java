@@ -30,7 +30,7 @@ final class HighlightedTerms extends QueryVisitor {
 
   static Query compile(CompileContext context, QueryNode node) {
     HighlightedTerms visitor = new HighlightedTerms();
-    new QueryCompiler(context).compile(node).visit(visitor);
+    QueryCompiler.reportErrors(() -> new QueryCompiler(context).compile(node)).visit(visitor);
     BooleanQuery.Builder disjunction = new BooleanQuery.Builder();
     visitor.leaves.forEach(leaf -> disjunction.add(leaf, Occur.SHOULD));
     return disjunction.build();

@@ -24,6 +24,10 @@ public record NestedSort(
         : new NestedSort(path, parseFilter(sortOptions, "nested_filter"), Integer.MAX_VALUE, null);
   }
 
+  NestedSort findInnermost() {
+    return inner == null ? this : inner.findInnermost();
+  }
+
   private static NestedSort parseLevel(JsonNode value) {
     JsonOptions options = new JsonOptions("nested sort", value);
     NestedSort inner = options.find("nested", NestedSort::parseLevel);

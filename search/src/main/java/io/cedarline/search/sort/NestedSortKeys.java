@@ -38,6 +38,27 @@ final class NestedSortKeys {
     if (nested == null || context.schema().findField(field) == null) {
       return key;
     }
+    IndexSearcher searcher = context.searcher();
+    Query objects =
+        QueryCompiler.reportErrors(() -> searcher.rewrite(compileObjects(context, nested)));
+    Weight weight = searcher.createWeight(objects, ScoreMode.COMPLETE_NO_SCORES, 1);
+    int maxChildren = nested.findInnermost().maxChildren();
+    FieldComparatorSource source =
+        new FieldComparatorSource() {
+          @Override
+          public FieldComparator<?> newComparator(
+              String name, int hitCount, Pruning pruning, boolean reversed) {
+            return new RedirectedComparator<>(
+                key.field().getComparator(hitCount, Pruning.NONE),
+                leaf -> new NestedValuesReader(leaf, context.level(), weight, maxChildren));
+          }
+        };
+    return new SortKey(
+        new SortField(field, source, key.field().getReverse()), key.formatter(), key.parser());
+  }
+
+  /** Returns the query for the objects of the innermost level. */
+  private static Query compileObjects(CompileContext context, NestedSort nested) {
     NestedSort level = nested;
     CompileContext levelContext = context.enterNested(level.path());
     Query objects = new QueryCompiler(levelContext).compileRestricted(level.filter());
@@ -51,22 +72,7 @@ final class NestedSortKeys {
               .add(new QueryCompiler(levelContext).compileRestricted(level.filter()), Occur.FILTER)
               .build();
     }
-    IndexSearcher searcher = context.searcher();
-    Weight weight =
-        searcher.createWeight(searcher.rewrite(objects), ScoreMode.COMPLETE_NO_SCORES, 1);
-    int maxChildren = level.maxChildren();
-    FieldComparatorSource source =
-        new FieldComparatorSource() {
-          @Override
-          public FieldComparator<?> newComparator(
-              String name, int hitCount, Pruning pruning, boolean reversed) {
-            return new RedirectedComparator<>(
-                key.field().getComparator(hitCount, Pruning.NONE),
-                leaf -> new NestedValuesReader(leaf, context.level(), weight, maxChildren));
-          }
-        };
-    return new SortKey(
-        new SortField(field, source, key.field().getReverse()), key.formatter(), key.parser());
+    return objects;
   }
 
   /** Runs a comparator on another reader with the same document numbers. */

@@ -144,16 +144,18 @@ class HitDetailsTest {
           """
           {'highlight':{'type':'fvh'}}                                             | [type]
           {'highlight':{'fields':{'text':{'matched_fields':['title']}}}}           | [matched_fields]
-          {'query':{'regexp':{'text':'((a{1000}){1000}){1000}'}}}                  | repetitions expanded
+          {'query':{'regexp':{'text':'((a{1000}){1000}){1000}'}}}                  | expands to more
           {'query':{'regexp':{'text':'[ab]*a[ab]{40}'}}}                           | too complex
           {'query':{'nested':{'path':'shop','query':{'match_all':{}}}}}            | under path [shop]
+          {'highlight':{'fields':{'text':{}},'highlight_query':{'regexp':{'text':'('}}}} | failed to create query
+          {'sort':{'shop.offers.stock.count':{'nested':{'path':'shop.offers','filter':{'regexp':{'text':'('}}}}}} | failed to create query
           {'collapse':{'field':'text'}}                                            | of type [text]
           {'collapse':{'field':'tags','inner_hits':{'size':101}}}                  | limit of 100
           {'collapse':{'field':'tags','inner_hits':{}},'size':1001}                | limit of 1000
           {'pit':{'id':'x','keep_alive':'25h'}}                                    | limit of 24h
           """)
   void refusesSearch(String body, String expectedReason) {
-    assertThatThrownBy(() -> shards.search(body))
+    assertThatThrownBy(() -> renderHit(body))
         .isInstanceOf(CedarlineException.class)
         .hasMessageContaining(expectedReason);
   }

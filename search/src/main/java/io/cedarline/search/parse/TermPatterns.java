@@ -1,4 +1,4 @@
-package io.cedarline.search.aggregation;
+package io.cedarline.search.parse;
 
 import org.apache.lucene.util.automaton.Automaton;
 import org.apache.lucene.util.automaton.Operations;
@@ -6,21 +6,21 @@ import org.apache.lucene.util.automaton.RegExp;
 import org.jspecify.annotations.Nullable;
 
 /** Compiles Lucene regular expressions in bounded memory, which Lucene itself does not. */
-final class TermPatterns {
+public final class TermPatterns {
   private static final int MAX_EXPANDED_SIZE = 1000;
   private static final int MAX_TRANSITION_COUNT = 10_000;
 
   private TermPatterns() {}
 
   /** Returns a deterministic automaton. Throws {@code IllegalArgumentException} beyond a limit. */
-  static Automaton compile(String pattern) {
-    RegExp expression = new RegExp(pattern);
+  public static Automaton compile(RegExp expression, int workLimit) {
     checkExpandedSize(expression);
-    Automaton automaton =
-        Operations.determinize(expression.toAutomaton(), Operations.DEFAULT_DETERMINIZE_WORK_LIMIT);
+    Automaton automaton = Operations.determinize(expression.toAutomaton(), workLimit);
     if (automaton.getNumTransitions() > MAX_TRANSITION_COUNT) {
       throw new IllegalArgumentException(
-          "its automaton has more than " + MAX_TRANSITION_COUNT + " transitions");
+          "the automaton of the regular expression has more than "
+              + MAX_TRANSITION_COUNT
+              + " transitions");
     }
     return automaton;
   }
@@ -45,7 +45,7 @@ final class TermPatterns {
         };
     if (size > MAX_EXPANDED_SIZE) {
       throw new IllegalArgumentException(
-          "it expands to more than " + MAX_EXPANDED_SIZE + " characters");
+          "the regular expression expands to more than " + MAX_EXPANDED_SIZE + " characters");
     }
     return Math.max(1, size);
   }
