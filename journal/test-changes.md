@@ -96,6 +96,6 @@ Each stricter check was run against a planted bug. The old checks were not run a
 
 The last bug had been missed because nearly every id has a document or a tombstone, so no altered document was extra.
 
-The first 3,000 seeds then failed four times. Seed 818 was a [lost document](wrong-values.md). In 180, 1724 and 2323 the new check was wrong: it counted a replica as lost only if it had existed, but an index can be placed on a disk that is already gone, which is a [documented stall](../docs/recovery.md#the-price-of-the-suspect-rule). Such a replica now counts if its route names a disk that no longer exists; one that an intact disk fails to create still does not. That correction has had no second reader.
+The first 3,000 seeds then failed four times. Seed 818 was a [lost document](wrong-values.md). In 180, 1724 and 2323 the new check was wrong: it counted a replica as lost only if it had existed, but an index can be placed on a disk that is already gone, which is a [documented stall](../docs/recovery.md#the-price-of-the-suspect-rule). Such a replica now counts if its route names a disk that no longer exists; one that an intact disk fails to create still does not. A second model read that correction and accepted it: such a replica can never be created, so the stall is required. The check cannot tell whether the disk was lost before or after the placement; the first case has [since been removed](suspect-stalls.md), and `NewShardStallTest` guards it.
 
 `RepairTest.withoutAMajorityValueRepairOnlyReports` altered two of three stores, which repair now resolves. It alters all three, and a new test expects the correct value for two.

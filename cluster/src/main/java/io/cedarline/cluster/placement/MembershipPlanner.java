@@ -68,7 +68,14 @@ record MembershipPlanner(PlacementPlan plan, BiPredicate<ShardId, ReplicaId> los
     boolean awaitsComparison =
         plan.getNode(surplus.node()).isLive()
             && !group.getVoters().stream().allMatch(group::isCompared);
-    if (awaitsComparison || !group.canRemove(surplus)) {
+    // A voter that lags on a live node may turn out to be lost, and is then the one to remove.
+    boolean awaitsLaggingVoter =
+        group.status().isCurrent(surplus)
+            && group.getVoters().stream()
+                .anyMatch(
+                    voter ->
+                        plan.getNode(voter.node()).isLive() && !group.status().isCurrent(voter));
+    if (awaitsComparison || awaitsLaggingVoter || !group.canRemove(surplus)) {
       return;
     }
     if (surplus.node().equals(group.getLeaderNode())) {
