@@ -61,7 +61,7 @@ driver saturated (load average 21):
 | | Without TLS | Added by TLS, each round |
 |---|---|---|
 | Search | 1,343 to 1,524 µs | 149, 149, 143, 131, 161, 165 µs |
-| Single edit | 2,863 to 4,773 µs | 275, 132, 217, 275, 256 µs |
+| Single edit | 2,863 to 4,773 µs | 275, 132, 217, 275, 256, 237 µs |
 
 The loop above predicts a few tens of microseconds for the messages of one search, several times less than this.
 Cold caches are a guess at the cause, which was not checked. Edits in bulk were measured only while the JIT
