@@ -5,6 +5,7 @@ import static io.cedarline.acceptance.fixture.ApiAssertions.assertFields;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.cedarline.acceptance.fixture.Metrics;
 import io.cedarline.acceptance.fixture.Polling;
 import io.cedarline.acceptance.fixture.TestCluster;
 import io.cedarline.cli.launcher.ManagedProcess;
@@ -171,5 +172,33 @@ class SearchIT {
           .hasSize(DOCUMENT_COUNT)
           .doesNotHaveDuplicates();
     }
+  }
+
+  /** Returns how many of three equal searches the result cache took part in. */
+  private static double countCacheUses(String path) throws IOException {
+    double before = sumCacheUses();
+    for (int i = 0; i < 3; i++) {
+      post(path, "{'size':1}").requireSuccess();
+    }
+    return sumCacheUses() - before;
+  }
+
+  private static double sumCacheUses() throws IOException {
+    Metrics metrics = Metrics.scrape(cluster.getNodes());
+    return metrics.sumValues("cedarline_search_cache_hits_total")
+        + metrics.sumValues("cedarline_search_cache_misses_total");
+  }
+
+  @Test
+  void parameterAndSettingTurnTheResultCacheOff() throws IOException {
+    assertThat(countCacheUses("/bikes/_search")).isEqualTo(3);
+    assertThat(countCacheUses("/bikes/_search?request_cache=false")).isZero();
+
+    cluster
+        .getClient()
+        .send("PUT", "/bikes/_settings", "{\"requests.cache.enable\":false}")
+        .requireSuccess();
+
+    assertThat(countCacheUses("/bikes/_search")).isZero();
   }
 }

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
@@ -35,6 +36,7 @@ class HttpServerTest {
 
   private final AtomicInteger callCount = new AtomicInteger();
   private final CompletableFuture<RestResponse> delayedResponse = new CompletableFuture<>();
+  private final AtomicReference<RestRequest> lastRequest = new AtomicReference<>();
   private final Router router = new Router();
   private HttpServer server;
   private RawClient client;
@@ -67,6 +69,7 @@ class HttpServerTest {
     router.add(
         route.handledBy(
             request -> {
+              lastRequest.set(request);
               callCount.incrementAndGet();
               return handler.handle(request);
             }));
@@ -279,5 +282,16 @@ class HttpServerTest {
       waitUntil(() -> server.getInFlightBytes() == 0);
       assertThat(callCount).hasValue(1);
     }
+  }
+
+  @Test
+  void handlerSeesThatItsClientHasGone() throws Exception {
+    client.sendText("POST /_delayed HTTP/1.1\r\n\r\n");
+    waitUntil(() -> callCount.get() == 1);
+    assertThat(lastRequest.get().isClientGone()).isFalse();
+
+    client.socket.close();
+
+    waitUntil(lastRequest.get()::isClientGone);
   }
 }

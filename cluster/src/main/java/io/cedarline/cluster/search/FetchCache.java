@@ -48,7 +48,9 @@ final class FetchCache {
   FetchCache(NodeRuntime runtime, long maxBytes) {
     counters = runtime.getCounters();
     stripes = new DocumentRing[Math.clamp(maxBytes / STRIPE_BYTES, 1, 1 << 16)];
-    Arrays.setAll(stripes, _ -> new DocumentRing((int) Math.min(maxBytes, STRIPE_BYTES)));
+    Arrays.setAll(
+        stripes,
+        _ -> new DocumentRing((int) Math.min(maxBytes, STRIPE_BYTES), FetchCache::computeHash));
     lastId = new AtomicLong(runtime.createRandom().nextLong());
     AtomicLong lastSegmentId = new AtomicLong();
     readerIds = startCache().weakKeys().build(_ -> lastId.incrementAndGet());
@@ -62,6 +64,10 @@ final class FetchCache {
 
   private static Caffeine<Object, Object> startCache() {
     return Caffeine.newBuilder().executor(Runnable::run);
+  }
+
+  private static long computeHash(long address, long filterId) {
+    return new SplittableRandom(address ^ Long.reverse(filterId)).nextLong();
   }
 
   private static int weigh(SourceFilter filter) {
@@ -90,15 +96,15 @@ final class FetchCache {
         items,
         item -> {
           long address = computeAddress(views.get(item.viewIndex()), item.document());
-          long hash = new SplittableRandom(address ^ Long.reverse(filterId)).nextLong();
+          long hash = computeHash(address, filterId);
           DocumentRing stripe = stripes[(int) ((hash >>> Integer.SIZE) & 0xffff) % stripes.length];
-          Document document = stripe.find(address, filterId, hash);
+          Document document = stripe.find(address, filterId);
           if (document == null) {
             counters.add(NodeCounter.SEARCH_FETCH_STORE_READS, 1);
             Document stored = store.apply(item);
             document =
                 new Document(stored.version(), stored.sequence(), selector.apply(stored.source()));
-            stripe.add(address, filterId, hash, document);
+            stripe.add(address, filterId, document);
           }
           return Optional.of(document);
         },

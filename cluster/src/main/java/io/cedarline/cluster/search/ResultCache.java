@@ -147,7 +147,11 @@ final class ResultCache {
   private SearchResponse serveEntry(Entry entry, SearchContext context) {
     counters.add(NodeCounter.SEARCH_CACHE_HITS, 1);
     // The decoded hits and the rendered response each take about twice the entry.
-    context.memory().reserve(4L * entry.response.length);
+    long excessBytes =
+        4L * entry.response.length - SearchOperation.estimateByteCount(context.request());
+    if (excessBytes > 0) {
+      context.memory().reserve(excessBytes);
+    }
     return ResponseCodec.decode(entry.response, context.getElapsedTime().toMillis());
   }
 }

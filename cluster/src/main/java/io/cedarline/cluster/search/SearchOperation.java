@@ -39,12 +39,13 @@ final class SearchOperation {
     this.indices = indices;
   }
 
+  /** Returns the memory that a search reserves before it waits for any result. */
+  static long estimateByteCount(SearchRequest request) {
+    return DocumentRead.estimateByteCount(request.size())
+        + (long) HIT_BYTES * request.getTopHitCount();
+  }
+
   CompletableFuture<ResultCache.Result> execute() {
-    context
-        .memory()
-        .reserve(
-            DocumentRead.estimateByteCount(request.size())
-                + (long) HIT_BYTES * request.getTopHitCount());
     FetchMode mode = indices.size() == 1 ? FetchMode.INLINE_IF_SINGLE_NODE : FetchMode.LATER;
     return Coverage.combineAll(
             indices.stream()

@@ -172,6 +172,8 @@ public final class SearchService {
       checkResultWindow(index, settings.getMaxResultWindow(), request);
       usesCache &= settings.isRequestCacheEnabled();
     }
+    // A search that joins an equal one needs this memory too, and is shed like any other.
+    context.memory().reserve(SearchOperation.estimateByteCount(request));
     SearchOperation operation = new SearchOperation(context, indices);
     return usesCache
         ? cache.search(context, indices, operation::execute)

@@ -6,6 +6,7 @@ import io.cedarline.shard.Document;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -23,16 +24,16 @@ class DocumentRingTest {
   @ParameterizedTest
   @ValueSource(longs = {0, 0x9e3779b97f4a7c15L})
   void returnsOnlyWhatWasAddedUnderAKeyWhileItGrowsAndWraps(long hashMultiplier) {
-    DocumentRing ring = new DocumentRing(200_000);
+    DocumentRing ring = new DocumentRing(200_000, (address, _) -> address * hashMultiplier);
     RandomGenerator random = new SplittableRandom(1);
     int hitCount = 0;
     for (int i = 0; i < 50_000; i++) {
       long address = random.nextInt(1 << random.nextInt(12));
       long filterId = random.nextInt(2);
       Document expected = createDocument(address, filterId);
-      Document found = ring.find(address, filterId, address * hashMultiplier);
+      Document found = ring.find(address, filterId);
       if (found == null) {
-        ring.add(address, filterId, address * hashMultiplier, expected);
+        ring.add(address, filterId, expected);
       } else {
         hitCount++;
         assertThat(List.of(found.version(), found.sequence())).containsExactly(address, filterId);
@@ -44,13 +45,24 @@ class DocumentRingTest {
 
   @Test
   void keepsADocumentThatIsReadAndEvictsOneThatIsNot() {
-    DocumentRing ring = new DocumentRing(16 << 10);
+    DocumentRing ring = new DocumentRing(16 << 10, (address, _) -> address);
     Document document = new Document(1, 1, new byte[1000]);
-    ring.add(0, 0, 0, document);
+    ring.add(0, 0, document);
     for (long address = 1; address < 100; address++) {
-      ring.add(address, 0, address, document);
-      assertThat(ring.find(0, 0, 0)).isNotNull();
+      ring.add(address, 0, document);
+      assertThat(ring.find(0, 0)).isNotNull();
     }
-    assertThat(ring.find(1, 0, 1)).isNull();
+    assertThat(ring.find(1, 0)).isNull();
+  }
+
+  @Test
+  void keepsItsDocumentsWhenItGrows() {
+    DocumentRing ring = new DocumentRing(1 << 20, (address, _) -> address);
+    LongStream.range(0, 500)
+        .forEach(address -> ring.add(address, 0, new Document(address, 0, new byte[1000])));
+
+    for (long address = 0; address < 500; address++) {
+      assertThat(ring.find(address, 0).version()).isEqualTo(address);
+    }
   }
 }

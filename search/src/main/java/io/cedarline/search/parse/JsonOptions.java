@@ -155,8 +155,13 @@ public final class JsonOptions {
   }
 
   public @Nullable Double findDouble(String key) {
-    String text = findString(key);
-    return text == null ? null : parseNumber("[" + subject + "] [" + key + "]", text);
+    JsonNode value = findScalar(key);
+    if (value == null) {
+      return null;
+    }
+    return value.isInt()
+        ? value.doubleValue()
+        : parseNumber("[" + subject + "] [" + key + "]", value.asText());
   }
 
   /** Parses a finite number. An error starts with {@code subject}. */

@@ -58,6 +58,11 @@ public record SearchRequest(
     return SearchRequestParser.parse(body, Json.toBytes(body), nowMillis);
   }
 
+  /** {@code json} is the text of {@code body}, which need not be written again. */
+  public static SearchRequest parse(ObjectNode body, byte[] json, long nowMillis) {
+    return SearchRequestParser.parse(body, json, nowMillis);
+  }
+
   public static SearchRequest read(BinaryReader input) {
     long nowMillis = input.readLong();
     byte[] json = input.readBytes();

@@ -1,7 +1,5 @@
 package io.cedarline.server.search;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.cedarline.cluster.search.SearchResponse;
 import io.cedarline.common.runtime.Clock;
 import io.cedarline.common.runtime.MemoryReservation;
@@ -113,7 +111,7 @@ final class MultiSearch {
               "took", Duration.ofNanos(clock.getNanoTime() - startNanos).toMillis());
           json.writeArrayFieldStart("responses");
           for (RestResponse response : responses) {
-            json.writeRawValue(new String(response.body(), UTF_8));
+            RawJson.writeValue(json, response.body());
           }
           json.writeEndArray();
           json.writeEndObject();

@@ -1,8 +1,7 @@
 package io.cedarline.server.search;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.io.SerializedString;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.cluster.search.SearchResponse;
@@ -17,10 +16,18 @@ import io.cedarline.search.request.SearchRequest;
 import io.cedarline.shard.Document;
 import io.cedarline.shard.mutation.Precondition;
 import java.io.IOException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Writes search responses in the shape of the OpenSearch API. */
 final class SearchJson {
+  // Each hit repeats these names, so they are encoded once.
+  private static final SerializedString INDEX = new SerializedString("_index");
+  private static final SerializedString ID = new SerializedString("_id");
+  private static final SerializedString SCORE = new SerializedString("_score");
+  private static final SerializedString SOURCE = new SerializedString("_source");
+  private static final SerializedString SORT = new SerializedString("sort");
+
   private SearchJson() {}
 
   /** Writes into an object that the caller has started. */
@@ -50,7 +57,8 @@ final class SearchJson {
       throws IOException {
     json.writeObjectFieldStart("hits");
     writeTotal(json, request.totalHitsLimit(), response.matchCount(), format);
-    writeScore(json, "max_score", response.maxScore());
+    json.writeFieldName("max_score");
+    writeScore(json, response.maxScore());
     json.writeArrayFieldStart("hits");
     for (SearchResponse.FetchedHit hit : response.hits()) {
       writeHit(json, request, hit, format);
@@ -113,10 +121,12 @@ final class SearchJson {
       throws IOException {
     Document document = fetched.document();
     json.writeStartObject();
-    json.writeStringField("_index", fetched.indexName());
+    json.writeFieldName(INDEX);
+    json.writeString(fetched.indexName());
     HitDetails details = request.details();
     if (details == null || !details.fields().omitsId()) {
-      json.writeStringField("_id", fetched.hit().id());
+      json.writeFieldName(ID);
+      json.writeString(fetched.hit().id());
     }
     if (document != null && request.includeVersion()) {
       json.writeNumberField("_version", document.version());
@@ -125,22 +135,23 @@ final class SearchJson {
       json.writeNumberField("_seq_no", document.sequence());
       json.writeNumberField("_primary_term", Precondition.PRIMARY_TERM);
     }
-    writeScore(json, "_score", fetched.hit().score());
+    json.writeFieldName(SCORE);
+    writeScore(json, fetched.hit().score());
     ObjectNode collapseFields =
         createCollapseFields(request.collapse(), fetched.hit().collapseKey());
     if (document != null && details != null) {
       HitDetailsJson.writeFields(json, document.source(), collapseFields, format);
     } else {
       if (document != null && request.source().enabled()) {
-        json.writeFieldName("_source");
-        json.writeRawValue(new String(document.source(), UTF_8));
+        json.writeFieldName(SOURCE);
+        RawJson.writeValue(json, document.source());
       }
       if (collapseFields != null) {
         json.writeObjectField("fields", collapseFields);
       }
     }
     if (!request.isSortedByRelevance()) {
-      json.writeObjectField("sort", fetched.hit().sortValues());
+      writeSortValues(json, fetched.hit().sortValues());
     }
     json.writeEndObject();
   }
@@ -155,11 +166,25 @@ final class SearchJson {
     return fields;
   }
 
-  private static void writeScore(JsonGenerator json, String name, float score) throws IOException {
+  private static void writeSortValues(JsonGenerator json, List<JsonNode> values)
+      throws IOException {
+    json.writeFieldName(SORT);
+    json.writeStartArray();
+    for (JsonNode value : values) {
+      if (value.isLong()) {
+        json.writeNumber(value.longValue());
+      } else {
+        json.writeTree(value);
+      }
+    }
+    json.writeEndArray();
+  }
+
+  private static void writeScore(JsonGenerator json, float score) throws IOException {
     if (Float.isNaN(score)) {
-      json.writeNullField(name);
+      json.writeNull();
     } else {
-      json.writeNumberField(name, score);
+      json.writeNumber(score);
     }
   }
 }

@@ -62,7 +62,15 @@ public final class SearchRoutes {
   private CompletableFuture<RestResponse> handleSearch(RestRequest request) {
     ResponseFormat format = ResponseFormat.parse(request.getParameters());
     ObjectNode body = SearchParameters.parseBody(request);
-    SearchRequest search = SearchRequest.parse(format.adaptBody(body), clock.getEpochMillis());
+    boolean isRewritten =
+        !request.hasBody()
+            || format.totalAsNumber()
+            || request.getParameters().values().keySet().stream()
+                .anyMatch(SearchParameters.BODY_OVERRIDES::contains);
+    SearchRequest search =
+        isRewritten
+            ? SearchRequest.parse(format.adaptBody(body), clock.getEpochMillis())
+            : SearchRequest.parse(body, request.getBody(), clock.getEpochMillis());
     if (request.getParameters().contains("scroll")) {
       return scrolls.startScroll(request, search);
     }
@@ -116,8 +124,11 @@ public final class SearchRoutes {
         CollapseExpansion.search(
             call.request(),
             search -> searches.search(call.indices()::resolveOpen, search, call.options(), memory));
-    return call.request().aggregations() == null
-        ? result.thenApplyAsync(renderer, request.getExecutor())
-        : result.thenCompose(response -> searches.finishSearch(() -> renderer.apply(response)));
+    if (call.request().aggregations() != null) {
+      return result.thenCompose(response -> searches.finishSearch(() -> renderer.apply(response)));
+    }
+    return result.isDone()
+        ? result.thenApply(renderer)
+        : result.thenApplyAsync(renderer, request.getExecutor());
   }
 }

@@ -1,0 +1,17 @@
+package io.cedarline.server.search;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+import java.io.OutputStream;
+
+/** Adds UTF-8 JSON to a generator of bytes, without decoding and encoding it again. */
+final class RawJson {
+  private RawJson() {}
+
+  static void writeValue(JsonGenerator json, byte[] value) throws IOException {
+    // The empty value makes the generator write its separator.
+    json.writeRawValue("");
+    json.flush();
+    ((OutputStream) json.getOutputTarget()).write(value);
+  }
+}
