@@ -142,6 +142,7 @@ public final class ClusterNode {
     search =
         new SearchService(
             runtime, transport, metadata, shards::acquireViews, config.maxInFlightWriteBytes() / 4);
+    ports.searchIndexStore().setSegmentWarmer(search.getExecutor());
     RefreshCoordinator refreshes =
         new RefreshCoordinator(
             clock,

@@ -49,13 +49,14 @@ final class NodeSearcher {
       MetadataClient metadata,
       ViewLeases leases,
       FetchCache fetchCache,
+      SearchExecutor executor,
       NodeRuntime runtime) {
     this.shards = shards;
     this.pinnedViews = pinnedViews;
     this.metadata = metadata;
     this.leases = leases;
     this.fetchCache = fetchCache;
-    executor = new SearchExecutor(Runtime.getRuntime().maxMemory() * 2 / 5, runtime.getCounters());
+    this.executor = executor;
     clock = runtime.getClock();
     counters = runtime.getCounters();
   }

@@ -18,6 +18,7 @@ import io.cedarline.common.runtime.NodeCounters;
 import io.cedarline.common.runtime.NodeRuntime;
 import io.cedarline.common.runtime.WorkerPool;
 import io.cedarline.common.transport.Transport;
+import io.cedarline.search.execution.SearchExecutor;
 import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.search.request.PointInTimeReference;
 import io.cedarline.search.request.SearchRequest;
@@ -32,6 +33,9 @@ import java.util.function.Supplier;
 
 /** Coordinates this node's searches, and serves those of other nodes. Thread-safe. */
 public final class SearchService {
+  /** The most of the heap that postings and columns take. */
+  private static final double RESIDENT_HEAP_SHARE = 0.4;
+
   private static final int MAX_CONCURRENT_SEARCHES = 4096;
 
   private final NodeId localNode;
@@ -43,6 +47,7 @@ public final class SearchService {
   private final SearchQueue queue;
   private final ViewLeases leases;
   private final ResultCache cache;
+  private final SearchExecutor executor;
   private final CacheGrants grants;
   private final AtomicLong lastSearchId;
   private final PinnedViews pinnedViews;
@@ -68,6 +73,9 @@ public final class SearchService {
     queue = new SearchQueue(runtime.getExecutor(WorkerPool.SEARCH), clock);
     leases = new ViewLeases(clock, loop);
     pinnedViews = new PinnedViews(localNode, shards, clock, loop);
+    executor =
+        new SearchExecutor(
+            (long) (Runtime.getRuntime().maxMemory() * RESIDENT_HEAP_SHARE), counters);
     NodeSearcher searcher =
         new NodeSearcher(
             shards,
@@ -75,6 +83,7 @@ public final class SearchService {
             metadata,
             leases,
             new FetchCache(runtime, 2 * cacheBytes),
+            executor,
             runtime);
     grants = new CacheGrants(transport, metadata, clock, loop);
     cache = new ResultCache(runtime, cacheBytes);
@@ -89,6 +98,10 @@ public final class SearchService {
             transport, new SearchServer(transport, queue, searcher, grants, clock), runtime, loop);
     pointsInTime =
         new PointInTimeService(transport, metadata, pinnedViews, client::findShare, clock, loop);
+  }
+
+  public SearchExecutor getExecutor() {
+    return executor;
   }
 
   public PointInTimeService getPointsInTime() {

@@ -26,21 +26,7 @@ final class KeywordCounts {
   }
 
   void addAll(KeywordColumn column, int[] documents, int count) {
-    int[] counts = getCounts(column.getDictionary());
-    int[] codes = column.getCodes();
-    int[] offsets = column.getOffsets();
-    if (offsets == null) {
-      for (int i = 0; i < count; i++) {
-        counts[codes[documents[i]]]++;
-      }
-      return;
-    }
-    for (int i = 0; i < count; i++) {
-      int doc = documents[i];
-      for (int value = offsets[doc], end = offsets[doc + 1]; value < end; value++) {
-        counts[codes[value]]++;
-      }
-    }
+    column.countCodes(documents, count, getCounts(column.getDictionary()));
   }
 
   private int[] getCounts(TermDictionary dictionary) {

@@ -94,7 +94,7 @@ final class ValueSource {
       return null;
     }
     KeywordColumn column = searcher.getView().findKeywords(leaf.ord, field.getName());
-    return column != null && (options.missing() == null || column.getOffsets() == null)
+    return column != null && (options.missing() == null || column.hasOneValuePerDocument())
         ? column
         : null;
   }

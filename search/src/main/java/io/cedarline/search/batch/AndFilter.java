@@ -3,6 +3,7 @@ package io.cedarline.search.batch;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Matches the documents that match every required filter and no excluded one. */
 final class AndFilter implements Filter {
@@ -41,10 +42,17 @@ final class AndFilter implements Filter {
 
   @Override
   public List<SetFilter> findCover() {
+    return findCover(_ -> true);
+  }
+
+  /** Returns the smallest cover of a required filter whose sets all pass {@code isUsable}. */
+  List<SetFilter> findCover(Predicate<SetFilter> isUsable) {
     List<SetFilter> best = List.of();
     for (Filter filter : required) {
       List<SetFilter> cover = filter.findCover();
-      if (!cover.isEmpty() && (best.isEmpty() || countDocuments(cover) < countDocuments(best))) {
+      if (!cover.isEmpty()
+          && cover.stream().allMatch(isUsable)
+          && (best.isEmpty() || countDocuments(cover) < countDocuments(best))) {
         best = cover;
       }
     }

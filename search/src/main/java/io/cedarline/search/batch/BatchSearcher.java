@@ -31,6 +31,9 @@ public final class BatchSearcher {
   /** A larger cover is scanned in windows, because its tiers would be too many and too small. */
   private static final int MAX_TIERED_SET_COUNT = 16;
 
+  /** A filter that matches fewer than one in this many documents leads a scan of many terms. */
+  private static final int MIN_WINDOW_COVER_RATIO = 128;
+
   /** Reading a match from Lucene's points costs as much as testing this many candidates. */
   private static final int POINT_MATCH_COST = 6;
 
@@ -83,7 +86,7 @@ public final class BatchSearcher {
       if (keys.getFirst() instanceof SortKeys.Value value) {
         searchByValue(filter, prefilter, value, hits, hitCount);
       } else if (plan != null && keys.getFirst().equals(SortKeys.Score.BEST_FIRST)) {
-        searchByScore(chooseCover(filter, Long.MAX_VALUE), plan, hits);
+        searchByScore(filter, plan, hits);
       } else {
         scanSegments(chooseCover(filter, Long.MAX_VALUE), prefilter, hits);
       }
@@ -107,10 +110,17 @@ public final class BatchSearcher {
     }
   }
 
-  private void searchByScore(List<SetFilter> unordered, ScorerPlanner.Plan plan, TopHits hits)
+  private void searchByScore(AndFilter filter, ScorerPlanner.Plan plan, TopHits hits)
       throws IOException {
+    List<SetFilter> smallestCover = chooseCover(filter, Long.MAX_VALUE);
+    List<SetFilter> scoredCover = filter.findCover(set -> filters.findScoredTerm(set) != null);
+    boolean usesScoredCover =
+        !scoredCover.isEmpty()
+            && (scoredCover.size() <= MAX_TIERED_SET_COUNT
+                || AndFilter.countDocuments(smallestCover) * MIN_WINDOW_COVER_RATIO
+                    > view.getMaxDoc());
     // Rare terms score high. Common ones come last, where they can be skipped.
-    List<SetFilter> cover = new ArrayList<>(unordered);
+    List<SetFilter> cover = new ArrayList<>(usesScoredCover ? scoredCover : smallestCover);
     cover.sort(Comparator.comparingLong(SetFilter::estimateCount));
     for (int rank = 0; rank < cover.size(); rank++) {
       cover.get(rank).coverRank = rank;
@@ -118,7 +128,7 @@ public final class BatchSearcher {
     try {
       if (cover.size() <= MAX_TIERED_SET_COUNT) {
         new TierSearch(view, scanner, plan.prefilter(), hits)
-            .searchByScore(cover, plan.scorer(), filters);
+            .searchByScore(cover, smallestCover, plan.scorer(), filters);
         return;
       }
       for (Segment segment : view.getSegments()) {

@@ -1,6 +1,8 @@
 package io.cedarline.search.batch;
 
 import io.cedarline.search.column.ColumnCondition;
+import io.cedarline.search.column.GeoBox;
+import io.cedarline.search.column.GeoCircle;
 import io.cedarline.search.column.ValuePredicate;
 import io.cedarline.search.resident.NumericColumn;
 import io.cedarline.search.resident.PerSegment;
@@ -61,12 +63,19 @@ final class ColumnFilter implements Filter {
     if (offsets != null) {
       return selectByAnyValue(predicate, column.getValues(), offsets, batch, slots);
     }
-    return predicate instanceof ValuePredicate.Range range
-        ? selectInRange(range, column.getValues(), batch, slots)
-        : selectByValue(predicate, column.getValues(), batch, slots);
+    long[] values = column.getValues();
+    return switch (predicate) {
+      case ValuePredicate.Range range -> selectInRange(range, values, batch, slots);
+      case GeoBox box -> selectInBox(box, values, batch, slots);
+      case GeoCircle circle ->
+          retainSlots(
+              circle, values, batch, slots, selectInBox(circle.bounds(), values, batch, slots));
+      case ValuePredicate.AnyOf _ ->
+          retainSlots(predicate, values, batch, slots, batch.selectAll(slots));
+    };
   }
 
-  /** The commonest predicate has a loop of its own, without a call or a branch. */
+  /** Without a call or a branch in the loop, the cache misses overlap. */
   private static int selectInRange(
       ValuePredicate.Range range, long[] values, Batch batch, int[] slots) {
     long width = range.maximum() - range.minimum();
@@ -81,14 +90,24 @@ final class ColumnFilter implements Filter {
     return slotCount;
   }
 
-  private static int selectByValue(
-      ValuePredicate predicate, long[] values, Batch batch, int[] slots) {
+  private static int selectInBox(GeoBox box, long[] values, Batch batch, int[] slots) {
     int slotCount = 0;
     for (int slot = 0; slot < batch.count; slot++) {
       slots[slotCount] = slot;
-      slotCount += predicate.test(values[batch.documents[slot]]) ? 1 : 0;
+      slotCount += box.countIfInside(values[batch.documents[slot]]);
     }
     return slotCount;
+  }
+
+  private static int retainSlots(
+      ValuePredicate predicate, long[] values, Batch batch, int[] slots, int slotCount) {
+    int retainedCount = 0;
+    for (int i = 0; i < slotCount; i++) {
+      if (predicate.test(values[batch.documents[slots[i]]])) {
+        slots[retainedCount++] = slots[i];
+      }
+    }
+    return retainedCount;
   }
 
   private static int selectByAnyValue(

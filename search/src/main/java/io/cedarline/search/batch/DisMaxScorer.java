@@ -1,5 +1,6 @@
 package io.cedarline.search.batch;
 
+import java.util.ArrayList;
 import java.util.List;
 
 /** Takes the best clause's score, plus {@code tieBreaker} times those of the others. */
@@ -28,6 +29,21 @@ record DisMaxScorer(List<Scorer> clauses, float tieBreaker) implements Scorer {
     }
     scratch.release(others);
     scratch.release(best);
+  }
+
+  /** Without a tie breaker, a clause matters only where it is the best. */
+  @Override
+  public Scorer simplify(ScoreLimits limits, float minScore) {
+    if (tieBreaker > 0) {
+      return this;
+    }
+    List<Scorer> relevant = new ArrayList<>(clauses.size());
+    for (Scorer clause : clauses) {
+      if (clause.computeMaxScore(limits) >= minScore) {
+        relevant.add(clause);
+      }
+    }
+    return relevant.size() == 1 ? relevant.getFirst() : new DisMaxScorer(relevant, 0);
   }
 
   private float combine(double bestScore, double otherSum) {

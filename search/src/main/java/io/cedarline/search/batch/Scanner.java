@@ -55,10 +55,7 @@ final class Scanner {
   boolean scanSets(Segment segment, List<SetFilter> sets, AndFilter filter, Consumer consumer)
       throws IOException {
     List<SetFilter> essential = sets.subList(0, consumer.countEssentialSets(sets.size()));
-    long count = 0;
-    for (SetFilter set : essential) {
-      count += set.getCount(segment);
-    }
+    long count = SetFilter.countAll(essential, segment);
     if (count == 0) {
       return true;
     }

@@ -16,7 +16,12 @@ record ScoreLimits(Segment segment, int firstRank, @Nullable Tier tier) {
    * @param maxFieldFrequency bounds the frequency of every term of {@code field}
    */
   record Tier(
-      SetFilter term, String field, int maxTermFrequency, int maxFieldFrequency, int minNorm) {}
+      SetFilter term,
+      String field,
+      int maxTermFrequency,
+      int maxFieldFrequency,
+      int minNorm,
+      int maxNorm) {}
 
   boolean excludes(SetFilter set) {
     return set.coverRank < firstRank || set.findSet(segment) == null;

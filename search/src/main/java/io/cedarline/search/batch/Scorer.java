@@ -12,6 +12,14 @@ sealed interface Scorer
   /** Adds one score to {@code sums} for each match in a non-empty batch. */
   void addScores(Batch batch, ScoreSums sums);
 
+  /**
+   * Returns a scorer that gives the same scores to the documents within {@code limits} that reach
+   * {@code minScore}, and keeps the others below it.
+   */
+  default Scorer simplify(ScoreLimits limits, float minScore) {
+    return this;
+  }
+
   /** Returns the highest possible score within {@code limits}, or {@link #NO_MATCH}. */
   float computeMaxScore(ScoreLimits limits);
 }

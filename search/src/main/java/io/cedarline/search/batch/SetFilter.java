@@ -18,9 +18,6 @@ final class SetFilter implements Filter {
   private final List<Segment> segments;
   private long count = -1;
 
-  /** Where the last look-up in a set's array started; the next one is usually just after it. */
-  private int positionHint;
-
   /** The index of this set in the cover of the running top-k search. */
   int coverRank = NOT_IN_COVER;
 
@@ -45,6 +42,14 @@ final class SetFilter implements Filter {
   int getCount(Segment segment) {
     DocumentSet set = sets.get(segment);
     return set == null ? 0 : set.getCount();
+  }
+
+  static long countAll(List<SetFilter> sets, Segment segment) {
+    long count = 0;
+    for (SetFilter set : sets) {
+      count += set.getCount(segment);
+    }
+    return count;
   }
 
   /** The count is exact. */
@@ -85,7 +90,9 @@ final class SetFilter implements Filter {
       return;
     }
     int[] members = Objects.requireNonNull(set.getDocuments());
-    for (int i = seek(members, window.start); i < members.length && members[i] < window.end; i++) {
+    for (int i = seek(set, members, window.start);
+        i < members.length && members[i] < window.end;
+        i++) {
       int bit = members[i] - window.start;
       target[bit >>> 6] |= 1L << bit;
     }
@@ -101,15 +108,15 @@ final class SetFilter implements Filter {
       return batch.selectAll(slots);
     }
     int[] members = set.getDocuments();
-    if (members != null && hasFewerInSpan(members.length, batch)) {
-      return lookUpMembers(members, batch, slots);
+    if (members != null && set.getExactWords() == null && hasFewerInSpan(members.length, batch)) {
+      return lookUpMembers(set, members, batch, slots);
     }
     long[] words = set.getWords();
     int slotCount =
         words == null ? batch.selectAll(slots) : probe(words, set.getShift(), batch, slots);
     return members == null || slotCount == 0 || set.getExactWords() != null
         ? slotCount
-        : retainMembers(members, batch.documents, slots, slotCount);
+        : retainMembers(set, members, batch, slots, slotCount);
   }
 
   /** Returns whether looking up each member in the batch is likely faster than the reverse. */
@@ -120,13 +127,13 @@ final class SetFilter implements Filter {
         && (long) memberCount * span < (long) batch.count * batch.segment.maxDoc();
   }
 
-  private int lookUpMembers(int[] members, Batch batch, int[] slots) {
+  private static int lookUpMembers(DocumentSet set, int[] members, Batch batch, int[] slots) {
     char[] slotTable = batch.scratch.getSlotTable(batch);
     int[] documents = batch.documents;
     int first = documents[0];
     int last = documents[batch.count - 1];
     int slotCount = 0;
-    for (int i = seek(members, first); i < members.length && members[i] <= last; i++) {
+    for (int i = seek(set, members, first); i < members.length && members[i] <= last; i++) {
       int slot = slotTable[members[i] - first];
       slots[slotCount] = slot;
       slotCount += slot < batch.count && documents[slot] == members[i] ? 1 : 0;
@@ -146,23 +153,29 @@ final class SetFilter implements Filter {
     return slotCount;
   }
 
-  private int retainMembers(int[] members, int[] documents, int[] slots, int slotCount) {
-    int retainedCount = 0;
-    int position = seek(members, documents[slots[0]]);
+  /** The starts are read first, so that their cache misses overlap. */
+  private static int retainMembers(
+      DocumentSet set, int[] members, Batch batch, int[] slots, int slotCount) {
+    int[] starts = batch.scratch.acquireInts();
     for (int i = 0; i < slotCount; i++) {
-      int doc = documents[slots[i]];
-      position = SortedInts.advance(members, position, doc);
+      starts[i] = set.findStart(batch.documents[slots[i]]);
+    }
+    int retainedCount = 0;
+    int position = 0;
+    for (int i = 0; i < slotCount; i++) {
+      int doc = batch.documents[slots[i]];
+      position = SortedInts.advance(members, Math.max(position, starts[i]), doc);
       if (position == members.length) {
         break;
       }
       slots[retainedCount] = slots[i];
       retainedCount += members[position] == doc ? 1 : 0;
     }
+    batch.scratch.release(starts);
     return retainedCount;
   }
 
-  private int seek(int[] members, int target) {
-    positionHint = SortedInts.seek(members, positionHint, target);
-    return positionHint;
+  private static int seek(DocumentSet set, int[] members, int target) {
+    return SortedInts.advance(members, set.findStart(target), target);
   }
 }

@@ -2,8 +2,8 @@ package io.cedarline.search.batch;
 
 import io.cedarline.search.resident.PerSegment;
 import io.cedarline.search.resident.Postings;
-import io.cedarline.search.resident.SortedInts;
 import io.cedarline.search.resident.TextColumn;
+import java.util.Arrays;
 
 /** Scores one term with BM25. */
 final class TermScorer implements Scorer {
@@ -14,8 +14,6 @@ final class TermScorer implements Scorer {
 
   /** Whether every document that reaches this scorer is known to have the term. */
   private final boolean prefiltered;
-
-  private int repeatedHint;
 
   TermScorer(
       SetFilter filter,
@@ -38,15 +36,35 @@ final class TermScorer implements Scorer {
     }
     int[] slots = batch.scratch.acquireInts();
     int slotCount = prefiltered ? batch.selectAll(slots) : filter.selectSlots(batch, slots);
-    if (slotCount > 0 && mayRepeat(batch)) {
-      slotCount = scoreRepeated(set, batch, slots, slotCount, sums);
-    }
-    TextColumn column = field.getColumn(batch.segment);
-    for (int i = 0; i < slotCount; i++) {
-      int slot = slots[i];
-      sums.add(slot, field.computeScore(weight, 1, column.getNorm(batch.documents[slot])));
+    if (slotCount > 0) {
+      scoreSlots(set, batch, slots, slotCount, sums);
     }
     batch.scratch.release(slots);
+  }
+
+  /** Each array is read in a loop of its own, in which the cache misses overlap. */
+  private void scoreSlots(Postings set, Batch batch, int[] slots, int slotCount, ScoreSums sums) {
+    int[] frequencies = batch.scratch.acquireInts();
+    if (mayRepeat(batch)) {
+      set.readFrequencies(batch.documents, slots, slotCount, frequencies);
+    } else {
+      Arrays.fill(frequencies, 0, slotCount, 1);
+    }
+    int[] norms = batch.scratch.acquireInts();
+    ScoreLimits.Tier tier = batch.tier;
+    if (tier != null && tier.minNorm() == tier.maxNorm() && tier.field().equals(field.getName())) {
+      Arrays.fill(norms, 0, slotCount, tier.minNorm());
+    } else {
+      TextColumn column = field.getColumn(batch.segment);
+      for (int i = 0; i < slotCount; i++) {
+        norms[i] = column.getNorm(batch.documents[slots[i]]);
+      }
+    }
+    for (int i = 0; i < slotCount; i++) {
+      sums.add(slots[i], field.computeScore(weight, (float) frequencies[i], norms[i]));
+    }
+    batch.scratch.release(norms);
+    batch.scratch.release(frequencies);
   }
 
   private boolean mayRepeat(Batch batch) {
@@ -61,32 +79,6 @@ final class TermScorer implements Scorer {
     return tier.field().equals(field.getName())
         ? tier.maxFieldFrequency()
         : TextColumn.UNBOUNDED_FREQUENCY;
-  }
-
-  /** Scores the slots whose frequency is above one, removes them, and returns how many remain. */
-  private int scoreRepeated(Postings set, Batch batch, int[] slots, int slotCount, ScoreSums sums) {
-    int[] repeated = set.getRepeatedDocuments();
-    if (repeated.length == 0) {
-      return slotCount;
-    }
-    TextColumn column = field.getColumn(batch.segment);
-    repeatedHint = SortedInts.seek(repeated, repeatedHint, batch.documents[slots[0]]);
-    int position = repeatedHint;
-    int remainingCount = 0;
-    for (int i = 0; i < slotCount; i++) {
-      int slot = slots[i];
-      int doc = batch.documents[slot];
-      if (position < repeated.length && repeated[position] < doc) {
-        position = SortedInts.advance(repeated, position, doc);
-      }
-      if (position < repeated.length && repeated[position] == doc) {
-        int frequency = set.getRepeatedFrequencies()[position++];
-        sums.add(slot, field.computeScore(weight, (float) frequency, column.getNorm(doc)));
-      } else {
-        slots[remainingCount++] = slot;
-      }
-    }
-    return remainingCount;
   }
 
   @Override

@@ -8,7 +8,7 @@ import io.cedarline.search.resident.Tiers;
 import io.cedarline.search.resident.ValueOrder;
 import io.cedarline.search.resident.ValueTiers;
 import java.io.IOException;
-import java.util.Comparator;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
@@ -19,12 +19,14 @@ import org.jspecify.annotations.Nullable;
  * the best key that each could hold. It stops at the first tier that cannot improve the hits.
  */
 final class TierSearch {
+  private static final int MAX_SET_TO_COVER_RATIO = 2;
+
+  private final BitSet completedSegments = new BitSet();
   private final ResidentView view;
   private final Scanner scanner;
   private final AndFilter filter;
   private final TopHits hits;
-  private final PriorityQueue<Step> steps =
-      new PriorityQueue<>(Comparator.comparingLong(Step::bestKey));
+  private final PriorityQueue<Step> steps = new PriorityQueue<>();
 
   /** Returns false if the search must end. */
   @FunctionalInterface
@@ -33,7 +35,12 @@ final class TierSearch {
   }
 
   /** Work that can find no document whose first key is below {@code bestKey}. */
-  private record Step(long bestKey, Action action) {}
+  private record Step(Segment segment, long bestKey, Action action) implements Comparable<Step> {
+    @Override
+    public int compareTo(Step other) {
+      return Long.compare(bestKey, other.bestKey);
+    }
+  }
 
   TierSearch(ResidentView view, Scanner scanner, AndFilter filter, TopHits hits) {
     this.view = view;
@@ -51,7 +58,7 @@ final class TierSearch {
         if (tiers != null) {
           addValueTier(segment, set, tiers, 0);
         } else if (set.findSet(segment) != null) {
-          addStep(Long.MIN_VALUE, () -> scanSet(segment, set));
+          addStep(segment, Long.MIN_VALUE, () -> scanSet(segment, set));
         }
       }
     }
@@ -60,6 +67,7 @@ final class TierSearch {
 
   private void addValueTier(Segment segment, SetFilter set, ValueTiers tiers, int tier) {
     addStep(
+        segment,
         tiers.getMinKey(tier),
         () -> {
           if (tier == tiers.getTierCount()) {
@@ -72,16 +80,25 @@ final class TierSearch {
 
   /**
    * A document is accounted to the first set of the cover that holds it, so the bounds of a set's
-   * tiers leave out the scores of the sets before it.
+   * tiers leave out the scores of the sets before it. When the search gets to a set that is much
+   * larger than {@code smallestCover}, it scans that cover instead, which completes the segment.
    */
-  void searchByScore(List<SetFilter> cover, Scorer scorer, FilterPlanner planner)
+  void searchByScore(
+      List<SetFilter> cover, List<SetFilter> smallestCover, Scorer scorer, FilterPlanner planner)
       throws IOException {
     for (SetFilter set : cover) {
       ScoredSet scored = new ScoredSet(set, planner.findScoredTerm(set), scorer);
       for (Segment segment : view.getSegments()) {
         if (set.findSet(segment) != null) {
           ScoreLimits limits = new ScoreLimits(segment, set.coverRank, null);
-          addScoreStep(scorer.computeMaxScore(limits), () -> scored.expand(segment));
+          addScoreStep(
+              segment,
+              scorer.computeMaxScore(limits),
+              () ->
+                  set.getCount(segment)
+                          > MAX_SET_TO_COVER_RATIO * SetFilter.countAll(smallestCover, segment)
+                      ? completeSegment(segment, smallestCover)
+                      : scored.expand(segment));
         }
       }
     }
@@ -117,8 +134,10 @@ final class TierSearch {
                 term.term().field(),
                 tiers.getMaxTermFrequency(tier),
                 tiers.getMaxFieldFrequency(tier),
-                tiers.getMinNorm(tier));
+                tiers.getMinNorm(tier),
+                tiers.getMaxNorm(tier));
         addScoreStep(
+            segment,
             scorer.computeMaxScore(new ScoreLimits(segment, set.coverRank, limits)),
             () -> scanTier(segment, set, tiers, tier, limits));
       }
@@ -126,15 +145,15 @@ final class TierSearch {
     }
   }
 
-  private void addScoreStep(float maxScore, Action action) {
+  private void addScoreStep(Segment segment, float maxScore, Action action) {
     if (maxScore != Scorer.NO_MATCH) {
-      addStep(SortKeys.Score.BEST_FIRST.toKey(maxScore), action);
+      addStep(segment, SortKeys.Score.BEST_FIRST.toKey(maxScore), action);
     }
   }
 
-  private void addStep(long bestKey, Action action) {
+  private void addStep(Segment segment, long bestKey, Action action) {
     if (hits.isCompetitive(bestKey)) {
-      steps.add(new Step(bestKey, action));
+      steps.add(new Step(segment, bestKey, action));
     }
   }
 
@@ -142,8 +161,15 @@ final class TierSearch {
     boolean continues = true;
     while (continues && !steps.isEmpty()) {
       Step step = steps.remove();
-      continues = hits.isCompetitive(step.bestKey()) && step.action().run();
+      continues =
+          hits.isCompetitive(step.bestKey())
+              && (completedSegments.get(step.segment().index()) || step.action().run());
     }
+  }
+
+  private boolean completeSegment(Segment segment, List<SetFilter> cover) throws IOException {
+    completedSegments.set(segment.index());
+    return scanner.scanSets(segment, cover, filter, hits);
   }
 
   private boolean scanSet(Segment segment, SetFilter set) throws IOException {

@@ -128,9 +128,11 @@ final class TopHits implements Scanner.Consumer {
       return true;
     }
     ScoreSums scores = batch.scratch.acquireSums(batch.count);
-    scorer.addScores(batch, scores);
-    int length = 0;
     float minScore = getMinScore();
+    scorer
+        .simplify(new ScoreLimits(batch.segment, 0, batch.tier), minScore)
+        .addScores(batch, scores);
+    int length = 0;
     for (int slot = 0; slot < batch.count; slot++) {
       if (scores.sums[slot] >= minScore && scores.counts[slot] > 0) {
         runDocuments[length] = batch.documents[slot];

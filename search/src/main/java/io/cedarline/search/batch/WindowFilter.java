@@ -3,6 +3,7 @@ package io.cedarline.search.batch;
 import io.cedarline.search.resident.DocumentSet;
 import io.cedarline.search.resident.Segment;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 
 /** Splits a conjunction into what is applied to a window's words, and what is left for batches. */
@@ -19,7 +20,7 @@ final class WindowFilter {
     for (Filter clause : filter.getRequired()) {
       if (!clause.isUnionOfSets()) {
         otherRequired.add(clause);
-      } else if (!clause.findCover().containsAll(sources)) {
+      } else if (!holdsAll(clause.findCover(), sources)) {
         required.add(clause);
       }
     }
@@ -28,6 +29,11 @@ final class WindowFilter {
     }
     remainder = new AndFilter(otherRequired, otherExcluded, segment.maxDoc());
     matches = new Window(segment);
+  }
+
+  private static boolean holdsAll(List<SetFilter> union, List<SetFilter> sets) {
+    return union.size() >= sets.size()
+        && (union.equals(sets) || new HashSet<>(union).containsAll(sets));
   }
 
   /** Returns whether {@link #narrow} leaves only matches. */

@@ -30,6 +30,11 @@ public record GeoBox(int south, int north, int west, int east, boolean crossesDa
 
   @Override
   public boolean test(long point) {
+    return countIfInside(point) == 1;
+  }
+
+  /** Returns 1 or 0. */
+  public int countIfInside(long point) {
     int latitude = (int) (point >> 32);
     int longitude = (int) point;
     // Long differences avoid both overflow and branches that depend on the point.
@@ -37,6 +42,6 @@ public record GeoBox(int south, int north, int west, int east, boolean crossesDa
     long westOfBox = (long) longitude - west;
     long eastOfBox = (long) east - longitude;
     long outsideLongitudes = crossesDateLine ? westOfBox & eastOfBox : westOfBox | eastOfBox;
-    return (outsideLatitudes | outsideLongitudes) >= 0;
+    return (int) (~(outsideLatitudes | outsideLongitudes) >>> 63);
   }
 }

@@ -4,6 +4,8 @@ import io.cedarline.common.runtime.NodeCounters;
 import io.cedarline.search.batch.BatchSearcher;
 import io.cedarline.search.batch.ResidentIndexSearcher;
 import io.cedarline.search.compile.CompileContext;
+import io.cedarline.search.index.SearchIndexId;
+import io.cedarline.search.index.SegmentWarmer;
 import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.search.query.QueryLimits;
 import io.cedarline.search.request.SearchRequest;
@@ -14,6 +16,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.MultiReader;
 import org.apache.lucene.index.QueryTimeout;
 import org.apache.lucene.search.FuzzyTermsEnum;
@@ -24,7 +27,10 @@ import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
  * Runs a node's searches, each on the calling thread. All targets of a search form one reader, so
  * they share term statistics and one top-k threshold. Thread-safe.
  */
-public final class SearchExecutor {
+public final class SearchExecutor implements SegmentWarmer {
+  /** A search loads the columns of a smaller segment in about a millisecond. */
+  private static final int MIN_WARMED_DOCUMENT_COUNT = 10_000;
+
   private final ResidentCache cache;
   private final NodeCounters counters;
 
@@ -73,6 +79,13 @@ public final class SearchExecutor {
       throw CompileContext.createComplexityError(e);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public void warmSegment(SearchIndexId index, LeafReader segment) throws IOException {
+    if (segment.maxDoc() >= MIN_WARMED_DOCUMENT_COUNT) {
+      cache.preloadColumns(index.shardId().indexUuid(), segment);
     }
   }
 

@@ -67,7 +67,8 @@ final class LuceneSearchIndex implements SearchIndex {
       Path path,
       LuceneOptions options,
       MergeLimiter mergeLimiter,
-      Lock commitLock)
+      Lock commitLock,
+      IndexWriter.IndexReaderWarmer warmer)
       throws IOException {
     Directory directory =
         mergeLimiter.throttle(
@@ -81,7 +82,9 @@ final class LuceneSearchIndex implements SearchIndex {
           DirectoryReader.indexExists(directory)
               ? CommitData.parse(SegmentInfos.readLatestCommit(directory).getUserData())
               : CommitData.NONE;
-      writer = new IndexWriter(directory, createConfig(options, mergeLimiter));
+      writer =
+          new IndexWriter(
+              directory, createConfig(options, mergeLimiter).setMergedSegmentWarmer(warmer));
       return new LuceneSearchIndex(id, path, commitLock, writer, options.helperPool(), lastCommit);
     } catch (IOException | RuntimeException e) {
       IOUtils.closeWhileHandlingException(writer, directory);

@@ -32,6 +32,7 @@ public final class LuceneSearchIndexStore implements SearchIndexStore {
   private final Path root;
   private final LuceneOptions options;
   private final MergeLimiter mergeLimiter;
+  private volatile SegmentWarmer warmer = (_, _) -> {};
 
   /** Shared by whatever removes a commit's files; exclusive while another thread reads them. */
   private final ReadWriteLock commitFilesLock = new ReentrantReadWriteLock();
@@ -102,8 +103,18 @@ public final class LuceneSearchIndexStore implements SearchIndexStore {
           Files.createDirectories(getPath(id));
           IOUtils.fsync(root, true);
           return LuceneSearchIndex.open(
-              id, getPath(id), options, mergeLimiter, commitFilesLock.readLock());
+              id,
+              getPath(id),
+              options,
+              mergeLimiter,
+              commitFilesLock.readLock(),
+              segment -> warmer.warmSegment(id, segment));
         });
+  }
+
+  @Override
+  public void setSegmentWarmer(SegmentWarmer warmer) {
+    this.warmer = warmer;
   }
 
   @Override

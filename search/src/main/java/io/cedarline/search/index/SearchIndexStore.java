@@ -10,6 +10,9 @@ import java.util.List;
  * CorruptDataException}, and other I/O failures raise {@code UncheckedIOException}.
  */
 public interface SearchIndexStore {
+  /** Sets the warmer of all indices. A store that never merges has no use for it. */
+  default void setSegmentWarmer(SegmentWarmer warmer) {}
+
   /** Returns the indices that have a commit, in order. */
   List<SearchIndexId> list();
 

@@ -28,6 +28,11 @@ public class DocumentSet implements Accountable {
   private final int @Nullable [] documents;
   private final long @Nullable [] words;
 
+  /**
+   * For each word of a coarse bitmap, the index of the first document that it or a later covers.
+   */
+  private final int @Nullable [] wordStarts;
+
   /** Takes ownership of {@code documents}, which ascend. */
   DocumentSet(int[] documents, int maxDoc) {
     count = documents.length;
@@ -39,6 +44,7 @@ public class DocumentSet implements Accountable {
             : 31 - Integer.numberOfLeadingZeros(maxDoc / MIN_COARSE_BITS_PER_DOCUMENT / count);
     if (!exact && count < MIN_COUNT_WITH_BITMAP) {
       words = null;
+      wordStarts = null;
       return;
     }
     words = new long[((maxDoc - 1) >>> shift >>> 6) + 1];
@@ -46,6 +52,23 @@ public class DocumentSet implements Accountable {
       int bit = doc >>> shift;
       words[bit >>> 6] |= 1L << bit;
     }
+    wordStarts = exact ? null : computeWordStarts(documents, shift, words.length);
+  }
+
+  private static int[] computeWordStarts(int[] documents, int shift, int wordCount) {
+    int[] starts = new int[wordCount + 1];
+    for (int doc : documents) {
+      starts[(doc >>> shift >>> 6) + 1]++;
+    }
+    for (int word = 0; word < wordCount; word++) {
+      starts[word + 1] += starts[word];
+    }
+    return starts;
+  }
+
+  /** Returns an index in {@link #getDocuments} at or before that of the first from {@code doc}. */
+  public final int findStart(int doc) {
+    return wordStarts == null ? 0 : wordStarts[doc >>> shift >>> 6];
   }
 
   /** Takes ownership of {@code bits}, which are dense. */
@@ -54,6 +77,7 @@ public class DocumentSet implements Accountable {
     shift = 0;
     documents = null;
     words = bits.getBits();
+    wordStarts = null;
   }
 
   static boolean isDense(long count, int maxDoc) {
@@ -131,6 +155,7 @@ public class DocumentSet implements Accountable {
   public long ramBytesUsed() {
     return OVERHEAD_BYTES
         + (documents == null ? 0 : (long) Integer.BYTES * documents.length)
+        + (wordStarts == null ? 0 : (long) Integer.BYTES * wordStarts.length)
         + (words == null ? 0 : (long) Long.BYTES * words.length);
   }
 }

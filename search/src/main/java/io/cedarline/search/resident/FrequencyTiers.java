@@ -15,9 +15,9 @@ public final class FrequencyTiers extends Tiers {
   /** Frequency 1 with a field maximum of 1, 2 or more; then frequencies 2, 3, and more. */
   private static final int FREQUENCY_CLASS_COUNT = 6;
 
-  private static final int LIMITS_PER_TIER = 3;
+  private static final int LIMITS_PER_TIER = 4;
 
-  /** For each tier: the term's highest frequency, the field's highest, and the lowest norm. */
+  /** For each tier: the term's highest frequency, the field's highest, and the range of norms. */
   private final int[] limits;
 
   private FrequencyTiers(int[] source, byte[] tierIndexes, int tierCount, int[] limits) {
@@ -50,6 +50,7 @@ public final class FrequencyTiers extends Tiers {
       limits[offset] = Math.max(limits[offset], frequency);
       limits[offset + 1] = Math.max(limits[offset + 1], fieldFrequency);
       limits[offset + 2] = Math.min(limits[offset + 2], norm);
+      limits[offset + 3] = Math.max(limits[offset + 3], norm);
     }
     return new FrequencyTiers(
         documents, tierIndexes, tierCount, Arrays.copyOf(limits, LIMITS_PER_TIER * tierCount));
@@ -74,6 +75,10 @@ public final class FrequencyTiers extends Tiers {
   /** Returns a bound on the frequency of any term of the field in the tier's documents. */
   public int getMaxFieldFrequency(int tier) {
     return limits[LIMITS_PER_TIER * tier + 1];
+  }
+
+  public int getMaxNorm(int tier) {
+    return limits[LIMITS_PER_TIER * tier + 3];
   }
 
   public int getMinNorm(int tier) {

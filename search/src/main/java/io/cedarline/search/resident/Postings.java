@@ -8,6 +8,7 @@ import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.search.DocAndFloatFeatureBuffer;
 import org.apache.lucene.util.ArrayUtil;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The documents of a scored term in one segment, and its frequencies. Most are one, so only the
@@ -17,12 +18,16 @@ public final class Postings extends DocumentSet {
   /** Frequencies from here on share one entry of {@link #minNorms}. */
   private static final int TRACKED_FREQUENCY_COUNT = 8;
 
+  private static final int MIN_DENSITY_OF_FREQUENCY_ARRAY = 64;
   private static final int NO_NORM = 256;
   private static final int[] NO_VALUES = new int[0];
 
   private final int[] repeatedDocuments;
   private final int[] repeatedFrequencies;
   private final int maxFrequency;
+
+  /** Each document's frequency less one; null unless repeats are common and fit a byte. */
+  private final byte @Nullable [] extraFrequencies;
 
   /** At index f, the lowest norm of the documents with a frequency above f. */
   private final short[] minNorms;
@@ -37,6 +42,11 @@ public final class Postings extends DocumentSet {
     this.repeatedDocuments = repeatedDocuments;
     this.repeatedFrequencies = repeatedFrequencies;
     maxFrequency = Arrays.stream(repeatedFrequencies).max().orElse(1);
+    extraFrequencies =
+        (long) repeatedDocuments.length * MIN_DENSITY_OF_FREQUENCY_ARRAY >= maxDoc
+                && maxFrequency <= 1 << Byte.SIZE
+            ? spreadFrequencies(repeatedDocuments, repeatedFrequencies, maxDoc)
+            : null;
     minNorms = new short[Math.min(maxFrequency, TRACKED_FREQUENCY_COUNT)];
     Arrays.fill(minNorms, (short) NO_NORM);
     for (int doc : documents) {
@@ -48,6 +58,14 @@ public final class Postings extends DocumentSet {
         minNorms[level] = (short) Math.min(minNorms[level], norm);
       }
     }
+  }
+
+  private static byte[] spreadFrequencies(int[] documents, int[] frequencies, int maxDoc) {
+    byte[] spread = new byte[maxDoc];
+    for (int i = 0; i < documents.length; i++) {
+      spread[documents[i]] = (byte) (frequencies[i] - 1);
+    }
+    return spread;
   }
 
   /** Reads the term that {@code term} is positioned on. */
@@ -81,13 +99,34 @@ public final class Postings extends DocumentSet {
         column);
   }
 
+  /** Writes the frequency in each document at {@code slots}, all of which have the term. */
+  public void readFrequencies(int[] documents, int[] slots, int slotCount, int[] frequencies) {
+    if (extraFrequencies != null) {
+      for (int i = 0; i < slotCount; i++) {
+        frequencies[i] = Byte.toUnsignedInt(extraFrequencies[documents[slots[i]]]) + 1;
+      }
+      return;
+    }
+    Arrays.fill(frequencies, 0, slotCount, 1);
+    int position = 0;
+    for (int i = 0; i < slotCount && position < repeatedDocuments.length; i++) {
+      int doc = documents[slots[i]];
+      if (repeatedDocuments[position] < doc) {
+        position = SortedInts.advance(repeatedDocuments, position, doc);
+      }
+      if (position < repeatedDocuments.length && repeatedDocuments[position] == doc) {
+        frequencies[i] = repeatedFrequencies[position++];
+      }
+    }
+  }
+
   /** Returns the ascending documents in which the term occurs more than once. */
-  public int[] getRepeatedDocuments() {
+  int[] getRepeatedDocuments() {
     return repeatedDocuments;
   }
 
   /** Returns the frequency in each of {@link #getRepeatedDocuments}. */
-  public int[] getRepeatedFrequencies() {
+  int[] getRepeatedFrequencies() {
     return repeatedFrequencies;
   }
 
@@ -109,6 +148,9 @@ public final class Postings extends DocumentSet {
 
   @Override
   public long ramBytesUsed() {
-    return super.ramBytesUsed() + 64 + 2L * Integer.BYTES * repeatedDocuments.length;
+    return super.ramBytesUsed()
+        + 64
+        + 2L * Integer.BYTES * repeatedDocuments.length
+        + (extraFrequencies == null ? 0 : extraFrequencies.length);
   }
 }

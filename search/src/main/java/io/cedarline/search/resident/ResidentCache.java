@@ -49,6 +49,25 @@ public final class ResidentCache {
         this, readers.stream().map(reader -> getSegments(indexUuid, reader)).toList(), loadBudget);
   }
 
+  /**
+   * Loads the columns that searches read in other segments of the index. Otherwise every search
+   * would wait for them once {@code segment} is published.
+   */
+  public void preloadColumns(UUID indexUuid, LeafReader segment) throws IOException {
+    List<SegmentColumns.ColumnKey> keys =
+        columns.values().stream()
+            .flatMap(other -> other.listUsedColumns(indexUuid))
+            .distinct()
+            .toList();
+    for (SegmentColumns.ColumnKey key : keys) {
+      try {
+        getColumns(indexUuid, segment).preload(segment, key);
+      } catch (NotResidentException _) {
+        // The merged segments still hold their memory. A later search loads the column.
+      }
+    }
+  }
+
   /** Returns the bytes held for columns and for cached entries. */
   public long getSizeBytes() {
     return columnBudget.getReservedBytes()

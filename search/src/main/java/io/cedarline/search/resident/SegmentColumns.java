@@ -6,11 +6,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.SortedSetDocValues;
 import org.apache.lucene.index.Terms;
-import org.apache.lucene.util.IOSupplier;
 
 /** The columns of one segment, each loaded on first use and kept until it closes. Thread-safe. */
 public final class SegmentColumns {
@@ -20,13 +20,33 @@ public final class SegmentColumns {
   private final UUID indexUuid;
   private final MemoryBudget budget;
   private final TermDictionaries dictionaries;
-  private final Map<String, NumericColumn> numbers = new ConcurrentHashMap<>();
-  private final Map<String, TextColumn> texts = new ConcurrentHashMap<>();
-  private final Map<String, KeywordColumn> keywords = new ConcurrentHashMap<>();
-  private final Map<String, TermDictionary> vocabularies = new ConcurrentHashMap<>();
+  private final Map<ColumnKey, Slot> slots = new ConcurrentHashMap<>();
 
   /** Each returns some memory or a dictionary. Guarded by this. */
   private final List<Runnable> releases = new ArrayList<>();
+
+  /** The kinds of per-segment data. */
+  enum Kind {
+    NUMBERS,
+    TEXT,
+    KEYWORDS,
+    /** A dictionary that holds every indexed term of the field, among others. */
+    VOCABULARY
+  }
+
+  /** Identifies a column. */
+  record ColumnKey(Kind kind, String field) {}
+
+  private static final class Slot {
+    final Object column;
+
+    /** False while the column has only been loaded in advance. */
+    volatile boolean isUsed;
+
+    Slot(Object column) {
+      this.column = column;
+    }
+  }
 
   SegmentColumns(UUID indexUuid, MemoryBudget budget, TermDictionaries dictionaries) {
     this.indexUuid = indexUuid;
@@ -35,61 +55,80 @@ public final class SegmentColumns {
   }
 
   NumericColumn getNumbers(LeafReader reader, String field) throws IOException {
-    return getOrLoad(numbers, field, () -> NumericColumn.load(reader, field, this::reserve));
+    return (NumericColumn) getColumn(reader, new ColumnKey(Kind.NUMBERS, field));
   }
 
   TextColumn getText(LeafReader reader, String field) throws IOException {
-    return getOrLoad(texts, field, () -> TextColumn.load(reader, field, this::reserve));
+    return (TextColumn) getColumn(reader, new ColumnKey(Kind.TEXT, field));
   }
 
   KeywordColumn getKeywords(LeafReader reader, String field) throws IOException {
-    return getOrLoad(
-        keywords,
-        field,
-        () -> {
-          SortedSetDocValues source = DocValues.getSortedSet(reader, field);
-          if (source.getValueCount() > MAX_KEYWORD_COUNT) {
-            throw new NotResidentException("field [" + field + "] has too many values");
-          }
-          TermDictionary dictionary = acquireDictionary(field, true, source.getValueCount());
-          return KeywordColumn.load(source, reader.maxDoc(), dictionary, this::reserve);
-        });
+    return (KeywordColumn) getColumn(reader, new ColumnKey(Kind.KEYWORDS, field));
   }
 
-  /** Returns a dictionary that holds every indexed term of the field, among others. */
   TermDictionary getVocabulary(LeafReader reader, String field) throws IOException {
-    return getOrLoad(
-        vocabularies,
-        field,
-        () -> {
-          Terms terms = Terms.getTerms(reader, field);
-          TermDictionary dictionary = acquireDictionary(field, false, terms.size());
-          dictionary.addAll(terms.iterator(), _ -> {});
-          return dictionary;
-        });
+    return (TermDictionary) getColumn(reader, new ColumnKey(Kind.VOCABULARY, field));
   }
 
-  private <C> C getOrLoad(Map<String, C> columns, String field, IOSupplier<C> loader)
-      throws IOException {
-    C column = columns.get(field);
-    return column != null ? column : load(columns, field, loader);
+  /** Returns the columns that searches have read, if this is a segment of the index. */
+  Stream<ColumnKey> listUsedColumns(UUID index) {
+    return index.equals(indexUuid)
+        ? slots.entrySet().stream().filter(entry -> entry.getValue().isUsed).map(Map.Entry::getKey)
+        : Stream.empty();
   }
 
-  private synchronized <C> C load(Map<String, C> columns, String field, IOSupplier<C> loader)
-      throws IOException {
-    C column = columns.get(field);
-    if (column != null) {
-      return column;
+  void preload(LeafReader reader, ColumnKey key) throws IOException {
+    loadSlot(reader, key);
+  }
+
+  private Object getColumn(LeafReader reader, ColumnKey key) throws IOException {
+    Slot loaded = slots.get(key);
+    Slot slot = loaded != null ? loaded : loadSlot(reader, key);
+    if (!slot.isUsed) {
+      slot.isUsed = true;
+    }
+    return slot.column;
+  }
+
+  private synchronized Slot loadSlot(LeafReader reader, ColumnKey key) throws IOException {
+    Slot slot = slots.get(key);
+    if (slot != null) {
+      return slot;
     }
     int previousCount = releases.size();
     try {
-      column = loader.get();
+      slot = new Slot(loadColumn(reader, key.kind(), key.field()));
     } catch (IOException | RuntimeException e) {
       releaseFrom(previousCount);
       throw e;
     }
-    columns.put(field, column);
-    return column;
+    slots.put(key, slot);
+    return slot;
+  }
+
+  private Object loadColumn(LeafReader reader, Kind kind, String field) throws IOException {
+    return switch (kind) {
+      case NUMBERS -> NumericColumn.load(reader, field, this::reserve);
+      case TEXT -> TextColumn.load(reader, field, this::reserve);
+      case KEYWORDS -> loadKeywords(reader, field);
+      case VOCABULARY -> loadVocabulary(reader, field);
+    };
+  }
+
+  private KeywordColumn loadKeywords(LeafReader reader, String field) throws IOException {
+    SortedSetDocValues source = DocValues.getSortedSet(reader, field);
+    if (source.getValueCount() > MAX_KEYWORD_COUNT) {
+      throw new NotResidentException("field [" + field + "] has too many values");
+    }
+    TermDictionary dictionary = acquireDictionary(field, true, source.getValueCount());
+    return KeywordColumn.load(source, reader.maxDoc(), dictionary, this::reserve);
+  }
+
+  private TermDictionary loadVocabulary(LeafReader reader, String field) throws IOException {
+    Terms terms = Terms.getTerms(reader, field);
+    TermDictionary dictionary = acquireDictionary(field, false, terms.size());
+    dictionary.addAll(terms.iterator(), _ -> {});
+    return dictionary;
   }
 
   private synchronized void reserve(long byteCount) {

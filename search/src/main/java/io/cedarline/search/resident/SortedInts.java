@@ -26,10 +26,4 @@ public final class SortedInts {
     }
     return length == 1 && values[start] < target ? start + 1 : start;
   }
-
-  /** As {@link #advance}, from {@code hint} if the result cannot lie before it, or else from 0. */
-  public static int seek(int[] values, int hint, int target) {
-    boolean usable = hint > 0 && hint <= values.length && values[hint - 1] < target;
-    return advance(values, usable ? hint : 0, target);
-  }
 }

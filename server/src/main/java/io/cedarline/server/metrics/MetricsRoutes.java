@@ -16,6 +16,7 @@ import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
 import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.ByteArrayOutputStream;
@@ -73,6 +74,11 @@ public final class MetricsRoutes {
     Gauges gauges = new Gauges();
     ClusterMetrics.collect(node, gauges);
     ReplicaMetrics.collect(node, gauges);
+    gauges.add(
+        "search_resident_bytes",
+        "Heap that holds postings and columns for searches.",
+        Labels.EMPTY,
+        (double) node.getSearch().getExecutor().getResidentBytes());
     ConsumerMetrics.collect(consumers, gauges);
     List<MetricSnapshot> snapshots = new ArrayList<>(gauges.getSnapshots());
     registry.scrape().forEach(snapshots::add);
