@@ -34,7 +34,7 @@ tests:
       - series: cedarline_consumer_retained_bytes{consumer="audit",instance="b"}
         values: 1e9x59 6e9x60
       - series: cedarline_disk_usable_bytes{instance="a"}
-        values: 1e11x59 1e11-1e9x60
+        values: 5e10x59 5e10-1.1e9x45 5e8x15
       - series: cedarline_write_blocked_shards{index="listings",instance="a"}
         values: 0x59 1x60
       - series: cedarline_http_errors_total{status="429",instance="a"}
@@ -61,6 +61,7 @@ tests:
           - { labels: '{alertname="CedarlineConsumerFailed"}', value: 1 }
           - { labels: '{alertname="CedarlineConsumerRetainedBytes"}', value: 1 }
           - { labels: '{alertname="CedarlineDiskFilling"}', value: 1 }
+          - { labels: '{alertname="CedarlineDiskLow"}', value: 1 }
           - { labels: '{alertname="CedarlineWritesBlocked"}', value: 1 }
           - { labels: '{alertname="CedarlineOverloaded"}', value: 1 }
           - { labels: '{alertname="CedarlineTaskFailed"}', value: 1 }

@@ -67,6 +67,13 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} will be full within four hours."
           runbook: docs/runbook.md#a-disk-is-full
+      - alert: CedarlineDiskLow
+        expr: cedarline_disk_usable_bytes < 2^30
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has under 1 GiB of usable disk space, which stops rollovers."
+          runbook: docs/runbook.md#a-disk-is-full
       - alert: CedarlineWritesBlocked
         expr: sum by (index) (cedarline_write_blocked_shards) > 0
         labels: { severity: critical }

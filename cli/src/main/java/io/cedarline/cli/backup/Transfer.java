@@ -16,11 +16,13 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** The options that backup and restore share, as a picocli mixin, and the work that they steer. */
 final class Transfer {
-  private static final RetryPolicy RETRY_POLICY = RetryPolicy.withTimeout(Duration.ofMinutes(5));
+  private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(2);
   private static final int MAX_THREAD_COUNT = 64;
 
   /** The work on one part of an index. */
@@ -28,6 +30,9 @@ final class Transfer {
   interface PartTask {
     void runPart(int partNumber) throws IOException;
   }
+
+  @Spec(Spec.Target.MIXEE)
+  private CommandSpec command;
 
   @Mixin private ConnectionOptions connection;
 
@@ -44,7 +49,11 @@ final class Transfer {
   /** Sends a request that can be repeated, through failures of nodes, and returns its 2xx body. */
   JsonNode sendRequest(String method, String path, @Nullable Object body) throws IOException {
     String json = body == null ? null : Json.MAPPER.writeValueAsString(body);
-    return getClient().sendWithRetries(method, path, json, RETRY_POLICY).requireSuccess();
+    RetryPolicy policy =
+        new RetryPolicy(
+            RETRY_TIMEOUT,
+            problem -> command.commandLine().getErr().println(problem + "; retrying"));
+    return getClient().sendWithRetries(method, path, json, policy).requireSuccess();
   }
 
   private synchronized ApiClient getClient() throws IOException {

@@ -2,11 +2,14 @@ package io.cedarline.cluster.backup;
 
 import io.cedarline.cluster.index.CreateIndex;
 import io.cedarline.cluster.metadata.MetadataCommand;
+import io.cedarline.cluster.metadata.PlacingCommand;
 import io.cedarline.cluster.routing.LeaderDirectory;
 import io.cedarline.cluster.state.ClusterState;
 import io.cedarline.cluster.state.ClusterStateBuilder;
 import io.cedarline.cluster.state.IndexMetadata;
+import io.cedarline.cluster.state.NodeInfo;
 import io.cedarline.common.index.IndexDefinition;
+import java.util.List;
 import java.util.UUID;
 
 /** The metadata commands of a restore. */
@@ -17,7 +20,12 @@ public final class RestoreCommands {
    * Creates an index that refuses clients. It replaces an unfinished restore of that name, with its
    * consumers: neither has seen a write.
    */
-  public record BeginRestore(CreateIndex creation) implements MetadataCommand {
+  public record BeginRestore(CreateIndex creation) implements PlacingCommand {
+    @Override
+    public BeginRestore withRespondingNodes(List<NodeInfo> nodes) {
+      return new BeginRestore(creation.withRespondingNodes(nodes));
+    }
+
     @Override
     public ClusterState apply(ClusterState state, long epochMillis) {
       IndexDefinition definition = creation.definition();
