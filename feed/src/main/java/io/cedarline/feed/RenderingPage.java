@@ -4,6 +4,8 @@ import io.cedarline.shard.ShardReplica;
 import io.cedarline.shard.event.Event;
 import io.cedarline.shard.event.EventPage;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -19,16 +21,24 @@ public final class RenderingPage {
         ShardReplica replica, long fromSequence, int maxEventCount, int maxByteCount);
   }
 
+  private final class Rendering {
+    final EventRenderer renderer;
+    final @Nullable FeedEvent[] events = new FeedEvent[page.events().size()];
+
+    Rendering(ConsumerConfig consumer) {
+      renderer = new EventRenderer(consumer);
+    }
+  }
+
   private final EventPage page;
   private final long endSequence;
-  private final @Nullable FeedEvent[] withBefore;
-  private final @Nullable FeedEvent[] withoutBefore;
+
+  /** By whether they include the image before the event. */
+  private final Map<Boolean, Rendering> renderings = new TreeMap<>();
 
   private RenderingPage(EventPage page, long endSequence) {
     this.page = page;
     this.endSequence = endSequence;
-    withBefore = new FeedEvent[page.events().size()];
-    withoutBefore = new FeedEvent[page.events().size()];
   }
 
   /** Fails as {@link ShardReplica#readEvents} does. */
@@ -53,13 +63,14 @@ public final class RenderingPage {
     return page.nextSequence() >= endSequence;
   }
 
-  /** The consumers of one index differ in nothing else that {@link FeedEvent#render} uses. */
+  /** The consumers of one index differ in nothing else that {@link EventRenderer} uses. */
   synchronized FeedEvent renderEvent(int index, ConsumerConfig consumer) {
-    @Nullable FeedEvent[] rendered = consumer.includeBefore() ? withBefore : withoutBefore;
-    FeedEvent event = rendered[index];
+    Rendering rendering =
+        renderings.computeIfAbsent(consumer.includeBefore(), _ -> new Rendering(consumer));
+    FeedEvent event = rendering.events[index];
     if (event == null) {
-      event = FeedEvent.render(page.events().get(index), consumer);
-      rendered[index] = event;
+      event = rendering.renderer.renderEvent(page.events().get(index));
+      rendering.events[index] = event;
     }
     return event;
   }

@@ -12,6 +12,7 @@ import io.cedarline.shard.event.EventId;
 import io.cedarline.shard.event.EventType;
 import io.cedarline.shard.event.Origin;
 import java.io.IOException;
+import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
@@ -22,7 +23,7 @@ class FeedEventTest {
 
   private static String renderEvent(Event event, boolean includeBefore) {
     ConsumerConfig consumer = TestConsumers.createConsumer(ANY_UUID, ANY_UUID, includeBefore);
-    return new String(FeedEvent.render(event, consumer).json(), UTF_8);
+    return new String(new EventRenderer(consumer).renderEvent(event).json(), UTF_8);
   }
 
   @Test
@@ -52,5 +53,16 @@ class FeedEventTest {
     assertThat(json.get("idempotency_key").asText()).isEqualTo(text);
     assertThat(json.get("after").isNull()).isTrue();
     assertThat(json.has("before")).isFalse();
+  }
+
+  @Test
+  void inheritedAndOwnEventsKeepTheirOwnIds() throws IOException {
+    EventRenderer renderer =
+        new EventRenderer(TestConsumers.createConsumer(ANY_UUID, ANY_UUID, false));
+    for (EventId id : List.of(ID, new EventId(ID.shard().getChildren().getLast(), 1208))) {
+      Event event = new Event(id, Origin.CLIENT, EventType.DELETE, 1, "a", 3, 99, null, null, null);
+      assertThat(Json.MAPPER.readTree(renderer.renderEvent(event).json()).get("event_id").asText())
+          .isEqualTo(id.toString());
+    }
   }
 }

@@ -107,6 +107,11 @@ public final class BinaryWriter {
     return this;
   }
 
+  /** Discards the written bytes, and keeps the array. */
+  public void clear() {
+    buffer.clear();
+  }
+
   public int size() {
     return buffer.position();
   }

@@ -38,9 +38,22 @@ public final class RawJsonWriter {
       return writeSyntax("null");
     }
     output.writeByte('"');
-    writeValue(JsonStringEncoder.getInstance().quoteAsUTF8(value));
+    writeValue(
+        isPlainAscii(value)
+            ? value.getBytes(US_ASCII)
+            : JsonStringEncoder.getInstance().quoteAsUTF8(value));
     output.writeByte('"');
     return this;
+  }
+
+  private static boolean isPlainAscii(String value) {
+    for (int i = 0; i < value.length(); i++) {
+      char character = value.charAt(i);
+      if (character < ' ' || character > '~' || character == '"' || character == '\\') {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Writes one valid JSON value, or {@code null}. */
@@ -63,6 +76,10 @@ public final class RawJsonWriter {
     }
     output.writeByte(']');
     return this;
+  }
+
+  public void clear() {
+    output.clear();
   }
 
   public byte[] toByteArray() {

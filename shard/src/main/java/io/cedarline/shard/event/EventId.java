@@ -7,6 +7,11 @@ public record EventId(ShardId shard, long sequence) {
   /** Returns the form that the API uses. */
   @Override
   public String toString() {
-    return shard + "_" + sequence;
+    return formatPrefix(shard) + sequence;
+  }
+
+  /** Returns what precedes the sequence number in {@link #toString}. */
+  public static String formatPrefix(ShardId shard) {
+    return shard + "_";
   }
 }
