@@ -94,6 +94,7 @@ final class LuceneSearchIndex implements SearchIndex {
 
   private static IndexWriterConfig createConfig(LuceneOptions options, MergeLimiter mergeLimiter) {
     IndexWriterConfig config = new IndexWriterConfig();
+    config.setCodec(new SearchCodec());
     config.setParentField(MetadataFields.BLOCK_END);
     config.setRAMBufferSizeMB(options.ramBufferMegabytes());
     config.setMergeScheduler(mergeLimiter.createScheduler());

@@ -1,0 +1,21 @@
+package io.cedarline.search.index;
+
+import org.apache.lucene.codecs.FilterCodec;
+import org.apache.lucene.codecs.StoredFieldsFormat;
+import org.apache.lucene.codecs.lucene104.Lucene104Codec;
+
+/**
+ * Lucene's codec without stored fields. Each segment names it, and Lucene loads it as a service.
+ */
+public final class SearchCodec extends FilterCodec {
+  private final StoredFieldsFormat storedFields = new EmptyStoredFieldsFormat();
+
+  public SearchCodec() {
+    super("Cedarline1", new Lucene104Codec());
+  }
+
+  @Override
+  public StoredFieldsFormat storedFieldsFormat() {
+    return storedFields;
+  }
+}
