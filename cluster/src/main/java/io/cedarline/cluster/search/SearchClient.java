@@ -42,11 +42,10 @@ final class SearchClient {
 
   private static final int LATE_DELAY_PER_MEDIAN = 3;
 
-  /** Bounds the time until a frozen node is noticed, when every node is slow. */
-  private static final int MAX_LATE_TICK_COUNT = 8;
+  /** Every wait scales with that delay, so that an overloaded cluster gets no additional work. */
+  private static final Duration MAX_LATE_DELAY = Duration.ofSeconds(2);
 
-  private static final Duration PING_TIMEOUT = Duration.ofMillis(200);
-  private static final Duration PING_INTERVAL = Duration.ofMillis(20);
+  private static final Duration MIN_PING_TIMEOUT = Duration.ofMillis(200);
   private static final Duration RECOVERY_PING_INTERVAL = Duration.ofMillis(250);
   private static final long VERY_LATE_TICK_COUNT = Duration.ofSeconds(1).dividedBy(TICK);
   private static final int MAX_VERY_LATE_HEDGE_COUNT = 4;
@@ -131,7 +130,7 @@ final class SearchClient {
     long[] delays = known.stream().mapToLong(SearchPeer::getMeanDelayNanos).sorted().toArray();
     lateDelayNanos =
         MIN_LATE_DELAY.toNanos() + LATE_DELAY_PER_MEDIAN * delays[(delays.length - 1) / 2];
-    long lateTickCount = Math.min(MAX_LATE_TICK_COUNT, 1 + lateDelayNanos / TICK.toNanos());
+    long lateTickCount = 1 + Math.min(lateDelayNanos, MAX_LATE_DELAY.toNanos()) / TICK.toNanos();
     for (SearchPeer peer : known) {
       peer.agePing(lateTickCount);
       for (PendingCall call : peer.listCalls()) {
@@ -157,7 +156,7 @@ final class SearchClient {
         counters.add(NodeCounter.SEARCH_HEDGES, 1);
         call.startHedge();
       } else if (!isLocal(peer)) {
-        sendPing(peer, PING_INTERVAL);
+        sendPing(peer, lateDelayNanos);
       }
     }
   }
@@ -170,10 +169,11 @@ final class SearchClient {
     return true;
   }
 
-  private void sendPing(SearchPeer peer, Duration minInterval) {
-    if (peer.startPing(clock.getNanoTime(), minInterval.toNanos())) {
+  private void sendPing(SearchPeer peer, long minIntervalNanos) {
+    if (peer.startPing(clock.getNanoTime(), minIntervalNanos)) {
+      Duration timeout = MIN_PING_TIMEOUT.plusNanos(lateDelayNanos);
       transport
-          .request(peer.getNode(), SearchMessages.PING, Empty.INSTANCE, PING_TIMEOUT)
+          .request(peer.getNode(), SearchMessages.PING, Empty.INSTANCE, timeout)
           .whenComplete((_, failure) -> peer.finishPing(failure == null));
     }
   }
@@ -185,7 +185,7 @@ final class SearchClient {
   double findShare(NodeId node) {
     SearchPeer peer = getPeer(node);
     if (peer.isUnresponsive()) {
-      sendPing(peer, RECOVERY_PING_INTERVAL);
+      sendPing(peer, RECOVERY_PING_INTERVAL.toNanos());
       return 0;
     }
     return peer.computeShare(clock.getNanoTime());

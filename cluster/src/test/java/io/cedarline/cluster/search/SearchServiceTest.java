@@ -9,6 +9,7 @@ import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.id.RoutingHash;
 import io.cedarline.common.runtime.Futures;
+import io.cedarline.common.runtime.NodeCounter;
 import io.cedarline.common.runtime.WorkerPool;
 import io.cedarline.common.simulation.NetworkConditions;
 import java.nio.file.Path;
@@ -208,6 +209,24 @@ class SearchServiceTest {
                 .filter(response -> response.tookMillis() > 50)
                 .count())
         .isLessThan(20);
+  }
+
+  @Test
+  void clusterThatIsSlowEverywhereGetsNeitherHedgesNorAFloodOfPings() {
+    startCluster(1, 2);
+    cluster.network.setConditions(
+        new NetworkConditions(Duration.ofMillis(150), 0, 0, 0, Duration.ZERO));
+    IntStream.range(0, 100).forEach(_ -> searchAndCheckPage());
+    long hedgeCount = coordinator.runtime.getCounters().getValue(NodeCounter.SEARCH_HEDGES);
+    requests.clear();
+
+    IntStream.range(0, 100).forEach(_ -> searchAndCheckPage());
+
+    assertThat(coordinator.runtime.getCounters().getValue(NodeCounter.SEARCH_HEDGES) - hedgeCount)
+        .isLessThan(5);
+    assertThat(requests)
+        .filteredOn(request -> request.startsWith("search.ping"))
+        .hasSizeLessThan(10);
   }
 
   @Test
