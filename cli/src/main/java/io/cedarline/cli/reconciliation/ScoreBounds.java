@@ -7,6 +7,8 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.lucene.util.SmallFloat;
 
 /** Bounds the BM25 score of a listing for one query, from complete statistics. Immutable. */
@@ -33,10 +35,16 @@ final class ScoreBounds {
     }
   }
 
-  /** All variants of a fuzzy term are scored with the document frequency of the most frequent. */
-  private static double computeMinIdf(FieldStatistics statistics, List<TermVariant> variants) {
-    return variants.stream()
-        .mapToDouble(each -> statistics.computeMinIdf(each.token()))
+  /**
+   * All variants of a fuzzy term are scored with the document frequency of the most frequent. A
+   * token that is a variant of two terms becomes one clause, with the frequency of either term.
+   */
+  private double computeMinIdf(FieldStatistics statistics, List<TermVariant> variants) {
+    Set<String> tokens = variants.stream().map(TermVariant::token).collect(Collectors.toSet());
+    return model.getVariantsByTerm().stream()
+        .filter(others -> others.stream().anyMatch(other -> tokens.contains(other.token())))
+        .flatMap(List::stream)
+        .mapToDouble(variant -> statistics.computeMinIdf(variant.token()))
         .min()
         .orElse(0);
   }
