@@ -25,4 +25,9 @@ public record LuceneOptions(
               .formatted(ramBufferMegabytes, mergeThreadCount, mergeMegabytesPerSecond));
     }
   }
+
+  /** Returns the heap that all indices share for small segments: as much as four buffers. */
+  int getSegmentCacheBytes() {
+    return (int) (4 * ramBufferMegabytes * (1 << 20));
+  }
 }

@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.Lock;
 import org.apache.lucene.index.ConcurrentMergeScheduler;
 import org.apache.lucene.index.DirectoryReader;
@@ -19,7 +20,6 @@ import org.apache.lucene.index.SegmentInfos;
 import org.apache.lucene.search.TaskExecutor;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.FSDirectory;
-import org.apache.lucene.store.NRTCachingDirectory;
 import org.apache.lucene.util.IOUtils;
 
 /**
@@ -29,9 +29,6 @@ import org.apache.lucene.util.IOUtils;
 final class LuceneSearchIndex implements SearchIndex {
   /** Each thread writes a segment of its own, which costs more than it gains below this size. */
   private static final int MIN_DOCUMENTS_PER_THREAD = 4096;
-
-  /** Segments up to this size stay on the heap until a commit, and most are merged before one. */
-  private static final double MAX_CACHED_SEGMENT_MEGABYTES = 4;
 
   private final SearchIndexId id;
   private final Path path;
@@ -67,15 +64,12 @@ final class LuceneSearchIndex implements SearchIndex {
       Path path,
       LuceneOptions options,
       MergeLimiter mergeLimiter,
+      Semaphore freeCacheBytes,
       Lock commitLock,
       IndexWriter.IndexReaderWarmer warmer)
       throws IOException {
     Directory directory =
-        mergeLimiter.throttle(
-            new NRTCachingDirectory(
-                FSDirectory.open(path),
-                MAX_CACHED_SEGMENT_MEGABYTES,
-                options.ramBufferMegabytes() / 2));
+        mergeLimiter.throttle(new SmallSegmentDirectory(FSDirectory.open(path), freeCacheBytes));
     IndexWriter writer = null;
     try {
       CommitData lastCommit =

@@ -9,6 +9,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.stream.Stream;
@@ -32,6 +33,7 @@ public final class LuceneSearchIndexStore implements SearchIndexStore {
   private final Path root;
   private final LuceneOptions options;
   private final MergeLimiter mergeLimiter;
+  private final Semaphore freeCacheBytes;
   private volatile SegmentWarmer warmer = (_, _) -> {};
 
   /** Shared by whatever removes a commit's files; exclusive while another thread reads them. */
@@ -42,6 +44,7 @@ public final class LuceneSearchIndexStore implements SearchIndexStore {
     this.root = root.toAbsolutePath();
     this.options = options;
     mergeLimiter = new MergeLimiter(options);
+    freeCacheBytes = new Semaphore(options.getSegmentCacheBytes());
     LuceneCalls.run(root, this::prepareRoot);
   }
 
@@ -107,6 +110,7 @@ public final class LuceneSearchIndexStore implements SearchIndexStore {
               getPath(id),
               options,
               mergeLimiter,
+              freeCacheBytes,
               commitFilesLock.readLock(),
               segment -> warmer.warmSegment(id, segment));
         });

@@ -1,0 +1,89 @@
+package io.cedarline.search.index;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Semaphore;
+import org.apache.lucene.index.IndexFileNames;
+import org.apache.lucene.store.Directory;
+import org.apache.lucene.store.IOContext;
+import org.apache.lucene.store.NRTCachingDirectory;
+
+/**
+ * Keeps small segments on the heap until a commit, before which most are merged away. Readers hold
+ * that memory even after the commit, so a segment counts against the node's budget until it is
+ * deleted. Thread-safe.
+ */
+final class SmallSegmentDirectory extends NRTCachingDirectory {
+  private static final int MAX_SEGMENT_BYTES = 4 << 20;
+
+  private record Reservation(int byteCount, Set<String> fileNames) {}
+
+  private final Semaphore freeBytes;
+
+  /** By segment name. Guarded by itself. */
+  private final Map<String, Reservation> reservations = new HashMap<>();
+
+  /** All indices of a node share {@code freeBytes}. */
+  SmallSegmentDirectory(Directory directory, Semaphore freeBytes) {
+    // These limits serve only the method that is overridden below.
+    super(directory, 0, 0);
+    this.freeBytes = freeBytes;
+  }
+
+  @Override
+  protected boolean doCacheWrite(String name, IOContext context) {
+    long byteCount = estimateSegmentBytes(context);
+    if (byteCount > MAX_SEGMENT_BYTES) {
+      return false;
+    }
+    synchronized (reservations) {
+      Reservation reservation =
+          reservations.computeIfAbsent(
+              IndexFileNames.parseSegmentName(name),
+              _ ->
+                  freeBytes.tryAcquire((int) byteCount)
+                      ? new Reservation((int) byteCount, new HashSet<>())
+                      : null);
+      if (reservation != null) {
+        reservation.fileNames.add(name);
+      }
+      return reservation != null;
+    }
+  }
+
+  private static long estimateSegmentBytes(IOContext context) {
+    if (context.mergeInfo() != null) {
+      return context.mergeInfo().estimatedMergeBytes();
+    }
+    return context.flushInfo() != null
+        ? context.flushInfo().estimatedSegmentSize()
+        : Long.MAX_VALUE;
+  }
+
+  @Override
+  public synchronized void deleteFile(String name) throws IOException {
+    super.deleteFile(name);
+    String segmentName = IndexFileNames.parseSegmentName(name);
+    synchronized (reservations) {
+      Reservation reservation = reservations.get(segmentName);
+      if (reservation != null
+          && reservation.fileNames.remove(name)
+          && reservation.fileNames.isEmpty()) {
+        reservations.remove(segmentName);
+        freeBytes.release(reservation.byteCount);
+      }
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    synchronized (reservations) {
+      reservations.values().forEach(reservation -> freeBytes.release(reservation.byteCount));
+      reservations.clear();
+    }
+    super.close();
+  }
+}
