@@ -21,7 +21,7 @@ unsupported:
     - 'unknown setting \[index\.number_of_routing_shards]'
   "Index sorting": 'unknown setting \[index\.sort\.field]'
   "Other index settings":
-    'unknown setting \[index\.(append_only\.enabled|mapping\.ignore_malformed|mapping\.nested_objects\.limit|max_terms_count|highlight\.max_analyzed_offset)]'
+    'unknown setting \[index\.(append_only\.enabled|max_slices_per_scroll|mapping\.nested_objects\.limit|max_terms_count|highlight\.max_analyzed_offset)]'
   "Cluster settings": 'no handler found for uri \[/_cluster/settings]'
   "Closed indices": 'no handler found for uri \[/\w+/_close]'
   "Cache statistics": '^\[_stats] supports only .* found \[request_cache]'
@@ -41,15 +41,20 @@ unsupported:
     - 'does not support a terms lookup'
     - '^\[terms] requires .* found \[\w+, value_type]'
   "`fuzzy_rewrite`, `cutoff_frequency`": 'does not support \[(fuzzy_rewrite|cutoff_frequency)]'
-  "The `plain` highlighter": '\[type] must be one of \[unified], found \[plain]'
+  "The `plain` highlighter, `matched_fields`":
+    - '\[type] must be one of \[unified], found \[plain]'
+    - '^\[highlight \w+] does not support \[matched_fields]'
+  "Sliced scroll": '^\[search] does not support \[slice]'
+  "`hdr` percentiles": '^\[percentiles aggregation \w+] does not support \[hdr]'
   "`version` in nested `inner_hits`": '^\[inner_hits] does not support \[version]'
   "Named queries":
     - 'does not support \[_name]'
     - 'unrecognized parameter: \[include_named_queries_score]'
   "`profile`, `explain`": '^\[search] does not support \[(profile|explain)]'
   "`indices_boost`, `rescore`": '^\[search] does not support \[(indices_boost|rescore)]'
-  "Metadata fields in aggregations and `exists`":
-    - 'does not support the metadata field \[(_index|_routing|_source)]'
+  "Metadata fields in aggregations and queries":
+    - 'does not support the metadata field \[(_index|_ignored|_routing|_source)]'
+    - '^metadata field \[_ignored] is not supported'
   "`composite` aggregation": 'has the unsupported type \[composite]'
   "`multi_terms`, `rare_terms`, `significant_terms`, `significant_text` aggregations":
     'has the unsupported type \[(multi_terms|rare_terms|significant_terms|significant_text)]'
@@ -68,6 +73,11 @@ unsupported:
 # its requests, so that the cases run.
 removed_keys:
   search/160_exists_query.yml: [routing]
+  search/200_ignore_malformed.yml: [index.mapping.ignore_malformed]
+  search.aggregation/190_percentiles_hdr_metric.yml: [number_of_routing_shards]
+  search.aggregation/190_percentiles_hdr_metric_unsigned.yml: [number_of_routing_shards]
+  search.highlight/10_unified.yml: [term_vector]
+  scroll/12_slices.yml: [number_of_routing_shards]
   search/30_limits.yml: [index.max_docvalue_fields_search, index.max_script_fields]
   search/110_field_collapsing.yml: [index.search.concurrent_segment_search.mode]
   search/400_max_score.yml: [index.search.concurrent_segment_search.mode]
@@ -204,6 +214,11 @@ differences:
   "The sort value of `_shard_doc` is the id":
     'search/95_search_after_shard_doc.yml: accept _shard_doc with PIT + paginate with search_after (multi-shard)':
       '^lt hits\.hits\.\d\.sort\.0:'
+  "A hit does not list its malformed fields in `_ignored`":
+    'search/200_ignore_malformed.yml: _ignored is returned by default':
+      '^length hits\.hits\.0\._ignored:'
+    'search/200_ignore_malformed.yml: _ignored is still returned with explicit list of stored fields':
+      '^is_true hits\.hits\.0\._ignored:'
 
 # Likewise, for steps that fail only sometimes.
 timing_differences:

@@ -65,7 +65,15 @@ final class RandomSearches {
     random.addOption(
         options,
         "fields",
-        List.of("*text*", "*keyword*", "*integer*", "*boolean*", "*ip*", "*date*", "unmapped"),
+        List.of(
+            "*text*",
+            "*keyword*",
+            "*integer*",
+            "*decimal*",
+            "*boolean*",
+            "*ip*",
+            "*date*",
+            "unmapped"),
         List.of(date, "geo0"),
         List.of(createObject("field", "object.geo1", "format", "wkt")));
     if (options.has("fields")) {

@@ -81,10 +81,17 @@ public final class ResidentIndexSearcher extends IndexSearcher implements FuzzyR
 
   @Override
   public Weight createWeight(Query query, ScoreMode scoreMode, float boost) throws IOException {
+    resolveTerms();
+    Weight weight = super.createWeight(query, scoreMode, boost);
+    // Some queries rewrite a clause only now, such as the negative one of a boosting query.
+    resolveTerms();
+    return weight;
+  }
+
+  private void resolveTerms() throws IOException {
     while (!unresolvedTerms.isEmpty()) {
       resolveTerm(unresolvedTerms.removeLast());
     }
-    return super.createWeight(query, scoreMode, boost);
   }
 
   private void resolveTerm(TermQuery query) throws IOException {

@@ -3,6 +3,7 @@ package io.cedarline.search.mapping;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.BooleanNode;
 import com.fasterxml.jackson.databind.node.DoubleNode;
+import com.fasterxml.jackson.databind.node.FloatNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.cedarline.common.error.CedarlineException;
@@ -68,6 +69,9 @@ public final class FieldValueFormat {
   /** Leaves out the values that the field ignores, such as malformed ones. */
   public List<JsonNode> formatValues(List<JsonNode> values) {
     return switch (field) {
+      case NumberFieldType number
+          when style != Style.DOC_VALUES && number.getTypeName().equals("half_float") ->
+          parseValues(values, value -> parseUnroundedFloat(number, value)).toList();
       case NumericFieldType numeric ->
           orderValues(parseValues(values, numeric::encodeValue))
               .map(encoded -> formatNumber(numeric, encoded))
@@ -99,6 +103,12 @@ public final class FieldValueFormat {
                 return Stream.empty();
               }
             });
+  }
+
+  /** Only the index holds a half float in half precision. */
+  private static JsonNode parseUnroundedFloat(NumberFieldType field, JsonNode value) {
+    long _ = field.encodeValue(value);
+    return FloatNode.valueOf(Float.parseFloat(value.asText()));
   }
 
   private <T extends Comparable<T>> Stream<T> orderValues(Stream<T> values) {
