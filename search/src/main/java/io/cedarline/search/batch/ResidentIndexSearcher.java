@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.index.TermStates;
@@ -39,9 +38,8 @@ public final class ResidentIndexSearcher extends IndexSearcher implements FuzzyR
   /** Queries whose term states have statistics, but no positions in the segments yet. */
   private final List<TermQuery> unresolvedTerms = new ArrayList<>();
 
-  /** {@code reader} must have the same segments as {@code view}. */
-  public ResidentIndexSearcher(IndexReader reader, ResidentView view, IndexSchema schema) {
-    super(reader);
+  public ResidentIndexSearcher(ResidentView view, IndexSchema schema) {
+    super(view.getReader());
     this.view = view;
     filters = new FilterPlanner(view, schema, this);
   }

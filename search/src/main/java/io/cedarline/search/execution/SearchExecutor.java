@@ -55,30 +55,43 @@ public final class SearchExecutor implements SegmentWarmer {
       List<SearchTarget> targets,
       QueryTimeout timeout,
       boolean usesResidentData) {
-    List<DirectoryReader> readers =
-        targets.stream().map(target -> (DirectoryReader) target.reader()).toList();
-    try (MultiReader reader = new MultiReader(readers.toArray(IndexReader[]::new), false)) {
-      if (!usesResidentData || reader.maxDoc() == 0) {
-        LuceneEvaluator lucene = LuceneEvaluator.create(new IndexSearcher(reader), timeout);
-        CompileContext context = new CompileContext(schema, lucene.searcher(), request.nowMillis());
-        return new SearchExecution(request, targets, context, lucene).search();
-      }
-      try (ResidentView view = cache.openView(schema.getDefinition().uuid(), readers)) {
-        ResidentIndexSearcher searcher = new ResidentIndexSearcher(reader, view, schema);
-        BatchSearcher batches = new BatchSearcher(searcher, timeout);
-        Evaluator evaluator =
-            new BatchEvaluator(batches, LuceneEvaluator.create(searcher, timeout));
-        CompileContext context = new CompileContext(schema, searcher, request.nowMillis());
-        QueryResult result = new SearchExecution(request, targets, context, evaluator).search();
-        batches.getFallbackCause().ifPresent(cause -> counters.add(cause, 1));
-        return result;
-      }
+    try {
+      return usesResidentData && targets.stream().anyMatch(target -> target.reader().maxDoc() > 0)
+          ? searchInBatches(request, schema, targets, timeout)
+          : searchWithLucene(request, schema, targets, timeout);
     } catch (IndexSearcher.TooManyClauses _) {
       throw QueryLimits.createTooManyClausesError();
     } catch (TooComplexToDeterminizeException | FuzzyTermsEnum.FuzzyTermsException e) {
       throw CompileContext.createComplexityError(e);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  private static QueryResult searchWithLucene(
+      SearchRequest request, IndexSchema schema, List<SearchTarget> targets, QueryTimeout timeout)
+      throws IOException {
+    IndexReader[] readers = targets.stream().map(SearchTarget::reader).toArray(IndexReader[]::new);
+    try (MultiReader reader = new MultiReader(readers, false)) {
+      LuceneEvaluator lucene = LuceneEvaluator.create(new IndexSearcher(reader), timeout);
+      CompileContext context = new CompileContext(schema, lucene.searcher(), request.nowMillis());
+      return new SearchExecution(request, targets, context, lucene).search();
+    }
+  }
+
+  private QueryResult searchInBatches(
+      SearchRequest request, IndexSchema schema, List<SearchTarget> targets, QueryTimeout timeout)
+      throws IOException {
+    List<DirectoryReader> readers =
+        targets.stream().map(target -> (DirectoryReader) target.reader()).toList();
+    try (ResidentView view = cache.openView(schema.getDefinition().uuid(), readers)) {
+      ResidentIndexSearcher searcher = new ResidentIndexSearcher(view, schema);
+      BatchSearcher batches = new BatchSearcher(searcher, timeout);
+      Evaluator evaluator = new BatchEvaluator(batches, LuceneEvaluator.create(searcher, timeout));
+      CompileContext context = new CompileContext(schema, searcher, request.nowMillis());
+      QueryResult result = new SearchExecution(request, targets, context, evaluator).search();
+      batches.getFallbackCause().ifPresent(cause -> counters.add(cause, 1));
+      return result;
     }
   }
 

@@ -7,9 +7,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.internal.hppc.BitMixer;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.util.Accountable;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +21,11 @@ import org.jspecify.annotations.Nullable;
  * term or a query is evicted by frequency of use. Thread-safe.
  */
 public final class ResidentCache {
+  /** A smaller entry is cached only when it misses for the second time. */
+  private static final int MIN_FIRST_MISS_BYTES = 4096;
+
+  private static final int BYTES_PER_MISSED_HASH = 1024;
+
   private final MemoryBudget columnBudget;
   private final TermDictionaries dictionaries;
 
@@ -29,12 +36,19 @@ public final class ResidentCache {
   private final Map<IndexReader.CacheKey, ShardSegments> shards = new ConcurrentHashMap<>();
   private final Map<IndexReader.CacheKey, SegmentColumns> columns = new ConcurrentHashMap<>();
 
+  private final AtomicLong lastSegmentId = new AtomicLong();
+
+  /** Recent misses. Races between threads only change what is cached. */
+  private final int[] missedHashes;
+
   private record EntryKey(Directory shard, ResidentKey<?> key) {}
 
   public ResidentCache(long maxBytes) {
     columnBudget = new MemoryBudget(maxBytes * 3 / 8);
     dictionaries = new TermDictionaries(columnBudget);
     loadBudget = new MemoryBudget(maxBytes / 8);
+    missedHashes =
+        new int[Integer.highestOneBit(Math.clamp(maxBytes / BYTES_PER_MISSED_HASH, 1, 1 << 22))];
     entries =
         Caffeine.newBuilder()
             .maximumWeight(maxBytes / 2)
@@ -44,9 +58,10 @@ public final class ResidentCache {
   }
 
   /** Returns a view of {@code readers}, which must stay open until the view is closed. */
-  public ResidentView openView(UUID indexUuid, List<DirectoryReader> readers) {
-    return new ResidentView(
-        this, readers.stream().map(reader -> getSegments(indexUuid, reader)).toList(), loadBudget);
+  public ResidentView openView(UUID indexUuid, List<DirectoryReader> readers) throws IOException {
+    List<ShardSegments> searched =
+        readers.stream().map(reader -> getSegments(indexUuid, reader)).toList();
+    return new ResidentView(this, searched.getFirst().getGroup(searched), loadBudget);
   }
 
   /**
@@ -83,8 +98,13 @@ public final class ResidentCache {
     return shards.computeIfAbsent(
         helper.getKey(),
         _ -> {
-          helper.addClosedListener(shards::remove);
-          return new ShardSegments(reader, leaf -> getColumns(indexUuid, leaf));
+          ShardSegments created = new ShardSegments(reader, leaf -> getColumns(indexUuid, leaf));
+          helper.addClosedListener(
+              key -> {
+                shards.remove(key);
+                created.forgetGroup();
+              });
+          return created;
         });
   }
 
@@ -93,7 +113,9 @@ public final class ResidentCache {
     return columns.computeIfAbsent(
         helper.getKey(),
         _ -> {
-          SegmentColumns created = new SegmentColumns(indexUuid, columnBudget, dictionaries);
+          SegmentColumns created =
+              new SegmentColumns(
+                  lastSegmentId.incrementAndGet(), indexUuid, columnBudget, dictionaries);
           helper.addClosedListener(
               key -> {
                 columns.remove(key);
@@ -109,6 +131,9 @@ public final class ResidentCache {
       throws IOException {
     EntryKey entryKey = new EntryKey(shard.getDirectory(), key);
     ShardEntry cached = entries.getIfPresent(entryKey);
+    if (cached == null && !recordMiss(entryKey)) {
+      return loadFirstTime(entryKey, shard, segments, loader);
+    }
     ShardEntry entry = cached != null ? cached : entries.get(entryKey, _ -> new ShardEntry());
     @Nullable Accountable[] values = entry.findValues(shard);
     if (values != null) {
@@ -117,6 +142,27 @@ public final class ResidentCache {
     values = entry.updateValues(shard, segments, loader);
     if (entry.hasWeightChanged()) {
       entries.put(entryKey, entry);
+    }
+    return values;
+  }
+
+  /** Returns whether {@code key} has probably missed before. */
+  private boolean recordMiss(EntryKey key) {
+    int hash = key.hashCode();
+    int slot = BitMixer.mix32(hash) & (missedHashes.length - 1);
+    boolean hasMissed = missedHashes[slot] == hash;
+    missedHashes[slot] = hash;
+    return hasMissed;
+  }
+
+  /** Most rare terms are never searched again, and the collector would copy their entries. */
+  private @Nullable Accountable[] loadFirstTime(
+      EntryKey key, ShardSegments shard, List<Segment> segments, SegmentLoader<?> loader)
+      throws IOException {
+    ShardEntry entry = new ShardEntry();
+    @Nullable Accountable[] values = entry.updateValues(shard, segments, loader);
+    if (entry.getSizeBytes() >= MIN_FIRST_MISS_BYTES) {
+      entries.asMap().putIfAbsent(key, entry);
     }
     return values;
   }

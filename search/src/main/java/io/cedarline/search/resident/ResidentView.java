@@ -1,10 +1,12 @@
 package io.cedarline.search.resident;
 
+import io.cedarline.search.mapping.MetadataFields;
+import io.cedarline.search.resident.SegmentColumns.ColumnKey;
+import io.cedarline.search.resident.SegmentColumns.Kind;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
+import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.index.Terms;
@@ -24,7 +26,8 @@ public final class ResidentView implements AutoCloseable {
   private final ResidentCache cache;
   private final List<ShardSegments> shards;
   private final MemoryBudget loadBudget;
-  private final List<Segment> segments = new ArrayList<>();
+  private final List<Segment> segments;
+  private final SegmentGroup group;
   private long reservedBytes;
 
   private record FrequencyTiersKey(Term term) implements ResidentKey<FrequencyTiers> {
@@ -41,13 +44,17 @@ public final class ResidentView implements AutoCloseable {
     }
   }
 
-  ResidentView(ResidentCache cache, List<ShardSegments> shards, MemoryBudget loadBudget) {
+  ResidentView(ResidentCache cache, SegmentGroup group, MemoryBudget loadBudget) {
     this.cache = cache;
-    this.shards = shards;
+    this.group = group;
     this.loadBudget = loadBudget;
-    for (int i = 0; i < shards.size(); i++) {
-      shards.get(i).appendSegments(i, segments);
-    }
+    shards = group.getShards();
+    segments = group.getSegments();
+  }
+
+  /** Returns one reader of all segments, which the caller must not close. */
+  public IndexReader getReader() {
+    return group.getReader();
   }
 
   public List<Segment> getSegments() {
@@ -71,55 +78,51 @@ public final class ResidentView implements AutoCloseable {
   }
 
   public PerSegment<NumericColumn> getNumbers(String field) throws IOException {
-    Object[] columns = new Object[segments.size()];
-    for (Segment segment : segments) {
-      columns[segment.index()] = segment.columns().getNumbers(segment.reader(), field);
-    }
-    return new PerSegment<>(columns);
+    return new PerSegment<>(getColumns(Kind.NUMBERS, field));
   }
 
   public PerSegment<TextColumn> getText(String field) throws IOException {
-    Object[] columns = new Object[segments.size()];
-    for (Segment segment : segments) {
-      columns[segment.index()] = segment.columns().getText(segment.reader(), field);
-    }
-    return new PerSegment<>(columns);
+    return new PerSegment<>(getColumns(Kind.TEXT, field));
   }
 
   /** Returns the numbers of the segment at {@code segmentIndex}, or null if they do not fit. */
   public @Nullable NumericColumn findNumbers(int segmentIndex, String field) throws IOException {
-    Segment segment = segments.get(segmentIndex);
-    return findResident(() -> segment.columns().getNumbers(segment.reader(), field));
+    return (NumericColumn) findColumn(segmentIndex, Kind.NUMBERS, field);
   }
 
   /** Returns the keywords of the segment at {@code segmentIndex}, or null if they do not fit. */
   public @Nullable KeywordColumn findKeywords(int segmentIndex, String field) throws IOException {
-    Segment segment = segments.get(segmentIndex);
-    return findResident(() -> segment.columns().getKeywords(segment.reader(), field));
+    return (KeywordColumn) findColumn(segmentIndex, Kind.KEYWORDS, field);
   }
 
-  private static <C> @Nullable C findResident(IOSupplier<C> loader) throws IOException {
+  /** Returns dictionaries that together hold every indexed term of the field, among others. */
+  public List<TermDictionary> getVocabularies(String field) throws IOException {
+    return Arrays.stream(getColumns(Kind.VOCABULARY, field))
+        .distinct()
+        .map(TermDictionary.class::cast)
+        .toList();
+  }
+
+  private @Nullable Object findColumn(int segmentIndex, Kind kind, String field)
+      throws IOException {
+    Segment segment = segments.get(segmentIndex);
     try {
-      return loader.get();
+      return segment.columns().getColumn(segment.reader(), new ColumnKey(kind, field));
     } catch (NotResidentException _) {
       return null;
     }
   }
 
-  /** Returns dictionaries that together hold every indexed term of the field, among others. */
-  public Set<TermDictionary> getVocabularies(String field) throws IOException {
-    Set<TermDictionary> dictionaries = new LinkedHashSet<>();
-    for (Segment segment : segments) {
-      dictionaries.add(segment.columns().getVocabulary(segment.reader(), field));
-    }
-    return dictionaries;
+  private Object[] getColumns(Kind kind, String field) throws IOException {
+    return group.getColumns(new ColumnKey(kind, field));
   }
 
   public PerSegment<DocumentSet> getDocuments(SetKey.TermDocuments key) throws IOException {
+    TermSeeker seeker = new TermSeeker(key.term());
     return getValues(
         key,
         segment -> {
-          TermsEnum term = seekTerm(segment, key.term());
+          TermsEnum term = seeker.seek(segment);
           return term == null
               ? null
               : DocumentSet.collect(term.postings(null, PostingsEnum.NONE), segment.maxDoc());
@@ -131,14 +134,16 @@ public final class ResidentView implements AutoCloseable {
   }
 
   public PerSegment<Postings> getPostings(SetKey.TermPostings key) throws IOException {
+    TermSeeker seeker = new TermSeeker(key.term());
     return getValues(
         key,
         segment -> {
-          TermsEnum term = seekTerm(segment, key.term());
+          TermsEnum term = seeker.seek(segment);
           if (term == null) {
             return null;
           }
-          TextColumn column = segment.columns().getText(segment.reader(), key.term().field());
+          TextColumn column =
+              (TextColumn) getColumns(Kind.TEXT, key.term().field())[segment.index()];
           return loadWithin(term.docFreq(), () -> Postings.load(term, segment.maxDoc(), column));
         });
   }
@@ -153,7 +158,7 @@ public final class ResidentView implements AutoCloseable {
           if (set == null || set.getCount() < Tiers.MIN_DOCUMENT_COUNT) {
             return null;
           }
-          TextColumn column = segment.columns().getText(segment.reader(), term.field());
+          TextColumn column = (TextColumn) getColumns(Kind.TEXT, term.field())[segment.index()];
           return loadWithin(set.getCount(), () -> FrequencyTiers.build(set, column));
         });
   }
@@ -168,7 +173,8 @@ public final class ResidentView implements AutoCloseable {
           if (set == null || set.getCount() < Tiers.MIN_DOCUMENT_COUNT) {
             return null;
           }
-          NumericColumn column = segment.columns().getNumbers(segment.reader(), order.field());
+          NumericColumn column =
+              (NumericColumn) getColumns(Kind.NUMBERS, order.field())[segment.index()];
           return loadWithin(set.getCount(), () -> ValueTiers.build(set, column, order));
         });
   }
@@ -180,7 +186,7 @@ public final class ResidentView implements AutoCloseable {
     @Nullable Object[] values = new Object[segments.size()];
     int start = 0;
     for (ShardSegments shard : shards) {
-      int count = shard.getSegmentKeys().size();
+      int count = shard.getSegmentIds().length;
       List<Segment> shardSegments = segments.subList(start, start + count);
       System.arraycopy(
           cache.getValues(shard, shardSegments, key, reservingLoader), 0, values, start, count);
@@ -207,9 +213,28 @@ public final class ResidentView implements AutoCloseable {
     return value;
   }
 
-  private static @Nullable TermsEnum seekTerm(Segment segment, Term term) throws IOException {
-    TermsEnum iterator = Terms.getTerms(segment.reader(), term.field()).iterator();
-    return iterator.seekExact(term.bytes()) ? iterator : null;
+  /** Looks one term up in segments. */
+  private final class TermSeeker {
+    private final Term term;
+    private final long hash;
+    private Object @Nullable [] filters;
+
+    TermSeeker(Term term) {
+      this.term = term;
+      hash = TermFilter.computeHash(term.bytes());
+    }
+
+    @Nullable TermsEnum seek(Segment segment) throws IOException {
+      // A filter of ids would have to read a term for every document.
+      if (filters == null && !term.field().equals(MetadataFields.ID)) {
+        filters = getColumns(Kind.TERM_FILTER, term.field());
+      }
+      if (filters != null && !((TermFilter) filters[segment.index()]).mayContain(hash)) {
+        return null;
+      }
+      TermsEnum iterator = Terms.getTerms(segment.reader(), term.field()).iterator();
+      return iterator.seekExact(term.bytes()) ? iterator : null;
+    }
   }
 
   private <V> V loadWithin(int documentCount, IOSupplier<V> loader) throws IOException {

@@ -17,6 +17,7 @@ public final class SegmentColumns {
   /** Counting by code needs a counter for every term, which does not pay for nearly unique ones. */
   private static final int MAX_KEYWORD_COUNT = 1 << 18;
 
+  private final long id;
   private final UUID indexUuid;
   private final MemoryBudget budget;
   private final TermDictionaries dictionaries;
@@ -30,6 +31,7 @@ public final class SegmentColumns {
     NUMBERS,
     TEXT,
     KEYWORDS,
+    TERM_FILTER,
     /** A dictionary that holds every indexed term of the field, among others. */
     VOCABULARY
   }
@@ -48,26 +50,16 @@ public final class SegmentColumns {
     }
   }
 
-  SegmentColumns(UUID indexUuid, MemoryBudget budget, TermDictionaries dictionaries) {
+  /** {@code id} identifies the segment among all that the node ever opened. */
+  SegmentColumns(long id, UUID indexUuid, MemoryBudget budget, TermDictionaries dictionaries) {
+    this.id = id;
     this.indexUuid = indexUuid;
     this.budget = budget;
     this.dictionaries = dictionaries;
   }
 
-  NumericColumn getNumbers(LeafReader reader, String field) throws IOException {
-    return (NumericColumn) getColumn(reader, new ColumnKey(Kind.NUMBERS, field));
-  }
-
-  TextColumn getText(LeafReader reader, String field) throws IOException {
-    return (TextColumn) getColumn(reader, new ColumnKey(Kind.TEXT, field));
-  }
-
-  KeywordColumn getKeywords(LeafReader reader, String field) throws IOException {
-    return (KeywordColumn) getColumn(reader, new ColumnKey(Kind.KEYWORDS, field));
-  }
-
-  TermDictionary getVocabulary(LeafReader reader, String field) throws IOException {
-    return (TermDictionary) getColumn(reader, new ColumnKey(Kind.VOCABULARY, field));
+  long getId() {
+    return id;
   }
 
   /** Returns the columns that searches have read, if this is a segment of the index. */
@@ -81,7 +73,7 @@ public final class SegmentColumns {
     loadSlot(reader, key);
   }
 
-  private Object getColumn(LeafReader reader, ColumnKey key) throws IOException {
+  Object getColumn(LeafReader reader, ColumnKey key) throws IOException {
     Slot loaded = slots.get(key);
     Slot slot = loaded != null ? loaded : loadSlot(reader, key);
     if (!slot.isUsed) {
@@ -111,6 +103,7 @@ public final class SegmentColumns {
       case NUMBERS -> NumericColumn.load(reader, field, this::reserve);
       case TEXT -> TextColumn.load(reader, field, this::reserve);
       case KEYWORDS -> loadKeywords(reader, field);
+      case TERM_FILTER -> TermFilter.load(Terms.getTerms(reader, field), this::reserve);
       case VOCABULARY -> loadVocabulary(reader, field);
     };
   }

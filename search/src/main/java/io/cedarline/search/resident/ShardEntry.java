@@ -3,7 +3,6 @@ package io.cedarline.search.resident;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
-import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.util.Accountable;
 import org.jspecify.annotations.Nullable;
 
@@ -14,25 +13,23 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShardEntry {
   private static final int OVERHEAD_BYTES = 320;
+  private static final Snapshot EMPTY =
+      new Snapshot(Long.MIN_VALUE, new long[0], new Accountable[0], 0);
 
-  private volatile Snapshot snapshot =
-      new Snapshot(Long.MIN_VALUE, List.of(), new Accountable[0], 0);
+  private volatile Snapshot snapshot = EMPTY;
   private volatile long weighedBytes;
 
   /** Holds no reader, so an unused entry does not keep one reachable. */
   private static final class Snapshot {
     final long readerVersion;
-    final List<IndexReader.CacheKey> segmentKeys;
+    final long[] segmentIds;
     final @Nullable Accountable[] values;
     final long sizeBytes;
 
     Snapshot(
-        long readerVersion,
-        List<IndexReader.CacheKey> segmentKeys,
-        @Nullable Accountable[] values,
-        long sizeBytes) {
+        long readerVersion, long[] segmentIds, @Nullable Accountable[] values, long sizeBytes) {
       this.readerVersion = readerVersion;
-      this.segmentKeys = segmentKeys;
+      this.segmentIds = segmentIds;
       this.values = values;
       this.sizeBytes = sizeBytes;
     }
@@ -41,26 +38,51 @@ final class ShardEntry {
   /** Returns null unless the values are those of the segments of {@code shard}. */
   @Nullable Accountable @Nullable [] findValues(ShardSegments shard) {
     Snapshot current = snapshot;
-    return current.segmentKeys.equals(shard.getSegmentKeys()) ? current.values : null;
+    return Arrays.equals(current.segmentIds, shard.getSegmentIds()) ? current.values : null;
   }
 
   /** Searches that need the same entry wait here, instead of all loading it. */
   synchronized @Nullable Accountable[] updateValues(
       ShardSegments shard, List<Segment> segments, SegmentLoader<?> loader) throws IOException {
     Snapshot previous = snapshot;
-    List<IndexReader.CacheKey> keys = shard.getSegmentKeys();
-    @Nullable Accountable[] values = new Accountable[keys.size()];
-    for (int i = 0; i < values.length; i++) {
-      int previousIndex = previous.segmentKeys.indexOf(keys.get(i));
-      values[i] =
-          previousIndex >= 0 ? previous.values[previousIndex] : loader.load(segments.get(i));
+    long[] ids = shard.getSegmentIds();
+    @Nullable Accountable[] values = new Accountable[ids.length];
+    @Nullable Accountable[] dropped = previous.values.clone();
+    long sizeBytes = previous.sizeBytes;
+    for (int i = 0; i < ids.length; i++) {
+      int previousIndex = indexOf(previous.segmentIds, ids[i]);
+      if (previousIndex >= 0) {
+        values[i] = previous.values[previousIndex];
+        dropped[previousIndex] = null;
+      } else {
+        values[i] = loader.load(segments.get(i));
+        sizeBytes += measureBytes(values[i]);
+      }
+    }
+    for (Accountable value : dropped) {
+      sizeBytes -= measureBytes(value);
     }
     if (shard.getVersion() >= previous.readerVersion) {
-      long sizeBytes =
-          Arrays.stream(values).mapToLong(value -> value == null ? 8 : value.ramBytesUsed()).sum();
-      snapshot = new Snapshot(shard.getVersion(), keys, values, sizeBytes);
+      snapshot = new Snapshot(shard.getVersion(), ids, values, sizeBytes);
     }
     return values;
+  }
+
+  private static int indexOf(long[] ids, long id) {
+    for (int i = 0; i < ids.length; i++) {
+      if (ids[i] == id) {
+        return i;
+      }
+    }
+    return -1;
+  }
+
+  private static long measureBytes(@Nullable Accountable value) {
+    return value == null ? 0 : value.ramBytesUsed();
+  }
+
+  long getSizeBytes() {
+    return snapshot.sizeBytes;
   }
 
   int weigh(ResidentKey<?> key) {
