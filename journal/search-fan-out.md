@@ -22,7 +22,7 @@ A short lease can expire while the coordinator waits for a slower node. Restarti
 
 ## When to hedge
 
-Hedging after a fixed delay was rejected before it was built: an expensive aggregation is late on every replica, so it would run three times, and most often under overload. Hedging when a node has sent nothing for a while has the same flaw when all its searches are slow. A ping that bypasses the search queue separates the two cases: a busy node answers it and a frozen one does not. In simulation the first search that meets a frozen node takes under 200 ms (50 ms delay, 100 ms ping timeout) and the next under 20 ms. A node that answers pings but not searches is covered by four hedges at a time after 1 s.
+Hedging after a fixed delay was rejected before it was built: an expensive aggregation is late on every replica, so it would run three times, and most often under overload. Hedging when a node has sent nothing for a while has the same flaw when all its searches are slow. A ping that bypasses the search queue separates the two cases: a busy node answers it and a frozen one does not. In simulation the first search that meets a frozen node takes under 200 ms (50 ms delay, 100 ms ping timeout) and the next under 20 ms. A node that answers pings but not searches is covered by four hedges at a time after 1 s. These waits were [shortened later](slow-nodes.md).
 
 ## The request on the wire
 
