@@ -17,7 +17,7 @@ minutes would cost a 2 MiB log read per retry, and the batch would have to be ke
 another is refused, but each refusal wastes the rest of the window. A backlog of 1 million events
 (675 MB of log; 3 nodes, 8 shards, 6 cores planned, on a machine at load average 50) drained in 4.2 s,
 or 241,000 events/s, in one run. The queue alone took 309,000 events/s of about that size, so the goal
-of 300,000 needs a faster queue as much as pipelining. Neither was tried.
+of 300,000 needs a faster queue as much as pipelining. [feed-speed.md](feed-speed.md) has the later work.
 
 **Shards are read one after another.** A page holds at least one event, and an event can be 8 MiB.
 Reading 64 shards in parallel could hold 512 MiB per consumer; in turn, a request is 2 MiB and one event.
@@ -81,5 +81,5 @@ keeps one slice; the scripted case commits a slice and then reads everything.
   limits, and `FeedApiIT` delivers the deepest and the largest document.
 - Images are spliced in unparsed, so sources must be strict UTF-8. Jackson accepts byte order marks and
   UTF-16 silently; the write path has to refuse or strip them.
-- The JDK HTTP client is given one timeout around the whole exchange, so that a sink that sends headers
+- The HTTP client is given one timeout around the whole exchange, so that a sink that sends headers
   and then stalls cannot hold a consumer. A test covers it.
