@@ -64,7 +64,8 @@ public final class KafkaRelay {
   /** Runs through outages of either side. It returns only if another relay has taken over. */
   public void run() throws IOException, InterruptedException {
     String consumerUuid = fetchConsumerUuid();
-    try (Admin admin = createAdmin()) {
+    Admin admin = createAdmin();
+    try {
       Topics topics = new Topics(admin, config);
       CursorLog cursors = new CursorLog(config, topics, consumer.getName());
       ApiException feedFailure = null;
@@ -83,6 +84,9 @@ public final class KafkaRelay {
           Thread.sleep(RETRY_DELAY);
         }
       }
+    } finally {
+      // Without a timeout, this would wait for the calls to an unreachable broker.
+      admin.close(Duration.ZERO);
     }
   }
 
