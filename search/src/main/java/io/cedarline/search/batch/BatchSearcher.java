@@ -21,6 +21,9 @@ import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.ScoreDoc;
 import org.apache.lucene.search.Sort;
+import org.apache.lucene.search.TopDocs;
+import org.apache.lucene.search.TotalHits;
+import org.apache.lucene.search.TotalHits.Relation;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,15 +76,22 @@ public final class BatchSearcher {
     return scanner.hasTimedOut();
   }
 
-  /** Returns the first {@code hitCount} matches after {@code after}, without scores. */
-  public Optional<FieldDoc[]> findTopHits(
-      Query query, Sort sort, int hitCount, @Nullable FieldDoc after) throws IOException {
+  /**
+   * Returns the first {@code hitCount} matches after {@code after}, without scores, and a count as
+   * from {@link #countMatches}.
+   */
+  public Optional<TopDocs> findTopHits(
+      Query query, Sort sort, int hitCount, @Nullable FieldDoc after, int countLimit)
+      throws IOException {
     try {
       List<SortKeys.Key> keys = SortKeys.plan(sort, view);
       ScorerPlanner.Plan plan = sort.needsScores() ? scorers.plan(query) : null;
       // A new conjunction shares the scorers' sets, which an earlier pass may not have.
       AndFilter filter = plan == null ? getConjunction(query) : filters.planConjunction(query);
       TopHits hits = new TopHits(keys, plan == null ? null : plan.scorer(), hitCount, after);
+      // A count reads positions in document order, which is faster than in the order of tiers.
+      long count =
+          filters.hasPhrases() && countLimit >= hitCount ? countFiltered(filter, countLimit) : -1;
       AndFilter prefilter = plan == null ? filter : plan.prefilter();
       if (keys.getFirst() instanceof SortKeys.Value value) {
         searchByValue(filter, prefilter, value, hits, hitCount);
@@ -91,7 +101,15 @@ public final class BatchSearcher {
         scanSegments(chooseCover(filter, Long.MAX_VALUE), prefilter, hits);
       }
       conjunctions.put(query, filter);
-      return Optional.of(hits.drainHits());
+      FieldDoc[] found = hits.drainHits();
+      if (count < 0) {
+        boolean isCountKnown =
+            found.length > countLimit || (found.length < hitCount && after == null);
+        count = isCountKnown ? found.length : countFiltered(filter, countLimit);
+      }
+      Relation relation =
+          count > countLimit ? Relation.GREATER_THAN_OR_EQUAL_TO : Relation.EQUAL_TO;
+      return Optional.of(new TopDocs(new TotalHits(count, relation), found));
     } catch (UnsupportedSearchException | NotResidentException e) {
       recordFallback(e);
       return Optional.empty();
@@ -143,14 +161,17 @@ public final class BatchSearcher {
   /** Returns the number of matches if it is at most {@code limit}, or else a higher lower bound. */
   public OptionalLong countMatches(Query query, int limit) throws IOException {
     try {
-      AndFilter filter = getConjunction(query);
-      MatchCounter counter = new MatchCounter(limit);
-      scanSegments(chooseCover(filter, limit), filter, counter);
-      return OptionalLong.of(counter.getCount());
+      return OptionalLong.of(countFiltered(getConjunction(query), limit));
     } catch (UnsupportedSearchException | NotResidentException e) {
       recordFallback(e);
       return OptionalLong.empty();
     }
+  }
+
+  private long countFiltered(AndFilter filter, int limit) throws IOException {
+    MatchCounter counter = new MatchCounter(limit);
+    scanSegments(chooseCover(filter, limit), filter, counter);
+    return counter.getCount();
   }
 
   /** Passes every match to {@code collector}, in document order, and returns their number. */

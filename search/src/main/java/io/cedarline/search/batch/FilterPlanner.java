@@ -49,6 +49,7 @@ final class FilterPlanner {
   private final Map<Term, SetFilter> termFilters = new HashMap<>();
 
   private final Map<Term, ScoredTerm> scoredTerms = new HashMap<>();
+  private final Map<PhraseQuery, PhraseFilter> phrases = new HashMap<>();
   private @Nullable SetFilter allDocuments;
 
   /** A term that was loaded with its frequencies. */
@@ -150,7 +151,12 @@ final class FilterPlanner {
   }
 
   PhraseFilter planPositions(PhraseQuery phrase) {
-    return new PhraseFilter(phrase, view.getSegments().size());
+    return phrases.computeIfAbsent(
+        phrase, _ -> new PhraseFilter(phrase, view.getSegments().size()));
+  }
+
+  boolean hasPhrases() {
+    return !phrases.isEmpty();
   }
 
   private SetFilter planTerm(Term term) throws IOException {

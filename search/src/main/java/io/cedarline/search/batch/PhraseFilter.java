@@ -8,6 +8,7 @@ import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
+import org.apache.lucene.internal.hppc.IntIntHashMap;
 import org.apache.lucene.search.PhraseQuery;
 import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,13 @@ import org.jspecify.annotations.Nullable;
  * gives it only the documents that passed every other filter, those of its terms included.
  */
 final class PhraseFilter implements Filter {
+  private static final int MAX_KNOWN_COUNT = 1 << 16;
+
+  /**
+   * Saves the passes of a search, for hits, total and aggregations, from reading positions again.
+   */
+  private final IntIntHashMap knownCounts = new IntIntHashMap();
+
   private final Term[] terms;
   private final int[] offsets;
 
@@ -75,6 +83,17 @@ final class PhraseFilter implements Filter {
 
   /** Returns how often the phrase occurs in {@code doc}, which has all of its terms. */
   int countOccurrences(Segment segment, int doc) {
+    int count = knownCounts.getOrDefault(segment.base() + doc, -1);
+    if (count < 0) {
+      count = readOccurrences(segment, doc);
+      if (knownCounts.size() < MAX_KNOWN_COUNT) {
+        knownCounts.put(segment.base() + doc, count);
+      }
+    }
+    return count;
+  }
+
+  private int readOccurrences(Segment segment, int doc) {
     try {
       Cursor[] segmentCursors = getCursors(segment);
       PostingsEnum first = segmentCursors[0].moveTo(doc);

@@ -13,7 +13,6 @@ import org.apache.lucene.search.SortField;
 import org.apache.lucene.search.TopDocs;
 import org.apache.lucene.search.TopFieldCollector;
 import org.apache.lucene.search.TopFieldCollectorManager;
-import org.apache.lucene.search.TotalHits;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates over resident data where it can, and with {@code lucene} otherwise. */
@@ -30,18 +29,10 @@ record BatchEvaluator(BatchSearcher batches, LuceneEvaluator lucene) implements 
       collectMatches(query, collector);
       return collector.topDocs();
     }
-    Optional<FieldDoc[]> found = batches.findTopHits(query, sort, hitCount, after);
-    if (found.isEmpty()) {
-      return lucene.findTopHits(query, sort, hitCount, after, countLimit);
-    }
-    FieldDoc[] hits = found.get();
-    boolean isCountKnown = hits.length > countLimit || (hits.length < hitCount && after == null);
-    long count = isCountKnown ? hits.length : countMatches(query, countLimit);
-    TotalHits.Relation relation =
-        count > countLimit
-            ? TotalHits.Relation.GREATER_THAN_OR_EQUAL_TO
-            : TotalHits.Relation.EQUAL_TO;
-    return new TopDocs(new TotalHits(count, relation), hits);
+    Optional<TopDocs> found = batches.findTopHits(query, sort, hitCount, after, countLimit);
+    return found.isPresent()
+        ? found.get()
+        : lucene.findTopHits(query, sort, hitCount, after, countLimit);
   }
 
   @Override

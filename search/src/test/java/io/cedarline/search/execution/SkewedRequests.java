@@ -43,7 +43,7 @@ final class SkewedRequests {
   }
 
   private String createQuery(int depth) {
-    return switch (random.nextInt(depth == 0 ? 3 : 9)) {
+    return switch (random.nextInt(depth == 0 ? 3 : 13)) {
       case 0, 1 -> createTextQuery();
       case 2 -> createFilter();
       case 3 ->
@@ -52,7 +52,8 @@ final class SkewedRequests {
       case 4 ->
           "{'constant_score':{'filter':%s,'boost':%s}}"
               .formatted(createQuery(depth - 1), random.nextInt(4) * 0.7);
-      case 5, 6 ->
+      case 9 -> createQueryForLucene(depth - 1);
+      case 5, 6, 10, 11 ->
           "{'bool':{'must':%s,'filter':%s}}"
               .formatted(createQuery(depth - 1), createList(0, 2, this::createFilter));
       default ->
@@ -70,24 +71,37 @@ final class SkewedRequests {
     };
   }
 
+  /** These fall back to Lucene, after their clauses may have been expanded from resident data. */
+  private String createQueryForLucene(int depth) {
+    return pick(
+            List.of(
+                "{'boosting':{'positive':%s,'negative':%s,'negative_boost':0.5}}",
+                "{'function_score':{'query':%s,'functions':[{'filter':%s,'weight':2}]}}"),
+            random)
+        .formatted(createQuery(depth), createFuzzyQuery("title", catalog.createWord(), "or"));
+  }
+
+  private String createFuzzyQuery(String field, String text, String operator) {
+    return """
+    {'match': {'%s': {'query': '%s', 'operator': '%s', 'fuzziness': %d, 'prefix_length': %d,
+     'max_expansions': %d, 'fuzzy_transpositions': %b}}}
+    """
+        .formatted(
+            field,
+            text,
+            operator,
+            random.nextInt(3),
+            pick(List.of(0, 0, 1, 2), random),
+            pick(List.of(3, 10, 50), random),
+            random.nextBoolean());
+  }
+
   private String createTextQuery() {
     String field = pick(SkewedCatalog.TEXT_FIELDS, random);
     String text = catalog.createText(random.nextInt(1, 4));
     String operator = random.nextBoolean() ? "and" : "or";
     return switch (random.nextInt(10)) {
-      case 0 ->
-          """
-          {'match': {'%s': {'query': '%s', 'operator': '%s', 'fuzziness': %d, 'prefix_length': %d,
-           'max_expansions': %d, 'fuzzy_transpositions': %b}}}
-          """
-              .formatted(
-                  field,
-                  text,
-                  operator,
-                  random.nextInt(3),
-                  pick(List.of(0, 0, 1, 2), random),
-                  pick(List.of(3, 10, 50), random),
-                  random.nextBoolean());
+      case 0 -> createFuzzyQuery(field, text, operator);
       case 1, 2 ->
           """
           {'multi_match': {'query': '%s', 'fields': ['title^2.5', 'body', 'notes'], 'type': '%s',
