@@ -19,7 +19,7 @@ index, and Lucene's commit can be behind or ahead of the store's after a crash.
 
 Option 3. There is no queue, and recovery, splits, copies and rollover all catch up in the same way. The
 event loop takes the store snapshot at its applied index and asks for "index up to here, then open a
-reader". Below 1 MiB of backlog nothing is indexed until the refresh, so of a hot document's versions
+reader". Below 1 MiB of backlog ([now 4](write-path.md)) nothing is indexed until the refresh, so of a hot document's versions
 only the last is indexed. The cost is a second decode of each entry.
 
 A leader stops evaluating while its own backlog is above 16 MiB. A follower that falls behind loses its

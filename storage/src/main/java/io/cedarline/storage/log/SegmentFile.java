@@ -28,6 +28,9 @@ import java.util.List;
 record SegmentFile(Disk disk, Path path) {
   private static final int FORMAT_VERSION = 1;
 
+  /** A longer burst of writeback would delay the fsync of the write-ahead log. */
+  private static final int MAX_UNSYNCED_BYTES = 1 << 20;
+
   record Block(int entryCount, long offset, int length) {
     static Block read(BinaryReader input) {
       return new Block(input.readVarInt(), input.readVarLong(), input.readVarInt());
@@ -54,8 +57,13 @@ record SegmentFile(Disk disk, Path path) {
     List<Block> blocks = new ArrayList<>(content.blocks());
     long offset = info.fileBytes();
     try (DiskFile file = offset == 0 ? disk.create(path) : disk.open(path)) {
+      long syncedOffset = offset;
       int start = 0;
       while (start < entries.size()) {
+        if (offset - syncedOffset >= MAX_UNSYNCED_BYTES) {
+          file.force();
+          syncedOffset = offset;
+        }
         int end = start;
         int byteCount = 0;
         while (end < entries.size() && byteCount < blockBytes) {
