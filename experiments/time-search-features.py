@@ -93,6 +93,10 @@ def match_title(rng):
     return {"match": {"title": f"{draw_word(rng)} {draw_word(rng)}"}}
 
 
+def match_phrase(rng):
+    return {"match_phrase": {"description": f"{draw_word(rng)} {WORDS[rng.randrange(20)]}"}}
+
+
 def filter_category(rng):
     return {"term": {"category": f"c{int(200 ** rng.random())}"}}
 
@@ -110,6 +114,8 @@ def highlight_description(query):
 CASES = {
     "match (baseline)": lambda r: {"query": match_title(r)},
     "nested": lambda r: {"query": match_offers(r)},
+    "nested, few matches": lambda r: {"query": {"nested": {
+        "path": "offers", "query": {"term": {"offers.price": r.randrange(1000)}}}}},
     "nested filter": lambda r: {"query": {"bool": {"must": match_title(r), "filter": match_offers(r)}}},
     "nested inner_hits": lambda r: {
         "query": {"bool": {"must": match_title(r), "filter": match_offers(r, inner_hits={})}}},
@@ -125,8 +131,8 @@ CASES = {
         "query": match_title(r), "collapse": {"field": "seller", "inner_hits": {"name": "more"}}},
     "highlight": lambda r: highlight_description(
         {"multi_match": {"query": match_title(r)["match"]["title"], "fields": ["title", "description"]}}),
-    "highlight phrase": lambda r: highlight_description(
-        {"match_phrase": {"description": f"{draw_word(r)} {WORDS[r.randrange(20)]}"}}),
+    "match_phrase (baseline)": lambda r: {"query": match_phrase(r)},
+    "highlight phrase": lambda r: highlight_description(match_phrase(r)),
     "match_phrase_prefix": lambda r: {
         "query": {"match_phrase_prefix": {"title": f"{draw_word(r)} {draw_word(r)[:4]}"}}},
     "match_bool_prefix": lambda r: {

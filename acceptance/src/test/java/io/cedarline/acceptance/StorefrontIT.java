@@ -155,7 +155,7 @@ class StorefrontIT {
   }
 
   @Test
-  void pointInTimeOutlivesWritesSplitAndRolloverButNotItsNode() throws Exception {
+  void pointInTimeOutlivesWritesAndReplicasButNotItsNode() throws Exception {
     loadProducts("paged", 2);
     ManagedProcess holder = cluster.getNode(1);
     String id =
@@ -174,6 +174,12 @@ class StorefrontIT {
     numbers.addAll(listNumbers(readPage(id, numbers.getLast()).requireSuccess()));
 
     assertThat(numbers).isEqualTo(IntStream.range(0, PRODUCT_COUNT).boxed().toList());
+    send("PUT", "/paged/_settings", "{'number_of_replicas':0}").requireSuccess();
+    Polling.waitUntil(
+        "each shard has one replica",
+        () ->
+            cluster.getClient().get("/_cat/shards/paged?format=json").requireSuccess().size() == 6);
+    assertThat(listNumbers(readPage(id, 19).requireSuccess())).isEqualTo(numbers.subList(20, 40));
     assertThat(
             cluster
                 .getClient()

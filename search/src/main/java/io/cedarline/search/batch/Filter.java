@@ -3,7 +3,8 @@ package io.cedarline.search.batch;
 import java.util.List;
 
 /** Decides which documents match a query, without scores. Deleted documents match too. */
-sealed interface Filter permits SetFilter, ColumnFilter, AndFilter, OrFilter, PhraseFilter {
+sealed interface Filter
+    permits SetFilter, ColumnFilter, AndFilter, OrFilter, PhraseFilter, NestedFilter {
   /** Returns an estimate of the number of matches in all segments. */
   long estimateCount();
 

@@ -1,8 +1,10 @@
 package io.cedarline.search.batch;
 
 import io.cedarline.search.column.ColumnCondition;
+import io.cedarline.search.compile.ParentJoinQuery;
 import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.search.mapping.TextFieldType;
+import io.cedarline.search.nested.NestedLevelQuery;
 import io.cedarline.search.resident.DocumentSet;
 import io.cedarline.search.resident.PerSegment;
 import io.cedarline.search.resident.Postings;
@@ -40,6 +42,9 @@ import org.jspecify.annotations.Nullable;
 final class FilterPlanner {
   /** A longer list of terms becomes one set, which is cached under the whole list. */
   private static final int MAX_SEPARATE_TERMS = 32;
+
+  /** If fewer than one in this many documents match as children, a join starts from them. */
+  private static final int MIN_SELECTIVE_CHILD_RATIO = 256;
 
   private final ResidentView view;
   private final IndexSchema schema;
@@ -97,7 +102,8 @@ final class FilterPlanner {
           new OrFilter(planAll(synonyms.getTerms().stream().map(TermQuery::new).toList()), 1);
       case PhraseQuery phrase ->
           createConjunction(List.of(planPhraseTerms(phrase), planPositions(phrase)), List.of());
-      case FieldExistsQuery _ -> planCachedMatches(query, query);
+      case ParentJoinQuery join -> planJoin(join);
+      case FieldExistsQuery _, NestedLevelQuery _ -> planCachedMatches(query, query);
       default -> planMultiTerm(query);
     };
   }
@@ -108,6 +114,15 @@ final class FilterPlanner {
       filters.add(plan(query));
     }
     return filters;
+  }
+
+  private Filter planJoin(ParentJoinQuery join) throws IOException {
+    AndFilter children = planConjunction(join.getChildQuery());
+    if (children.estimateCount() * MIN_SELECTIVE_CHILD_RATIO < view.getMaxDoc()) {
+      return planCachedMatches(join, join);
+    }
+    Query parents = new NestedLevelQuery(join.getParentLevel());
+    return new NestedFilter(children, join.getParentLevel(), planCachedMatches(parents, parents));
   }
 
   private Filter planBoolean(BooleanQuery query) throws IOException {

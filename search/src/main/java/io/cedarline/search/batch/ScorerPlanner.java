@@ -1,5 +1,8 @@
 package io.cedarline.search.batch;
 
+import io.cedarline.search.column.ColumnCondition;
+import io.cedarline.search.compile.ParentJoinQuery;
+import io.cedarline.search.nested.NestedLevelQuery;
 import io.cedarline.search.resident.ResidentView;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -12,7 +15,9 @@ import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.BoostQuery;
+import org.apache.lucene.search.ConstantScoreQuery;
 import org.apache.lucene.search.DisjunctionMaxQuery;
+import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.PhraseQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.SynonymQuery;
@@ -91,9 +96,39 @@ final class ScorerPlanner {
           new DisMaxScorer(
               planScorers(disMax.getDisjuncts(), boost), disMax.getTieBreakerMultiplier());
       case PhraseQuery phrase -> planPhrase(phrase, boost, filters.planPhraseTerms(phrase));
+      case ParentJoinQuery join -> {
+        float score = computeConstantScore(join, boost);
+        yield new ConstantScorer(filters.plan(join), score);
+      }
       case SynonymQuery _ -> throw new UnsupportedSearchException();
       // Every other query that has a filter has a constant score.
       default -> new ConstantScorer(filters.plan(query), boost);
+    };
+  }
+
+  /**
+   * Returns the score of every match of {@code query}, which has a filter, unless they can differ.
+   */
+  private static float computeConstantScore(Query query, float boost) {
+    return switch (query) {
+      case BoostQuery boosted ->
+          computeConstantScore(boosted.getQuery(), multiplyBoost(boosted, boost));
+      case ParentJoinQuery join ->
+          switch (join.getJoinScoreMode()) {
+            case NONE -> 0;
+            case AVG, MAX, MIN -> computeConstantScore(join.getChildQuery(), boost);
+            case SUM -> throw new UnsupportedSearchException();
+          };
+      case BooleanQuery bool when bool.getClauses(Occur.SHOULD).isEmpty() -> {
+        double sum = 0;
+        for (Query clause : bool.getClauses(Occur.MUST)) {
+          sum += computeConstantScore(clause, boost);
+        }
+        yield (float) sum;
+      }
+      case ConstantScoreQuery _, ColumnCondition _, MatchAllDocsQuery _, NestedLevelQuery _ ->
+          boost;
+      default -> throw new UnsupportedSearchException();
     };
   }
 

@@ -27,6 +27,8 @@ final class NestedQueries {
         new ToParentBlockJoinQuery(
             new QueryCompiler(context.enterNested(nested.path())).compileRestricted(nested.query()),
             new LevelDocuments(context.level()),
-            scoreMode));
+            scoreMode),
+        context.level(),
+        nested.scoreMode());
   }
 }

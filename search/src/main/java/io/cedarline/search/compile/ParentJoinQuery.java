@@ -1,5 +1,6 @@
 package io.cedarline.search.compile;
 
+import io.cedarline.search.query.QueryNode;
 import java.io.IOException;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.BulkScorer;
@@ -12,6 +13,7 @@ import org.apache.lucene.search.ScoreMode;
 import org.apache.lucene.search.Scorer;
 import org.apache.lucene.search.ScorerSupplier;
 import org.apache.lucene.search.Weight;
+import org.apache.lucene.search.join.ToParentBlockJoinQuery;
 import org.apache.lucene.util.Bits;
 import org.jspecify.annotations.Nullable;
 
@@ -21,14 +23,38 @@ import org.jspecify.annotations.Nullable;
  * {@code must_not}: it then drops children or reads outside the window. It also cannot skip by a
  * sort field.
  */
-final class ParentJoinQuery extends ScoreWrapperQuery {
-  ParentJoinQuery(Query blockJoin) {
+public final class ParentJoinQuery extends ScoreWrapperQuery {
+  private final Query childQuery;
+  private final String parentLevel;
+  private final QueryNode.NestedScoreMode joinScoreMode;
+
+  ParentJoinQuery(
+      ToParentBlockJoinQuery blockJoin,
+      String parentLevel,
+      QueryNode.NestedScoreMode joinScoreMode) {
     super(blockJoin);
+    childQuery = blockJoin.getChildQuery();
+    this.parentLevel = parentLevel;
+    this.joinScoreMode = joinScoreMode;
+  }
+
+  public Query getChildQuery() {
+    return childQuery;
+  }
+
+  public String getParentLevel() {
+    return parentLevel;
+  }
+
+  public QueryNode.NestedScoreMode getJoinScoreMode() {
+    return joinScoreMode;
   }
 
   @Override
   Query withInnerQuery(Query newInnerQuery) {
-    return new ParentJoinQuery(newInnerQuery);
+    return newInnerQuery instanceof ToParentBlockJoinQuery blockJoin
+        ? new ParentJoinQuery(blockJoin, parentLevel, joinScoreMode)
+        : newInnerQuery;
   }
 
   @Override

@@ -125,7 +125,10 @@ public final class QueryCompiler {
       case QueryNode.MatchAll _, QueryNode.MatchNone _, QueryNode.ConstantScore _ -> true;
       case QueryNode.Terms _, QueryNode.Range _, QueryNode.Exists _, QueryNode.Prefix _ -> true;
       case QueryNode.Wildcard _, QueryNode.GeoDistance _, QueryNode.GeoBoundingBox _ -> true;
-      case QueryNode.Nested nested -> nested.scoreMode() == QueryNode.NestedScoreMode.NONE;
+      case QueryNode.Nested nested ->
+          nested.scoreMode() == QueryNode.NestedScoreMode.NONE
+              || (nested.scoreMode() != QueryNode.NestedScoreMode.SUM
+                  && hasUniformScore(nested.query()));
       case QueryNode.DisMax _, QueryNode.Boosting _, QueryNode.FunctionScore _ -> false;
       case QueryNode.Regexp _ -> true;
       case QueryNode.Fuzzy _, QueryNode.MultiMatch _, QueryNode.SimpleQueryString _ -> false;

@@ -25,6 +25,14 @@ final class QueryLevels {
       case QueryNode.Term term -> paths.isExclusiveTo(term.field(), level);
       case QueryNode.Terms terms -> paths.isExclusiveTo(terms.field(), level);
       case QueryNode.Range range -> paths.isExclusiveTo(range.field(), level);
+      case QueryNode.Prefix prefix -> paths.isExclusiveTo(prefix.field(), level);
+      case QueryNode.Wildcard wildcard -> paths.isExclusiveTo(wildcard.field(), level);
+      case QueryNode.Regexp regexp -> paths.isExclusiveTo(regexp.field(), level);
+      case QueryNode.MultiMatch match ->
+          match.options().zeroTerms() == MatchOptions.ZeroTerms.NONE
+              && match.fields().stream()
+                  .map(QueryNode.FieldBoost::pattern)
+                  .allMatch(name -> !name.contains("*") && paths.isExclusiveTo(name, level));
       case QueryNode.Match match ->
           match.options().zeroTerms() == MatchOptions.ZeroTerms.NONE
               && paths.isExclusiveTo(match.field(), level);

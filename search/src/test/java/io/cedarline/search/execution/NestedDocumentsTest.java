@@ -94,6 +94,12 @@ class NestedDocumentsTest {
         List.of("'sort':'_id'", "'track_total_hits':true", "'track_total_hits':1")) {
       QueryResult result = shards.search("{'query':%s,'size':10000,%s}".formatted(query, options));
       assertThat(result.hits().stream().map(Hit::id).sorted().toList()).as(options).isEqualTo(ids);
+      SearchRequest request =
+          SearchRequest.parse(
+              parseJson("{'query':%s,'size':10000,%s}".formatted(query, options)), 0);
+      assertThat(shards.searchWithLucene(request, shards.getTargets()).hits())
+          .as("Lucene's hits")
+          .isEqualTo(result.hits());
     }
     assertThat(
             shards
@@ -105,6 +111,23 @@ class NestedDocumentsTest {
   @Test
   void matchesClausesWithinOneObject() {
     assertMatches(CHEAP_RED, Product::hasCheapRed);
+  }
+
+  @Test
+  void scoresJoinsInEveryMode() {
+    for (String mode : List.of("avg", "max", "min", "sum", "none")) {
+      String join = CHEAP_RED.replace("'path'", "'score_mode':'" + mode + "','boost':0.3,'path'");
+      assertMatches(
+          "{'bool':{'should':[%s,{'term':{'kind':1}}]}}".formatted(join),
+          product -> product.hasCheapRed() || product.kind() == 1);
+    }
+  }
+
+  @Test
+  void joinsFromSelectiveChildren() {
+    assertMatches(
+        CHEAP_RED.replace("'lt': 30", "'lt': 1"),
+        product -> product.offers().contains(new Offer(0, "red")));
   }
 
   @Test
