@@ -82,6 +82,7 @@ What the misses taught us:
 | d27554c | 1 to 1,500 | 0 |
 | f518ca5 | 1 to 108,000 | 7: 3 from [a move that spread a wrong value](expiry-and-repair.md), and the 4 stalls below |
 | 71282f5 | 1 to 108,000 | The same 4 stalls; no safety invariant failed |
+| 18243ef | 1 to 3,000 | 0, with the [stricter checks](test-changes.md#the-four-gaps-closed) |
 
 When the bug "repair keeps an extra document" was planted again shortly before 71282f5, seeds 1 to 300 missed it. `RepairTest` and `HousekeepingIT` cover that case; the simulator now has [a direct check](test-changes.md#the-four-gaps-closed).
 
