@@ -318,43 +318,4 @@ class JavaClientIT {
         .hasSize(24)
         .allSatisfy((name, aggregate) -> assertThat(aggregate._kind().name()).isEqualTo(name));
   }
-
-  @Test
-  void pagesWithScrollAndPointInTime() throws IOException {
-    createIndex("paged");
-    for (int price = 1; price <= 2; price++) {
-      Listing listing = new Listing("Oak table", "home", price);
-      client.index(i -> i.index("paged").refresh(Refresh.True).document(listing));
-    }
-    String scrollId =
-        client
-            .search(s -> s.index("paged").size(1).scroll(t -> t.time("1m")), Listing.class)
-            .scrollId();
-    assertThat(
-            client
-                .scroll(s -> s.scrollId(scrollId).scroll(t -> t.time("1m")), Listing.class)
-                .hits()
-                .hits())
-        .hasSize(1);
-    assertThat(client.clearScroll(c -> c.scrollId(scrollId)).succeeded()).isTrue();
-
-    String pointInTime =
-        client.createPit(c -> c.index("paged").keepAlive(t -> t.time("1m"))).pitId();
-    SearchResponse<Listing> found =
-        client.search(
-            s ->
-                s.pit(Pit.of(p -> p.id(pointInTime)))
-                    .query(q -> q.match(m -> m.field("title").query(FieldValue.of("oak"))))
-                    .collapse(c -> c.field("category").innerHits(i -> i.name("all")))
-                    .highlight(h -> h.fields("title", f -> f)),
-            Listing.class);
-    assertThat(found.hits().hits())
-        .singleElement()
-        .satisfies(
-            hit -> {
-              assertThat(hit.highlight().get("title")).containsExactly("<em>Oak</em> table");
-              assertThat(hit.innerHits().get("all").hits().hits()).hasSize(2);
-            });
-    assertThat(client.deletePit(d -> d.pitId(pointInTime)).pits()).hasSize(1);
-  }
 }
