@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanQuery;
@@ -30,6 +31,7 @@ import org.apache.lucene.search.MultiTermQuery;
 import org.apache.lucene.search.PhraseQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.ScoreMode;
+import org.apache.lucene.search.ScorerSupplier;
 import org.apache.lucene.search.SynonymQuery;
 import org.apache.lucene.search.TermInSetQuery;
 import org.apache.lucene.search.TermQuery;
@@ -44,7 +46,12 @@ final class FilterPlanner {
   private static final int MAX_SEPARATE_TERMS = 32;
 
   /** If fewer than one in this many documents match as children, a join starts from them. */
-  private static final int MIN_SELECTIVE_CHILD_RATIO = 256;
+  private static final int MIN_SELECTIVE_CHILD_RATIO = 128;
+
+  /**
+   * A column's sample cannot tell how rare a value is, so beyond this ratio Lucene estimates too.
+   */
+  private static final int MIN_UNCERTAIN_CHILD_RATIO = 16;
 
   private final ResidentView view;
   private final IndexSchema schema;
@@ -118,7 +125,13 @@ final class FilterPlanner {
 
   private Filter planJoin(ParentJoinQuery join) throws IOException {
     AndFilter children = planConjunction(join.getChildQuery());
-    if (children.estimateCount() * MIN_SELECTIVE_CHILD_RATIO < view.getMaxDoc()) {
+    long childCount = children.estimateCount();
+    if (childCount * MIN_SELECTIVE_CHILD_RATIO >= view.getMaxDoc()
+        && childCount * MIN_UNCERTAIN_CHILD_RATIO < view.getMaxDoc()
+        && children.findCover().isEmpty()) {
+      childCount = estimateWithLucene(join.getChildQuery());
+    }
+    if (childCount * MIN_SELECTIVE_CHILD_RATIO < view.getMaxDoc()) {
       return planCachedMatches(join, join);
     }
     Query parents = new NestedLevelQuery(join.getParentLevel());
@@ -245,6 +258,16 @@ final class FilterPlanner {
         new SetKey.QueryMatches(filter.getQuery()),
         view.computeValues(segment -> collectMatches(weight, segment)),
         view.getSegments());
+  }
+
+  private long estimateWithLucene(Query query) throws IOException {
+    Weight weight = createWeight(query);
+    long count = 0;
+    for (LeafReaderContext leaf : searcher.getLeafContexts()) {
+      ScorerSupplier supplier = weight.scorerSupplier(leaf);
+      count += supplier == null ? 0 : supplier.cost();
+    }
+    return count;
   }
 
   private Weight createWeight(Query query) throws IOException {
