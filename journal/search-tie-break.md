@@ -33,7 +33,8 @@ The two "first version" rows come from an earlier run.
 
 The wrong guess was that the cost would be a few percent everywhere. With document numbers, a later document never wins a tie, so Lucene skips every block whose best score equals the threshold. With any other tie-break it must visit them. When all scores are equal that is every match, and a filter-only search was over 400 times slower. `QueryNode.hasUniformScore` now detects that case, and the executor then sorts by hash alone, where Lucene skips by points.
 
-The 2.4 times on one-term queries has the same cause and remains. An index sort that ends in the routing hash would make document order agree with the tie-break inside a segment, and restore the skipping; that is untried.
+The 2.4 times on one-term queries has the same cause and remains. An index sort that ends in the routing hash would make document order agree with the tie-break inside a segment, and restore the skipping; that is untried. The [batch engine](batch-engine.md) has since
+replaced this path for most queries; it reads the hash of each document in the best tiers.
 
 ## Scores
 

@@ -284,7 +284,8 @@ final class ScenarioRunner {
 
   /** Its edits are reconciled like any others, but nothing else of it is reported. */
   private void warmUp(Phase phase) throws IOException, InterruptedException {
-    run.runPhase(phase, run.createPause("warm-up", options.warmup));
+    // The first search of a new shape makes the JVM recompile the search path.
+    run.runPhase(phase.withSearchabilityProbe(), run.createPause("warm-up", options.warmup));
   }
 
   private PhaseResult measurePhase(Phase phase) throws IOException, InterruptedException {

@@ -72,6 +72,9 @@ public record ResourcePlan(
     options.add("-Xmx" + maxHeapBytes / MIB + "m");
     options.add("-XX:ActiveProcessorCount=" + processorCount);
     options.addAll(JvmOptions.readOptions(oversubscribed ? "oversubscribed" : "server"));
+    if (!oversubscribed && System.getProperty("os.name").equals("Linux")) {
+      options.addAll(JvmOptions.readOptions("linux"));
+    }
     return options;
   }
 }

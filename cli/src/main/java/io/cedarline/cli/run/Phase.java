@@ -33,6 +33,10 @@ public record Phase(
         name + ", " + kind.name(), editPace, bulkSize, searchPace, probesSearchability, kind);
   }
 
+  public Phase withSearchabilityProbe() {
+    return new Phase(name, editPace, bulkSize, searchPace, true, searchKind);
+  }
+
   /** Returns whether the latencies are those of a fixed rate, rather than of a saturated server. */
   boolean isOpenLoop() {
     return editPace.isOpenLoop() && (searchPace == null || searchPace.isOpenLoop());
