@@ -230,8 +230,8 @@ class FeedApiIT {
     assertStatus(send("DELETE", "/cycle", null), 200);
   }
 
-  private static List<String> runTail(String... options) {
-    List<String> arguments = new ArrayList<>(List.of("feed", "tail", "tail"));
+  private static List<String> runTail(String consumer, String... options) {
+    List<String> arguments = new ArrayList<>(List.of("feed", "tail", consumer));
     arguments.add("--url=" + cluster.getNode(0).getUrl());
     arguments.addAll(List.of(options));
     StringWriter output = new StringWriter();
@@ -248,12 +248,28 @@ class FeedApiIT {
     createPullConsumer(cluster, "tail", createIndex("tail"));
     writeDocuments("tail", 0, 9);
     assertStatus(send("PUT", "/tail/_doc/9", "{\n\"price\": 1.50\n}"), 201);
-    List<String> all = runTail("--exit-at-end");
+    List<String> all = runTail("tail", "--exit-at-end");
     assertThat(all).hasSize(10).anyMatch(line -> line.endsWith("\"after\":{\"price\":1.50}}"));
-    List<String> consumed = new ArrayList<>(runTail("--limit=4", "--commit"));
+    List<String> consumed = new ArrayList<>(runTail("tail", "--limit=4", "--commit"));
     assertThat(consumed).hasSize(4);
-    consumed.addAll(runTail("--exit-at-end"));
+    consumed.addAll(runTail("tail", "--exit-at-end"));
     assertThat(consumed).containsExactlyInAnyOrderElementsOf(all);
+  }
+
+  @Test
+  void tailExitsAtTheEndWhileWritesContinue() throws Exception {
+    createPullConsumer(cluster, "steady", createIndex("steady"));
+    writeDocuments("steady", 0, 10);
+    try (ExecutorService thread = Executors.newSingleThreadExecutor()) {
+      Future<List<String>> lines = thread.submit(() -> runTail("steady", "--exit-at-end"));
+      Polling.waitUntil(
+          "the command exits",
+          () -> {
+            send("PUT", "/steady/_doc/hot", "{}").checkSuccess();
+            return lines.isDone();
+          });
+      assertThat(lines.get()).hasSizeGreaterThanOrEqualTo(10);
+    }
   }
 
   @Test

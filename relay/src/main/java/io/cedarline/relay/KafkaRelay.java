@@ -6,6 +6,7 @@ import io.cedarline.client.feed.FeedProcessor;
 import io.cedarline.client.feed.ReadOptions;
 import io.cedarline.client.http.ApiException;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -64,6 +65,7 @@ public final class KafkaRelay {
   /** Runs through outages of either side. It returns only if another relay has taken over. */
   public void run() throws IOException, InterruptedException {
     String consumerUuid = fetchConsumerUuid();
+    checkReadPermission();
     Admin admin = createAdmin();
     try {
       Topics topics = new Topics(admin, config);
@@ -97,6 +99,18 @@ public final class KafkaRelay {
           "a relay needs a pull consumer, but [" + consumer.getName() + "] has a sink");
     }
     return status.path("uuid").asText();
+  }
+
+  /** A relay without the permission must fail before it fences a relay that has it. */
+  private void checkReadPermission() throws IOException {
+    try {
+      consumer.readPage(null, ReadOptions.DEFAULT.withMaxEventCount(1).withMaxWait(Duration.ZERO));
+    } catch (ApiException e) {
+      // The session handles every other status, such as that of a paused consumer.
+      if (e.getStatus() == HttpURLConnection.HTTP_FORBIDDEN) {
+        throw e;
+      }
+    }
   }
 
   private Admin createAdmin() throws RelayException {

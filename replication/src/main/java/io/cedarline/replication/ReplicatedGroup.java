@@ -70,7 +70,10 @@ public interface ReplicatedGroup {
   /** Starts to transfer leadership to the most current other voter. Does nothing if none exists. */
   void transferLeadership();
 
-  /** Returns the lowest usable disk space that a reachable voter, this one included, reports. */
+  /**
+   * Returns the lowest usable disk space that a reachable voter, this one included, reports. Any
+   * thread may call this.
+   */
   long getLowestUsableDiskBytes();
 
   /** Any thread. Returns the index of the first retained entry. */

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param cleanupPending whether this replica still has to drop a sibling's documents from its disk,
  *     or the shard still has to log {@code copy} events for a consumer that opted in
  * @param writeBlockReason why the leader refuses client writes, or null
+ * @param diskLow whether rollovers wait for disk space, on this node or, for the leader, any voter
  * @param lastComparedReplica the members up to this number have been compared since their copy
  */
 public record ShardStatus(
@@ -30,6 +31,7 @@ public record ShardStatus(
     @Nullable Repair repair,
     boolean cleanupPending,
     @Nullable String writeBlockReason,
+    boolean diskLow,
     long lastComparedReplica) {
 
   /**

@@ -11,7 +11,6 @@ import io.cedarline.cli.launcher.ManagedProcess;
 import io.cedarline.client.CedarlineClient;
 import io.cedarline.client.Write;
 import io.cedarline.client.WriteResult;
-import io.cedarline.client.http.ConnectionSettings;
 import io.cedarline.client.http.RetryPolicy;
 import java.net.URI;
 import java.time.Duration;
@@ -60,7 +59,8 @@ final class EditLoad implements AutoCloseable {
     cluster.createIndex(name, "{\"settings\":{\"number_of_shards\":2}}");
     CedarlineClient client =
         CedarlineClient.create(
-                getUrls(cluster), ConnectionSettings.DEFAULT.withTimeout(Duration.ofSeconds(3)))
+                getUrls(cluster),
+                cluster.getAccess().nodeSettings().withTimeout(Duration.ofSeconds(3)))
             .withRetryPolicy(RetryPolicy.withTimeout(Duration.ofMinutes(2)));
     client.getConsumer(name).create(name);
     return client;

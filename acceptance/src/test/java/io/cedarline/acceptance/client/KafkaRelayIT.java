@@ -10,6 +10,7 @@ import io.cedarline.acceptance.fixture.Polling;
 import io.cedarline.acceptance.fixture.TestCluster;
 import io.cedarline.client.CedarlineClient;
 import io.cedarline.client.Write;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -92,6 +93,14 @@ class KafkaRelayIT {
 
       broker.getAdmin().deleteTopics(List.of("recreated.cursors")).all().get();
       assertExit(fixture.startRelay(), 1, "has no cursor for consumer [recreated]");
+    }
+  }
+
+  @Test
+  void readsTheFirstKafkaPropertyAfterAByteOrderMark() throws Exception {
+    Path file = Files.writeString(directory.resolve("kafka.properties"), "\uFEFFacks=1\r\n");
+    try (RelayFixture fixture = new RelayFixture(cluster, broker, directory, "configured")) {
+      assertExit(fixture.startRelay("--kafka-config=" + file), 1, "[acks] is set by the relay");
     }
   }
 

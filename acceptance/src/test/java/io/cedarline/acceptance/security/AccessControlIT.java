@@ -87,10 +87,16 @@ class AccessControlIT {
           any   | GET    | /_cluster/health                |
           any   | GET    | /_metrics                       |
           any   | GET    | /_feed                          |
+          any   | GET    | /listings/_stats                |
           read  | GET    | /listings/_doc/1                |
           read  | POST   | /listings/_search               | {}
           read  | POST   | /listings/_mget                 | {"ids":["1"]}
           read  | GET    | /listings/_mapping              |
+          read  | POST   | /listings/_search?scroll=1m     | {}
+          read  | DELETE | /_search/scroll/_all            |
+          read  | POST   | /listings/_search/point_in_time?keep_alive=1m |
+          read  | GET    | /_search/point_in_time/_all     |
+          read  | DELETE | /_search/point_in_time/_all     |
           write | PUT    | /listings/_doc/2                | {}
           write | POST   | /listings/_update/1             | {"doc":{}}
           write | POST   | /listings/_refresh              |
@@ -109,6 +115,13 @@ class AccessControlIT {
           admin | POST   | /_aliases                       | {}
           admin | POST   | /_nodes/n2/_trust_disk          |
           admin | POST   | /_cluster/bootstrap             |
+          admin | POST   | /listings/_forcemerge           |
+          admin | GET    | /listings/_recent_events        |
+          admin | GET    | /listings/_backup               |
+          admin | GET    | /_backup/cursor                 |
+          admin | PUT    | /restored/_restore              | {}
+          admin | POST   | /_restore/uuid/_page            | {}
+          admin | POST   | /_restore/uuid/_finish          |
           admin | GET    | /_security/users                |
           admin | PUT    | /_security/api_keys/another     | {"roles":["admin"]}
           """)

@@ -91,6 +91,34 @@ class SecuredCommandsIT {
     assertThat(countDocuments("loaded")).isEqualTo(2);
   }
 
+  @Test
+  void backsUpAndRestoresOnlyAsAnAdmin() throws Exception {
+    cluster.getClient().send("PUT", "/original", null).checkSuccess();
+    cluster.getClient().send("PUT", "/original/_doc/1?timeout=50s", "{}").checkSuccess();
+    String readerKey =
+        cluster
+            .getClient()
+            .send("PUT", "/_security/api_keys/reader", "{\"roles\":[\"read\"]}")
+            .requireSuccess()
+            .get("api_key")
+            .asText();
+    String readerOption =
+        "--api-key-file=" + Files.writeString(directory.resolve("reader.apikey"), readerKey);
+    String backup = directory.resolve("backup").toString();
+
+    Result refused =
+        runCommand("backup", backup, "--index=original", formatTrustOption(), readerOption);
+    assertThat(refused.exitCode()).isOne();
+    assertThat(refused.output()).contains("403", "admin");
+    Result saved =
+        runCommand("backup", backup, "--index=original", formatTrustOption(), formatKeyOption());
+    assertThat(saved.exitCode()).as(saved.output()).isZero();
+    Result restored =
+        runCommand("restore", backup, "--as=restored", formatTrustOption(), formatKeyOption());
+    assertThat(restored.exitCode()).as(restored.output()).isZero();
+    assertThat(countDocuments("restored")).isOne();
+  }
+
   private static int countDocuments(String index) throws IOException {
     cluster.getClient().send("POST", "/" + index + "/_refresh", null).requireSuccess();
     return cluster.getClient().get("/" + index + "/_count").requireSuccess().get("count").asInt();

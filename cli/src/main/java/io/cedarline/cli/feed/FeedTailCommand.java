@@ -47,7 +47,9 @@ public final class FeedTailCommand implements Callable<Integer> {
       description = "Commits each page once it is written, which releases its history.")
   private boolean commits;
 
-  @Option(names = "--exit-at-end", description = "Exits when there are no more events.")
+  @Option(
+      names = "--exit-at-end",
+      description = "Exits once it has caught up, even if writes continue.")
   private boolean exitsAtEnd;
 
   @Option(
@@ -77,7 +79,7 @@ public final class FeedTailCommand implements Callable<Integer> {
       }
       if (!page.unavailableRanges().isEmpty()) {
         reportProblem("no answer from the shards of ranges " + page.unavailableRanges());
-      } else if (exitsAtEnd && !page.hasAdvanced()) {
+      } else if (exitsAtEnd && page.caughtUp()) {
         break;
       }
     }

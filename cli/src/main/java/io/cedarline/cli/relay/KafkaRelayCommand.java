@@ -3,14 +3,14 @@ package io.cedarline.cli.relay;
 import io.cedarline.cli.support.ConnectionOptions;
 import io.cedarline.cli.support.Foreground;
 import io.cedarline.cli.support.ProgressBar;
+import io.cedarline.cli.support.TextFiles;
 import io.cedarline.client.feed.FeedConsumer;
 import io.cedarline.client.http.RetryPolicy;
 import io.cedarline.relay.KafkaRelay;
 import io.cedarline.relay.RelayConfig;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.io.Reader;
-import java.nio.file.Files;
+import java.io.StringReader;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
@@ -141,9 +141,7 @@ public final class KafkaRelayCommand implements Callable<Integer> {
   private Map<String, String> readKafkaProperties() throws IOException {
     Properties file = new Properties();
     if (kafkaConfigFile != null) {
-      try (Reader input = Files.newBufferedReader(kafkaConfigFile)) {
-        file.load(input);
-      }
+      file.load(new StringReader(TextFiles.readText(kafkaConfigFile)));
     }
     Map<String, String> properties = new TreeMap<>();
     file.stringPropertyNames().forEach(name -> properties.put(name, file.getProperty(name)));

@@ -9,12 +9,14 @@ import org.jspecify.annotations.Nullable;
  * @param startCursor where the read started; null for the consumer's committed position
  * @param unavailableRanges the hash ranges whose shards did not answer; a later page has their
  *     events
+ * @param caughtUp whether {@code endCursor} has reached the end that each shard had during the read
  */
 public record FeedPage(
     @Nullable String startCursor,
     String endCursor,
     List<FeedEvent> events,
-    List<String> unavailableRanges) {
+    List<String> unavailableRanges,
+    boolean caughtUp) {
   /** A page without events can advance too, over records of other origins. */
   public boolean hasAdvanced() {
     return !endCursor.equals(startCursor);

@@ -17,12 +17,14 @@ final class FeedPageParser {
     List<FeedEvent> events = new ArrayList<>();
     List<String> unavailableRanges = new ArrayList<>();
     String cursor = null;
+    boolean caughtUp = false;
     try (JsonParser parser = ClientJson.MAPPER.createParser(body)) {
       parser.nextToken();
       for (String field = parser.nextFieldName(); field != null; field = parser.nextFieldName()) {
         parser.nextToken();
         switch (field) {
           case "cursor" -> cursor = parser.getValueAsString();
+          case "caught_up" -> caughtUp = parser.getBooleanValue();
           case "events" -> {
             while (parser.nextToken() == JsonToken.START_OBJECT) {
               events.add(parseEvent(parser, body));
@@ -37,7 +39,8 @@ final class FeedPageParser {
     if (cursor == null) {
       throw new IOException("the response to a feed read has no [cursor]");
     }
-    return new FeedPage(startCursor, cursor, List.copyOf(events), List.copyOf(unavailableRanges));
+    return new FeedPage(
+        startCursor, cursor, List.copyOf(events), List.copyOf(unavailableRanges), caughtUp);
   }
 
   private static FeedEvent parseEvent(JsonParser parser, byte[] body) throws IOException {

@@ -33,6 +33,9 @@ final class RolloverRunner implements TaskRunner {
   /** The share of the build in the task's progress. */
   private static final double BUILD_WEIGHT = 0.9;
 
+  /** Replaces the phase while an unfinished shard has a voter that is short of disk space. */
+  private static final String DISK_WAIT_PHASE = "waiting_for_disk_space";
+
   private final Clock clock;
   private final ShardRouter router;
   private final CommandPacer pacer;
@@ -62,6 +65,7 @@ final class RolloverRunner implements TaskRunner {
       Task task, IndexDefinition definition, List<ShardRoute> routes, GroupReports reports) {
     int readyCount = 0;
     double builtSum = 0;
+    boolean waitsForDisk = false;
     for (ShardRoute route : routes) {
       Optional<ShardStatus> leader = reports.findLeaderStatus(route.shardId());
       if (leader.isEmpty()) {
@@ -95,11 +99,16 @@ final class RolloverRunner implements TaskRunner {
           && builds.stream()
               .allMatch(build -> build.filter(ShardStatus.Rollover::ready).isPresent())) {
         readyCount++;
+      } else {
+        waitsForDisk |= leader.get().diskLow();
       }
     }
     Task.Progress progress =
         Task.Progress.of(
-            "building", BUILD_WEIGHT * builtSum / routes.size(), readyCount, routes.size());
+            waitsForDisk ? DISK_WAIT_PHASE : "building",
+            BUILD_WEIGHT * builtSum / routes.size(),
+            readyCount,
+            routes.size());
     return readyCount < routes.size()
         ? Step.continueAt(progress)
         : new Step(progress, new TaskCommands.DecideRollover(task.id(), task.target(), null));
@@ -115,6 +124,7 @@ final class RolloverRunner implements TaskRunner {
       gracePeriodEnd = Deadline.after(clock, SWITCH_GRACE_PERIOD);
     }
     int finishedCount = 0;
+    boolean waitsForDisk = false;
     for (ShardRoute route : routes) {
       ShardId shardId = route.shardId();
       ShardStatus leader = reports.findLeaderStatus(shardId).orElse(null);
@@ -125,11 +135,14 @@ final class RolloverRunner implements TaskRunner {
         pacer.send(shardId, new ShardCommand.FinishRollover((int) task.target()));
       } else if (!leader.cleanupPending()) {
         finishedCount++;
+      } else {
+        waitsForDisk |= leader.diskLow();
       }
     }
     double fraction = BUILD_WEIGHT + (1 - BUILD_WEIGHT) * finishedCount / routes.size();
+    String phase = waitsForDisk ? DISK_WAIT_PHASE : "switching";
     return finishedCount < routes.size()
-        ? Step.continueAt(Task.Progress.of("switching", fraction, finishedCount, routes.size()))
+        ? Step.continueAt(Task.Progress.of(phase, fraction, finishedCount, routes.size()))
         : Step.complete(task, Task.Progress.of("done", 1, finishedCount, routes.size()));
   }
 

@@ -11,6 +11,8 @@ import io.cedarline.cluster.health.HealthStatus;
 import io.cedarline.cluster.simulation.EditWorkload;
 import io.cedarline.cluster.simulation.SimulatedCluster;
 import io.cedarline.cluster.simulation.SimulatedNode;
+import io.cedarline.cluster.state.Task;
+import io.cedarline.cluster.task.TaskService;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.runtime.WorkerPool;
 import io.cedarline.feed.simulation.SimulatedSink.Topic;
@@ -90,6 +92,46 @@ class DiskFaultTest {
     assertThat(fixture.readField(audit, "idempotency_key"))
         .isEqualTo(deletesConsumer ? List.of() : savedKeys);
     assertThat(getStatus(fixture.write("hot", "refused", SOURCE))).isEqualTo(200);
+  }
+
+  /** Shrinks the free space of {@code node}, as a file of another program would. */
+  private void limitUsableSpace(SimulatedNode node, long expectedBytes) {
+    long capacity = node.getDisk().getUsedBytes() + 8 * MIN_USABLE_BYTES;
+    node.getDisk().setCapacity(capacity);
+    cluster.runFor(Duration.ofSeconds(3));
+    node.getDisk().setCapacity(capacity - node.getLogStore().getUsableBytes() + expectedBytes);
+    cluster.runFor(Duration.ofSeconds(3));
+  }
+
+  @Test
+  void fullDiskErrorOmitsAConsumerThatHoldsASmallLog() {
+    fixture.createConsumer("audit", Origin.CLIENT).setReachable(false);
+    fixture.saveDocuments("d", 1, "{}");
+    limitUsableSpace(selectNode(false), MIN_USABLE_BYTES / 2);
+
+    WriteResult result = fixture.write("hot", "refused", SOURCE);
+
+    assertThat(((WriteOutcome.Refused) result.outcome()).reason())
+        .contains("check the other files")
+        .doesNotContain("audit");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void rolloverReportsThatItWaitsForDiskSpace(boolean isLeader) {
+    fixture.saveDocuments("d", 10, "{}");
+    SimulatedNode node = selectNode(isLeader);
+    limitUsableSpace(node, 3 * MIN_USABLE_BYTES / 2);
+    TaskService tasks = fixture.getProcess().getTasks();
+    String taskId =
+        cluster.await(tasks.startRollover(INDEX, SimulatedCluster.parseJson("{}"), TIMEOUT)).id();
+
+    Task waiting = cluster.await(tasks.awaitTask(taskId, Duration.ofSeconds(10)));
+    assertThat(waiting.progress().phase()).isEqualTo("waiting_for_disk_space");
+
+    node.getDisk().setCapacity(node.getDisk().getUsedBytes() + 100 * MIN_USABLE_BYTES);
+    assertThat(cluster.await(tasks.awaitTask(taskId, TIMEOUT)).progress().phase())
+        .isEqualTo("done");
   }
 
   private static void assertRefusalNamesTheConsumer(WriteResult result) {

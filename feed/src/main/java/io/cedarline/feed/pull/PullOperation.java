@@ -267,7 +267,9 @@ final class PullOperation {
     boolean mayReturn = waitExpired || !merger.getEvents().isEmpty();
     if (merger.isFull() || (mayReturn && (backlogged.isEmpty() || scanExpired))) {
       String cursor = new FeedCursor(scope, merger.getPositions()).encode(consumer);
-      result.complete(new PullResult(merger.getEvents(), cursor, List.copyOf(unavailable)));
+      boolean reachedEnd = !merger.isFull() && backlogged.isEmpty() && unavailable.isEmpty();
+      result.complete(
+          new PullResult(merger.getEvents(), cursor, List.copyOf(unavailable), reachedEnd));
       return;
     }
     startRound(backlogged);

@@ -9,5 +9,7 @@ import java.util.List;
  * @param events UTF-8 JSON objects, in commit order per document
  * @param unavailableRanges ranges whose shard did not answer in time; the cursor has not moved
  *     there
+ * @param caughtUp whether the cursor has reached the end that each shard had during the read
  */
-public record PullResult(List<byte[]> events, String cursor, List<HashRange> unavailableRanges) {}
+public record PullResult(
+    List<byte[]> events, String cursor, List<HashRange> unavailableRanges, boolean caughtUp) {}

@@ -46,6 +46,17 @@ class PullDeliveryTest {
   }
 
   @Test
+  void lastPageOfABacklogIsCaughtUpAlthoughItHasEvents() {
+    for (int i = 0; i < 150; i++) {
+      cluster.commitEvent("L" + i, Origin.CLIENT, 0);
+    }
+    assertThat(client.readPage(100).caughtUp()).isFalse();
+    PullResult lastPage = client.readPage(100);
+    assertThat(lastPage.events()).hasSize(50);
+    assertThat(lastPage.caughtUp()).isTrue();
+  }
+
+  @Test
   void singleEventPagesReturnTheOldestEventOfAnyShard() {
     for (int i = 0; i < 20; i++) {
       cluster.commitWrites(1);

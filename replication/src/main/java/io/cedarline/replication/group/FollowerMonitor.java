@@ -18,7 +18,9 @@ final class FollowerMonitor {
   private long tickCount;
   private long commitIndexAtIntervalStart;
   private long requiredIndex;
-  private long lowestUsableDiskBytes = Long.MAX_VALUE;
+
+  /** Status reports read it on other threads. */
+  private volatile long lowestUsableDiskBytes = Long.MAX_VALUE;
 
   FollowerMonitor(Replica replica, RaftNode raft, ReplicaListener listener) {
     this.replica = replica;
@@ -32,16 +34,17 @@ final class FollowerMonitor {
       requiredIndex = commitIndexAtIntervalStart;
       commitIndexAtIntervalStart = raft.getCommitIndex();
     }
-    lowestUsableDiskBytes = Long.MAX_VALUE;
+    long lowestBytes = Long.MAX_VALUE;
     for (var follower : raft.getFollowerStatuses()) {
       if (follower.active() && replica.getGroup().getMembership().isVoter(follower.replica())) {
         long usableBytes = listener.getUsableDiskBytes(follower.replica().node());
-        lowestUsableDiskBytes = Math.min(lowestUsableDiskBytes, usableBytes);
+        lowestBytes = Math.min(lowestBytes, usableBytes);
       }
       if (isIntervalStart && follower.active() && follower.needsCopy()) {
         listener.offerCopy(replica, follower.replica());
       }
     }
+    lowestUsableDiskBytes = lowestBytes;
   }
 
   long getLowestUsableDiskBytes() {

@@ -58,6 +58,7 @@ final class FeedResponses {
     RawJsonWriter output = new RawJsonWriter(capacity);
     output.writeSyntax("{\"events\":").writeArray(result.events());
     output.writeSyntax(",\"cursor\":").writeString(result.cursor());
+    output.writeSyntax(result.caughtUp() ? ",\"caught_up\":true" : ",\"caught_up\":false");
     if (!result.unavailableRanges().isEmpty()) {
       output.writeSyntax(",\"unavailable_ranges\":");
       output.writeValue(Json.toBytes(result.unavailableRanges()));

@@ -96,9 +96,7 @@ final class LocalReplica implements ShardReplica, ShardStateMachine.Observer {
 
   private void updateWriteBlock() {
     writeBlockReason =
-        isLeader() && context.isDiskFull()
-            ? StatusReports.describeFullDisk(context.getState())
-            : null;
+        isLeader() && context.isDiskFull() ? StatusReports.describeFullDisk(context) : null;
   }
 
   @Override
@@ -298,7 +296,7 @@ final class LocalReplica implements ShardReplica, ShardStateMachine.Observer {
 
   @Override
   public ShardStatus getStatus() {
-    return StatusReports.create(context.getState(), machine.getViews(), writeBlockReason);
+    return StatusReports.create(context, machine.getViews(), writeBlockReason);
   }
 
   private <T> CompletableFuture<T> callAtReadIndex(Supplier<CompletableFuture<T>> action) {

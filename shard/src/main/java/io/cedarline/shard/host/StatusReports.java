@@ -6,6 +6,7 @@ import io.cedarline.shard.ShardStatus;
 import io.cedarline.shard.state.Generations;
 import io.cedarline.shard.state.RepairRound;
 import io.cedarline.shard.state.ShardState;
+import io.cedarline.shard.task.ReplicaContext;
 import io.cedarline.shard.view.ReplicaViews;
 import org.jspecify.annotations.Nullable;
 
@@ -16,10 +17,14 @@ final class StatusReports {
   /** The share of a rollover's progress that stands for validation; the rest is the build. */
   private static final double VALIDATION_SHARE = 0.2;
 
+  /** A log below this share of {@code minUsableDiskBytes} is not the cause of a full disk. */
+  private static final double SIGNIFICANT_LOG_SHARE = 1.0 / 64;
+
   private StatusReports() {}
 
   static ShardStatus create(
-      ShardState state, ReplicaViews views, @Nullable String writeBlockReason) {
+      ReplicaContext context, ReplicaViews views, @Nullable String writeBlockReason) {
+    ShardState state = context.getState();
     IndexDefinition active = state.generations().active();
     ReplicaViews.Summary summary = views.getSummary();
     return new ShardStatus(
@@ -35,6 +40,7 @@ final class StatusReports {
         describeRepair(state),
         summary.cleanupPending() || !state.copyJobs().isEmpty(),
         writeBlockReason,
+        context.isDiskLow(),
         state.repair().lastComparedReplica());
   }
 
@@ -70,21 +76,28 @@ final class StatusReports {
         repair.unresolvedCount());
   }
 
-  /** Says why writes are refused, and names the consumer that holds the oldest history. */
-  static String describeFullDisk(ShardState state) {
-    String holder =
+  /** Says why writes are refused, and names the slowest consumer if it holds a large log. */
+  static String describeFullDisk(ReplicaContext context) {
+    ShardState state = context.getState();
+    long logBytes = context.group().getRetainedByteCount(state.history().floor().index());
+    boolean isLogLarge = logBytes >= SIGNIFICANT_LOG_SHARE * context.options().minUsableDiskBytes();
+    String cause =
         state
             .history()
             .findSlowestConsumer()
-            .filter(consumer -> consumer.getLowestAcknowledged() < state.nextSequence())
+            .filter(
+                consumer -> isLogLarge && consumer.getLowestAcknowledged() < state.nextSequence())
             .map(
                 consumer ->
-                    "; consumer [%s] holds %d unacknowledged events"
+                    "consumer [%s] holds %d unacknowledged events, in a log of %d bytes"
                         .formatted(
                             consumer.registration().name(),
-                            state.nextSequence() - consumer.getLowestAcknowledged()))
-            .orElse("");
-    return "shard [%s] refuses writes, because the disk of one of its replicas is nearly full%s"
-        .formatted(state.shardId(), holder);
+                            state.nextSequence() - consumer.getLowestAcknowledged(),
+                            logBytes))
+            .orElse(
+                "no consumer holds a large log of this shard, so check the other files on that"
+                    + " disk");
+    return "shard [%s] refuses writes, because the disk of one of its replicas is nearly full; %s"
+        .formatted(state.shardId(), cause);
   }
 }
