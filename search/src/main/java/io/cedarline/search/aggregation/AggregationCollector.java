@@ -1,53 +1,21 @@
 package io.cedarline.search.aggregation;
 
-import io.cedarline.search.batch.BatchCollector;
-import io.cedarline.search.batch.BatchSearcher;
-import java.io.IOException;
-import org.apache.lucene.index.LeafReaderContext;
-import org.apache.lucene.search.LeafCollector;
-import org.apache.lucene.search.Scorable;
-import org.apache.lucene.search.ScoreMode;
-
 /**
  * Aggregates the documents of any number of segments, one segment after another, within a memory
  * limit. One thread owns an instance.
  */
-public final class AggregationCollector implements BatchCollector {
+public final class AggregationCollector extends RootCollector {
   private final CollectionContext context;
   private final AggregatorGroup aggregators;
 
   AggregationCollector(AggregationGroup group, CollectionContext context) {
+    this(group.createAggregators(context), context);
+  }
+
+  private AggregationCollector(AggregatorGroup aggregators, CollectionContext context) {
+    super(context, aggregators::openLeaf);
     this.context = context;
-    aggregators = group.createAggregators(context);
-  }
-
-  @Override
-  public void setBatchSearcher(BatchSearcher searcher) {
-    context.setBatchSearcher(searcher);
-  }
-
-  @Override
-  public ScoreMode scoreMode() {
-    return ScoreMode.COMPLETE_NO_SCORES;
-  }
-
-  @Override
-  public LeafCollector getLeafCollector(LeafReaderContext leaf) throws IOException {
-    Aggregator.Leaf collector = aggregators.openLeaf(leaf);
-    return new BatchCollector.Leaf() {
-      @Override
-      public void collectBatch(int[] documents, int count) throws IOException {
-        collector.collectBatch(documents, count, 0);
-      }
-
-      @Override
-      public void setScorer(Scorable scorer) {}
-
-      @Override
-      public void collect(int doc) throws IOException {
-        collector.collect(doc, 0);
-      }
-    };
+    this.aggregators = aggregators;
   }
 
   /** Returns the partial result, for {@link Aggregations#render}. */

@@ -77,12 +77,14 @@ final class BucketTable {
     };
   }
 
-  /** Returns a collector that adds whole batches to the bucket with {@code code}. */
-  Aggregator.BatchLeaf openBatchLeaf(LeafReaderContext leaf, long code) throws IOException {
+  /** Returns a collector that adds documents or whole batches to the bucket with {@code code}. */
+  Aggregator.Leaf openBucketLeaf(LeafReaderContext leaf, long code) throws IOException {
     // Each bucket has its own iterators, because batches of different buckets overlap.
     Aggregator.Leaf childCollector = children.openLeaf(leaf);
-    return (documents, count, owner) ->
-        childCollector.collectBatch(documents, count, addDocuments(owner, code, count));
+    return Aggregator.Leaf.withBatches(
+        (doc, owner) -> childCollector.collect(doc, addDocuments(owner, code, 1)),
+        (documents, count, owner) ->
+            childCollector.collectBatch(documents, count, addDocuments(owner, code, count)));
   }
 
   boolean hasChildren() {

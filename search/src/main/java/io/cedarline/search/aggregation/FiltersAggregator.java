@@ -56,9 +56,9 @@ final class FiltersAggregator implements Aggregator {
     }
     Leaf single = Leaf.openLazily(() -> openSingleLeaf(leaf));
     List<BatchMatcher> planned = matchers;
-    BatchLeaf[] collectors = new BatchLeaf[planned.size()];
+    Leaf[] collectors = new Leaf[planned.size()];
     for (int i = 0; i < collectors.length; i++) {
-      collectors[i] = buckets.openBatchLeaf(leaf, i);
+      collectors[i] = buckets.openBucketLeaf(leaf, i);
     }
     return Leaf.withBatches(
         single,

@@ -3,9 +3,6 @@ package io.cedarline.search.aggregation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.apache.lucene.index.LeafReaderContext;
-import org.apache.lucene.search.Collector;
-import org.apache.lucene.search.ScoreMode;
-import org.apache.lucene.search.SimpleCollector;
 
 /** {@code global}: one bucket, of all documents whatever the query. It takes a pass of its own. */
 record GlobalAggregation(AggregationGroup children) implements SingleBucketAggregation {
@@ -23,32 +20,15 @@ record GlobalAggregation(AggregationGroup children) implements SingleBucketAggre
       @Override
       public Partial buildPartial(int owner) {
         try {
-          scope.runner().collectMatches(scope.query(), createCollector(buckets));
+          scope
+              .runner()
+              .collectMatches(
+                  scope.query(),
+                  new RootCollector(context, leaf -> buckets.openBucketLeaf(leaf, 0)));
         } catch (IOException e) {
           throw new UncheckedIOException(e);
         }
         return buckets.buildIndexedBuckets(0, 1);
-      }
-    };
-  }
-
-  private static Collector createCollector(BucketTable buckets) {
-    return new SimpleCollector() {
-      private BucketTable.Leaf collector = (_, _, _) -> {};
-
-      @Override
-      protected void doSetNextReader(LeafReaderContext leaf) throws IOException {
-        collector = buckets.openLeaf(leaf);
-      }
-
-      @Override
-      public void collect(int doc) throws IOException {
-        collector.collect(doc, 0, 0);
-      }
-
-      @Override
-      public ScoreMode scoreMode() {
-        return ScoreMode.COMPLETE_NO_SCORES;
       }
     };
   }

@@ -30,7 +30,7 @@ final class SkewedRequests {
                 createQuery(random.nextInt(3)),
                 random.nextInt(8) == 0 ? createFilter() : null,
                 createList(0, random.nextBoolean() ? 0 : 2, this::createSortClause),
-                random.nextInt(5) == 0 ? createAggregations(1) : null,
+                random.nextInt(5) == 0 ? createRootAggregations() : null,
                 pick(List.of(0, 1, 3, 10, 24, 300), random),
                 pick(List.of("false", "false", "50", "2000", "true"), random),
                 random.nextInt(8) == 0));
@@ -172,6 +172,13 @@ final class SkewedRequests {
                   pick(List.of("min", "min", "max", "max", "avg"), random),
                   pick(List.of("_last", "_first", "2"), random));
     };
+  }
+
+  private String createRootAggregations() {
+    String aggregations = createAggregations(1);
+    return random.nextInt(8) == 0
+        ? "{'all':{'global':{},'aggs':%s}}".formatted(aggregations)
+        : aggregations;
   }
 
   private String createAggregations(int depth) {
