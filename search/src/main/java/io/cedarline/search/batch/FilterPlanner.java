@@ -29,6 +29,8 @@ import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.MatchNoDocsQuery;
 import org.apache.lucene.search.MultiTermQuery;
 import org.apache.lucene.search.PhraseQuery;
+import org.apache.lucene.search.PointInSetQuery;
+import org.apache.lucene.search.PointRangeQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.ScoreMode;
 import org.apache.lucene.search.ScorerSupplier;
@@ -110,7 +112,8 @@ final class FilterPlanner {
       case PhraseQuery phrase ->
           createConjunction(List.of(planPhraseTerms(phrase), planPositions(phrase)), List.of());
       case ParentJoinQuery join -> planJoin(join);
-      case FieldExistsQuery _, NestedLevelQuery _ -> planCachedMatches(query, query);
+      case FieldExistsQuery _, NestedLevelQuery _, PointRangeQuery _, PointInSetQuery _ ->
+          planCachedMatches(query, query);
       default -> planMultiTerm(query);
     };
   }
