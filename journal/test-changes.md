@@ -99,3 +99,9 @@ The last bug had been missed because nearly every id has a document or a tombsto
 The first 3,000 seeds then failed four times. Seed 818 was a [lost document](wrong-values.md). In 180, 1724 and 2323 the new check was wrong: it counted a replica as lost only if it had existed, but an index can be placed on a disk that is already gone, which is a [documented stall](../docs/recovery.md#the-price-of-the-suspect-rule). Such a replica now counts if its route names a disk that no longer exists; one that an intact disk fails to create still does not. A second model read that correction and accepted it: such a replica can never be created, so the stall is required. The check cannot tell whether the disk was lost before or after the placement; the first case has [since been removed](suspect-stalls.md), and `NewShardStallTest` guards it.
 
 `RepairTest.withoutAMajorityValueRepairOnlyReports` altered two of three stores, which repair now resolves. It alters all three, and a new test expects the correct value for two.
+
+## Shedding with the result cache off
+
+`SearchServiceTest.shedsSearchesBeyondQueueCapacityAndRecovers` now sends its 4,000 equal searches with the cache off, because they would otherwise share one execution and fill no queue. A model that had not written the change reviewed it by reading. It is as strict as before: the options differ only in `usesCache`, the load and all assertions are the same, and it still fails if nothing is shed.
+
+It does not cover a rejection on the cached path, which is the default. There a failed search removes its flight, and each search that joined it runs by itself. `joinedSearchSurvivesTheCancellationOfTheFirst` covers that code for a cancellation, but no test in that class does for a full queue.
