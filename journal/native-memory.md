@@ -10,13 +10,15 @@ freed block returns to the arena that allocated it. When search threads evict th
 one set of arenas grows while the other stays resident, up to twice the block cache. That fits the size of the
 excess, but the arenas were not inspected.
 
-## Changes
+## Change
 
-- The default `native-memory` is at most 2 GiB, instead of half the heap. The page cache holds the same blocks
-  compressed, and the fetch cache holds the frequent hits.
-- `bin/cedarline` and local clusters set `MALLOC_ARENA_MAX=4`, unless it is set.
+The default `native-memory` is at most 2 GiB, instead of half the heap. The page cache holds the same blocks
+compressed, and the fetch cache holds the frequent hits.
 
-## Measurements
+## Not adopted: fewer arenas
+
+`MALLOC_ARENA_MAX=4` is not a default, because its two comparisons disagree. An operator can set it in the
+environment.
 
 `bench slice --memory 4gb`, which gives a heap of 2.2 GiB and a native budget of 1 GiB; one run each.
 
