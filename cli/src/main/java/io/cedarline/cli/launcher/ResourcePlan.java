@@ -60,7 +60,9 @@ public record ResourcePlan(
     long nodeExtraBytes = (spareBytes - queueExtraBytes) / nodeCount;
     return new ResourcePlan(
         Math.min(MIN_HEAP_BYTES + nodeExtraBytes * 2 / 3, MAX_HEAP_BYTES),
-        Math.min(NodeConfig.MIN_NATIVE_MEMORY_BYTES + nodeExtraBytes / 3, MAX_HEAP_BYTES / 2),
+        Math.min(
+            NodeConfig.MIN_NATIVE_MEMORY_BYTES + nodeExtraBytes / 3,
+            NodeConfig.MAX_DEFAULT_NATIVE_MEMORY_BYTES),
         MIN_QUEUE_HEAP_BYTES + queueExtraBytes,
         Math.ceilDiv(coreCount, nodeCount),
         nodeCount > 2 * coreCount,

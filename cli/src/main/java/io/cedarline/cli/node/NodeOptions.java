@@ -78,7 +78,9 @@ final class NodeOptions {
       names = "--native-memory",
       paramLabel = "SIZE",
       converter = ByteSizeConverter.class,
-      description = "Memory for the document store, outside the heap. Default: half the heap size.")
+      description =
+          "Memory for the document store, outside the heap. Default: half the heap size, at most"
+              + " 2gb.")
   private @Nullable Long nativeMemoryBytes;
 
   @Option(
@@ -130,7 +132,10 @@ final class NodeOptions {
       seeds.forEach((seedName, address) -> seedAddresses.put(new NodeId(seedName), address));
     }
     long defaultNativeBytes =
-        Math.max(NodeConfig.MIN_NATIVE_MEMORY_BYTES, Runtime.getRuntime().maxMemory() / 2);
+        Math.clamp(
+            Runtime.getRuntime().maxMemory() / 2,
+            NodeConfig.MIN_NATIVE_MEMORY_BYTES,
+            NodeConfig.MAX_DEFAULT_NATIVE_MEMORY_BYTES);
     return new NodeConfig(
         new NodeId(name),
         clusterName,

@@ -16,6 +16,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The coordinators that may still cache a result from this node. Before the node confirms a
@@ -26,7 +27,7 @@ final class CacheGrants {
   private final MetadataClient metadata;
   private final Clock clock;
   private final EventLoop loop;
-  private final Map<NodeId, Long> expiryNanosByNode = new ConcurrentHashMap<>();
+  private final Map<NodeId, AtomicLong> expiryNanosByNode = new ConcurrentHashMap<>();
 
   /** Until then, any node may hold a grant of the process that ran before this one. */
   private final long inheritedExpiryNanos;
@@ -48,7 +49,13 @@ final class CacheGrants {
    * result's lifetime counts, and before the query acquires any view.
    */
   void grant(NodeId coordinator) {
-    expiryNanosByNode.merge(coordinator, computeExpiryNanos(), CacheGrants::chooseLater);
+    long expiryNanos = computeExpiryNanos();
+    // Unlike get, computeIfAbsent can lock a bin although the key is present.
+    AtomicLong latest = expiryNanosByNode.get(coordinator);
+    if (latest == null) {
+      latest = expiryNanosByNode.computeIfAbsent(coordinator, _ -> new AtomicLong(expiryNanos));
+    }
+    latest.accumulateAndGet(expiryNanos, CacheGrants::chooseLater);
   }
 
   private static long chooseLater(long firstNanos, long secondNanos) {
@@ -57,7 +64,8 @@ final class CacheGrants {
 
   /** Completes once no coordinator serves a result from a view that this node has replaced. */
   CompletableFuture<?> revoke(UUID indexUuid) {
-    Map<NodeId, Long> grants = new TreeMap<>(expiryNanosByNode);
+    Map<NodeId, Long> grants = new TreeMap<>();
+    expiryNanosByNode.forEach((node, expiryNanos) -> grants.put(node, expiryNanos.get()));
     long now = clock.getNanoTime();
     if (inheritedExpiryNanos - now > 0) {
       metadata

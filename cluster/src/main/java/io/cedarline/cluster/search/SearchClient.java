@@ -76,10 +76,11 @@ final class SearchClient {
         isLocal(peer)
             ? localServer.executeQuery(node, request)
             : transport.request(node, SearchMessages.QUERY, request, context.getResponseTimeout());
-    PendingCall call = addCall(peer, new PendingCall(context, response, hedge));
+    PendingCall call = new PendingCall(context, response, hedge);
+    long callId = addCall(peer, call);
     return response.whenComplete(
         (result, failure) -> {
-          removeCall(peer, call, failure);
+          removeCall(peer, callId, failure);
           if (failure == null) {
             long now = clock.getNanoTime();
             long delay = Math.max(0, now - call.startNanos - result.cpuNanos());
@@ -96,22 +97,22 @@ final class SearchClient {
         isLocal(peer)
             ? localServer.fetchDocuments(request)
             : transport.request(node, SearchMessages.FETCH, request, context.getResponseTimeout());
-    PendingCall call = addCall(peer, new PendingCall(context, response, hedge));
-    return response.whenComplete((_, failure) -> removeCall(peer, call, failure));
+    long callId = addCall(peer, new PendingCall(context, response, hedge));
+    return response.whenComplete((_, failure) -> removeCall(peer, callId, failure));
   }
 
   private boolean isLocal(SearchPeer peer) {
     return peer.getNode().equals(transport.getLocalNode());
   }
 
-  private PendingCall addCall(SearchPeer peer, PendingCall call) {
-    peer.addCall(call);
+  private long addCall(SearchPeer peer, PendingCall call) {
+    long callId = peer.addCall(call);
     scheduleTick();
-    return call;
+    return callId;
   }
 
-  private static void removeCall(SearchPeer peer, PendingCall call, @Nullable Throwable failure) {
-    peer.removeCall(call);
+  private static void removeCall(SearchPeer peer, long callId, @Nullable Throwable failure) {
+    peer.removeCall(callId);
     if (failure != null && Futures.unwrap(failure) instanceof TransportException) {
       peer.markUnresponsive();
     }

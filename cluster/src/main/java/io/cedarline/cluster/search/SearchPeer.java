@@ -1,15 +1,19 @@
 package io.cedarline.cluster.search;
 
 import io.cedarline.common.id.NodeId;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Set;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * What a coordinator knows of one node: its outstanding requests, and the share of searches that it
  * gets. The share halves for each round trip in which the node is late, and grows with each timely
- * response, so a slow node keeps the load that it can carry. Thread-safe; the monitor guards all
- * writes.
+ * response, so a slow node keeps the load that it can carry. Thread-safe. The monitor guards the
+ * ping state, and a timely search never takes it.
  */
 final class SearchPeer {
   /** A healthy node is late three round trips in a row before it loses any search. */
@@ -22,21 +26,40 @@ final class SearchPeer {
   private static final double GROWTH_PER_IDLE_NANOSECOND = 0.02 / 1e9;
   private static final int DELAY_SMOOTHING = 16;
 
+  /** Concurrent searches seldom share a bin of a table this large. */
+  private static final int INITIAL_CALL_CAPACITY = 256;
+
+  /** The state at {@code sampleNanos}; {@code decreaseNanos} is when the share last halved. */
+  private record Load(double share, long meanDelayNanos, long sampleNanos, long decreaseNanos) {
+    double computeShare(long nowNanos) {
+      return share + (nowNanos - sampleNanos) * GROWTH_PER_IDLE_NANOSECOND;
+    }
+
+    Load addSample(long startNanos, long nowNanos, long delayNanos, boolean late) {
+      long mean = meanDelayNanos + (delayNanos - meanDelayNanos) / DELAY_SMOOTHING;
+      double current = Math.min(MAX_SHARE, Math.max(share, computeShare(startNanos)));
+      if (!late) {
+        return new Load(
+            Math.min(MAX_SHARE, current * GROWTH_PER_RESPONSE), mean, nowNanos, decreaseNanos);
+      }
+      return startNanos - decreaseNanos >= 0
+          ? new Load(Math.max(MIN_SHARE, current / 2), mean, nowNanos, nowNanos)
+          : new Load(current, mean, nowNanos, decreaseNanos);
+    }
+  }
+
   private final NodeId node;
-  private final Set<PendingCall> calls = new LinkedHashSet<>();
+  private final AtomicLong lastCallId = new AtomicLong();
+  private final Map<Long, PendingCall> calls = new ConcurrentHashMap<>(INITIAL_CALL_CAPACITY);
+  private final AtomicReference<Load> load;
   private volatile boolean unresponsive;
-  private volatile double share = MAX_SHARE;
-  private volatile long sampleNanos;
-  private volatile long meanDelayNanos;
-  private long decreaseNanos;
   private long pingNanos;
   private boolean pinging;
   private int pingTickCount;
 
   SearchPeer(NodeId node, long nowNanos) {
     this.node = node;
-    sampleNanos = nowNanos;
-    decreaseNanos = nowNanos;
+    load = new AtomicReference<>(new Load(MAX_SHARE, 0, nowNanos, nowNanos));
     pingNanos = nowNanos;
   }
 
@@ -44,16 +67,20 @@ final class SearchPeer {
     return node;
   }
 
-  synchronized void addCall(PendingCall call) {
-    calls.add(call);
+  /** Returns the id for {@link #removeCall}. */
+  long addCall(PendingCall call) {
+    long callId = lastCallId.incrementAndGet();
+    calls.put(callId, call);
+    return callId;
   }
 
-  synchronized void removeCall(PendingCall call) {
-    calls.remove(call);
+  void removeCall(long callId) {
+    calls.remove(callId);
   }
 
-  synchronized List<PendingCall> listCalls() {
-    return List.copyOf(calls);
+  /** Returns the outstanding calls, oldest first. */
+  Collection<PendingCall> listCalls() {
+    return new TreeMap<>(calls).values();
   }
 
   boolean isUnresponsive() {
@@ -66,7 +93,7 @@ final class SearchPeer {
 
   /** Returns the share of its usual searches that the node gets; 1 or more means all. */
   double computeShare(long nowNanos) {
-    return share + (nowNanos - sampleNanos) * GROWTH_PER_IDLE_NANOSECOND;
+    return Objects.requireNonNull(load.get()).computeShare(nowNanos);
   }
 
   /** One late round trip can be a collector pause. After two, waiting is worse than hedging. */
@@ -75,21 +102,12 @@ final class SearchPeer {
   }
 
   long getMeanDelayNanos() {
-    return meanDelayNanos;
+    return Objects.requireNonNull(load.get()).meanDelayNanos;
   }
 
   /** {@code delayNanos} is the latency of a query, less the CPU time that it needed. */
-  synchronized void recordDelay(long startNanos, long nowNanos, long delayNanos, boolean late) {
-    meanDelayNanos += (delayNanos - meanDelayNanos) / DELAY_SMOOTHING;
-    double current = Math.min(MAX_SHARE, Math.max(share, computeShare(startNanos)));
-    if (!late) {
-      current = Math.min(MAX_SHARE, current * GROWTH_PER_RESPONSE);
-    } else if (startNanos - decreaseNanos >= 0) {
-      current = Math.max(MIN_SHARE, current / 2);
-      decreaseNanos = nowNanos;
-    }
-    share = current;
-    sampleNanos = nowNanos;
+  void recordDelay(long startNanos, long nowNanos, long delayNanos, boolean late) {
+    load.updateAndGet(current -> current.addSample(startNanos, nowNanos, delayNanos, late));
   }
 
   /** Returns whether the caller is to send a ping, and then to call {@link #finishPing}. */

@@ -4,15 +4,17 @@ import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.runtime.Clock;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The bounded backlog of the search threads. Work that finishes a search runs before work that
- * starts one, so that overload sheds whole searches. Thread-safe; the monitor guards both queues.
+ * starts one, so that overload sheds whole searches. Thread-safe without locks.
  */
 final class SearchQueue {
   static final int CAPACITY = 1000;
@@ -22,10 +24,28 @@ final class SearchQueue {
 
   private record Item(Runnable task, long admittedNanos) {}
 
+  /** A queue of at most {@link #CAPACITY} items. {@code size} is never below their number. */
+  private static final class Backlog {
+    private final Queue<Item> items = new ConcurrentLinkedQueue<>();
+    private final AtomicInteger size = new AtomicInteger();
+
+    boolean tryReserveSlot() {
+      return size.getAndUpdate(count -> Math.min(count + 1, CAPACITY)) < CAPACITY;
+    }
+
+    @Nullable Item pollItem() {
+      Item item = items.poll();
+      if (item != null) {
+        size.decrementAndGet();
+      }
+      return item;
+    }
+  }
+
   private final Executor executor;
   private final Clock clock;
-  private final Queue<Item> queries = new ArrayDeque<>();
-  private final Queue<Item> continuations = new ArrayDeque<>();
+  private final Backlog queries = new Backlog();
+  private final Backlog continuations = new Backlog();
 
   SearchQueue(Executor executor, Clock clock) {
     this.executor = executor;
@@ -39,9 +59,9 @@ final class SearchQueue {
     return submit(queries, task);
   }
 
-  private synchronized boolean isOldestQueryLate() {
-    return !queries.isEmpty()
-        && clock.getNanoTime() - queries.element().admittedNanos > MAX_QUERY_DELAY.toNanos();
+  private boolean isOldestQueryLate() {
+    Item oldest = queries.items.peek();
+    return oldest != null && clock.getNanoTime() - oldest.admittedNanos > MAX_QUERY_DELAY.toNanos();
   }
 
   private static <T> CompletableFuture<T> reject(String cause) {
@@ -53,21 +73,26 @@ final class SearchQueue {
     return submit(continuations, task);
   }
 
-  private <T> CompletableFuture<T> submit(Queue<Item> queue, Supplier<T> task) {
-    CompletableFuture<T> result;
-    synchronized (this) {
-      if (queue.size() >= CAPACITY) {
-        return reject(CAPACITY + " requests wait");
-      }
-      result =
-          CompletableFuture.supplyAsync(
-              task, work -> queue.add(new Item(work, clock.getNanoTime())));
+  private <T> CompletableFuture<T> submit(Backlog backlog, Supplier<T> task) {
+    if (!backlog.tryReserveSlot()) {
+      return reject(CAPACITY + " requests wait");
     }
-    executor.execute(() -> takeNext().run());
+    CompletableFuture<T> result =
+        CompletableFuture.supplyAsync(
+            task, work -> backlog.items.add(new Item(work, clock.getNanoTime())));
+    executor.execute(this::runNextItem);
     return result;
   }
 
-  private synchronized Runnable takeNext() {
-    return (continuations.isEmpty() ? queries : continuations).remove().task;
+  /** Each call follows the addition of one item, so one backlog or the other always has an item. */
+  private void runNextItem() {
+    Item item = null;
+    while (item == null) {
+      item = continuations.pollItem();
+      if (item == null) {
+        item = queries.pollItem();
+      }
+    }
+    item.task.run();
   }
 }

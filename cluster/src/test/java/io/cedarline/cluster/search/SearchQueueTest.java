@@ -7,7 +7,12 @@ import io.cedarline.common.simulation.SimulatedScheduler;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class SearchQueueTest {
@@ -27,5 +32,30 @@ class SearchQueueTest {
     assertThat(waiting).isCompletedWithValue("waiting");
     assertThat(fetch).isCompletedWithValue("fetch");
     assertThat(queue.submitQuery(() -> "admitted")).isNotDone();
+  }
+
+  @Test
+  void concurrentSubmissionsFillExactlyTheCapacityAndEachRunsOnce() {
+    Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+    SearchQueue queue =
+        new SearchQueue(
+            tasks::add, new SimulatedRuntime(new SimulatedScheduler(1), "n0").getClock());
+    AtomicInteger runCount = new AtomicInteger();
+    Supplier<Integer> task = runCount::incrementAndGet;
+    for (int round = 1; round <= 20; round++) {
+      List<CompletableFuture<Integer>> results =
+          IntStream.range(0, 4 * SearchQueue.CAPACITY)
+              .parallel()
+              .mapToObj(i -> i % 2 == 0 ? queue.submitQuery(task) : queue.submitContinuation(task))
+              .toList();
+      List.copyOf(tasks).parallelStream().forEach(Runnable::run);
+      tasks.clear();
+
+      assertThat(results).allMatch(CompletableFuture::isDone);
+      assertThat(results)
+          .filteredOn(CompletableFuture::isCompletedExceptionally)
+          .hasSize(2 * SearchQueue.CAPACITY);
+      assertThat(runCount).hasValue(round * 2 * SearchQueue.CAPACITY);
+    }
   }
 }

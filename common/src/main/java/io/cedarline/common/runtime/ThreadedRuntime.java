@@ -9,11 +9,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.LinkedTransferQueue;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -65,7 +67,10 @@ public final class ThreadedRuntime implements NodeRuntime, AutoCloseable {
     timers.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     services.add(timers);
     for (WorkerPool pool : WorkerPool.values()) {
-      pools.put(pool, createPool(pool.name(), computeThreadCount(pool)));
+      // Every core submits and takes searches, so their queue must not have a lock.
+      BlockingQueue<Runnable> queue =
+          pool == WorkerPool.SEARCH ? new LinkedTransferQueue<>() : new LinkedBlockingQueue<>();
+      pools.put(pool, createPool(pool.name(), computeThreadCount(pool), queue));
     }
   }
 
@@ -83,14 +88,14 @@ public final class ThreadedRuntime implements NodeRuntime, AutoCloseable {
     return Thread.ofPlatform().daemon().name(name + "-", 0).factory();
   }
 
-  private Executor createPool(String name, int threadCount) {
+  private Executor createPool(String name, int threadCount, BlockingQueue<Runnable> queue) {
     ExecutorService service =
         new ThreadPoolExecutor(
             threadCount,
             threadCount,
             0,
             TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
+            queue,
             createThreadFactory(name),
             new ThreadPoolExecutor.DiscardPolicy());
     services.add(service);
@@ -120,7 +125,7 @@ public final class ThreadedRuntime implements NodeRuntime, AutoCloseable {
 
   @Override
   public EventLoop createEventLoop(String name) {
-    return new ThreadEventLoop(createPool(name, 1));
+    return new ThreadEventLoop(createPool(name, 1, new LinkedBlockingQueue<>()));
   }
 
   @Override

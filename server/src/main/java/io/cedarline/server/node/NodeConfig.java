@@ -47,6 +47,11 @@ public record NodeConfig(
     boolean insecure) {
   public static final long MIN_NATIVE_MEMORY_BYTES = 32 << 20;
 
+  /**
+   * A larger block cache repeats the page cache and the fetch cache; see journal/native-memory.md.
+   */
+  public static final long MAX_DEFAULT_NATIVE_MEMORY_BYTES = 2L << 30;
+
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
 
   public NodeConfig {

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /** A reader and a store snapshot at one log index, freed with the last reference. Thread-safe. */
 final class SharedView {
@@ -22,7 +23,7 @@ final class SharedView {
   private final SearchReader reader;
   private final StoreSnapshot snapshot;
   private final Executor releaseExecutor;
-  private final AtomicInteger referenceCount = new AtomicInteger();
+  private final AtomicInteger referenceCount = new AtomicInteger(1);
 
   private SharedView(
       ShardId shardId,
@@ -66,20 +67,26 @@ final class SharedView {
     private final long cacheExpiryNanos;
     private final AtomicBoolean closed = new AtomicBoolean();
 
+    /** The caller has counted this reference in {@code referenceCount}. */
     private Reference(HashRange range, long cacheExpiryNanos) {
       this.cacheExpiryNanos = cacheExpiryNanos;
       this.range = range;
-      referenceCount.incrementAndGet();
     }
 
     /** Returns another reference, which serves {@code servedRange}. This one must be open. */
     Reference share(HashRange servedRange) {
+      referenceCount.incrementAndGet();
       return new Reference(servedRange, cacheExpiryNanos);
     }
 
-    /** Returns another reference, whose results may be cached until {@code expiryNanos}. */
-    Reference shareForSearch(long expiryNanos) {
-      return new Reference(range, expiryNanos);
+    /**
+     * Returns another reference, whose results may be cached until {@code expiryNanos}, or null if
+     * every reference has been closed.
+     */
+    @Nullable Reference tryShareForSearch(long expiryNanos) {
+      return referenceCount.getAndUpdate(count -> count == 0 ? 0 : count + 1) == 0
+          ? null
+          : new Reference(range, expiryNanos);
     }
 
     @Override

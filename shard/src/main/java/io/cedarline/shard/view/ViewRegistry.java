@@ -10,8 +10,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -21,16 +21,26 @@ public final class ViewRegistry {
 
   private final Clock clock;
 
-  /** Guarded by {@code this}. */
-  private final NavigableMap<SearchIndexId, Lease> leases = new TreeMap<>();
+  /** Modified only under the monitor of {@code this}. */
+  private final NavigableMap<SearchIndexId, Lease> leases = new ConcurrentSkipListMap<>();
 
   public ViewRegistry(Clock clock) {
     this.clock = clock;
   }
 
   /** See {@code LocalShards.acquireViews}. */
-  public synchronized List<ShardView> acquireViews(
-      UUID indexUuid, int generation, HashRange range) {
+  public List<ShardView> acquireViews(UUID indexUuid, int generation, HashRange range) {
+    List<ShardView> views = tryAcquireViews(indexUuid, generation, range);
+    if (!views.isEmpty()) {
+      return views;
+    }
+    // A concurrent refresh or split can fail the attempt without the monitor.
+    synchronized (this) {
+      return tryAcquireViews(indexUuid, generation, range);
+    }
+  }
+
+  private List<ShardView> tryAcquireViews(UUID indexUuid, int generation, HashRange range) {
     SearchIndexId first = new SearchIndexId(new ShardId(indexUuid, HashRange.ALL), 0);
     List<Lease> covering = new ArrayList<>();
     long nextHash = range.start();
@@ -46,12 +56,21 @@ public final class ViewRegistry {
         nextHash = shardId.range().end();
       }
     }
-    return nextHash < range.end()
-        ? List.of()
-        : covering.stream()
-            .<ShardView>map(
-                lease -> lease.view.shareForSearch(lease.confirmation.getCacheExpiryNanos()))
-            .toList();
+    return nextHash < range.end() ? List.of() : shareViews(covering);
+  }
+
+  /** Returns a reference to each view, or none if one of them has been freed. */
+  private static List<ShardView> shareViews(List<Lease> covering) {
+    List<ShardView> views = new ArrayList<>(covering.size());
+    for (Lease lease : covering) {
+      ShardView view = lease.view.tryShareForSearch(lease.confirmation.getCacheExpiryNanos());
+      if (view == null) {
+        views.forEach(ShardView::close);
+        return List.of();
+      }
+      views.add(view);
+    }
+    return views;
   }
 
   private boolean isCurrent(Lease lease) {
