@@ -13,6 +13,7 @@ import org.apache.lucene.index.Term;
 import org.apache.lucene.index.TermStates;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
+import org.apache.lucene.queries.spans.SpanQuery;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.BoostQuery;
@@ -80,6 +81,13 @@ public final class ResidentIndexSearcher extends IndexSearcher implements FuzzyR
   @Override
   public Weight createWeight(Query query, ScoreMode scoreMode, float boost) throws IOException {
     resolveTerms();
+    if (query instanceof SpanQuery span) {
+      try {
+        return new SpanPruner(this, view, filters).createWeight(span, scoreMode, boost);
+      } catch (UnsupportedSearchException | NotResidentException _) {
+        return super.createWeight(query, scoreMode, boost);
+      }
+    }
     Weight weight = super.createWeight(query, scoreMode, boost);
     // Some queries rewrite a clause only now, such as the negative one of a boosting query.
     resolveTerms();

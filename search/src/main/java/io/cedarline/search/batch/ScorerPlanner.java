@@ -18,6 +18,7 @@ import org.apache.lucene.search.BoostQuery;
 import org.apache.lucene.search.ConstantScoreQuery;
 import org.apache.lucene.search.DisjunctionMaxQuery;
 import org.apache.lucene.search.MatchAllDocsQuery;
+import org.apache.lucene.search.MultiPhraseQuery;
 import org.apache.lucene.search.PhraseQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.SynonymQuery;
@@ -60,7 +61,8 @@ final class ScorerPlanner {
         required.add(filters.plan(term));
         yield scorer;
       }
-      case PhraseQuery phrase -> {
+      case PhraseQuery _, MultiPhraseQuery _ -> {
+        ExactPhrase phrase = ExactPhrase.fromQuery(query);
         required.add(filters.planPhraseTerms(phrase));
         yield planPhrase(phrase, boost, filters.createConjunction(List.of(), List.of()));
       }
@@ -95,7 +97,10 @@ final class ScorerPlanner {
       case DisjunctionMaxQuery disMax ->
           new DisMaxScorer(
               planScorers(disMax.getDisjuncts(), boost), disMax.getTieBreakerMultiplier());
-      case PhraseQuery phrase -> planPhrase(phrase, boost, filters.planPhraseTerms(phrase));
+      case PhraseQuery _, MultiPhraseQuery _ -> {
+        ExactPhrase phrase = ExactPhrase.fromQuery(query);
+        yield planPhrase(phrase, boost, filters.planPhraseTerms(phrase));
+      }
       case ParentJoinQuery join -> {
         float score = computeConstantScore(join, boost);
         yield new ConstantScorer(filters.plan(join), score);
@@ -178,18 +183,21 @@ final class ScorerPlanner {
         term.filter(), term.postings(), field, boost * field.computeIdf(frequency), prefiltered);
   }
 
-  private Scorer planPhrase(PhraseQuery query, float boost, AndFilter candidates)
+  private Scorer planPhrase(ExactPhrase phrase, float boost, AndFilter candidates)
       throws IOException {
-    ScoredField field = getField(query.getField());
+    ScoredField field = getField(phrase.getFirstTerm().field());
     double idfSum = 0;
-    for (Term term : query.getTerms()) {
-      idfSum += field.computeIdf(filters.planScoredTerm(term).filter().estimateCount());
+    for (List<Term> alternatives : phrase.terms()) {
+      for (Term term : alternatives) {
+        long documentFrequency = filters.planScoredTerm(term).filter().estimateCount();
+        idfSum += documentFrequency == 0 ? 0 : field.computeIdf(documentFrequency);
+      }
     }
     float weight = boost * (float) idfSum;
-    FilterPlanner.ScoredTerm first = filters.planScoredTerm(query.getTerms()[0]);
+    FilterPlanner.ScoredTerm first = filters.planScoredTerm(phrase.getFirstTerm());
     return new PhraseScorer(
         candidates,
-        filters.planPositions(query),
+        filters.planPositions(phrase),
         field,
         weight,
         new TermScorer(first.filter(), first.postings(), field, weight, false));
