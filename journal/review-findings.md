@@ -57,3 +57,21 @@ start would have to assume the longest bound that the index ever had. Rejected f
 record first, since a state without its rows is lost data if any later step trusts it.
 
 The fourth suspicion, replicas that differ after `PUT _mapping`, is in [mapping-history.md](mapping-history.md).
+
+## Review of the caches and the write path
+
+This review was short, and by reading except where a test is named.
+
+| Finding | Outcome |
+|---|---|
+| The result cache recognised `now` only at the start of a text. In `simple_query_string` it can follow an operator, as in `+now/d`, so such a search could repeat a result for an instant up to 1.7 s old. | Fixed. Five cases of `ClockUseTest` failed before. The test checks the classification, not a cached response. |
+| The planner removed an intact surplus voter while a just-wiped one stayed. | Already fixed in 195419e (`SurplusVoterTest`). A leader's report that predates the wipe can still cause it. That loses no data by itself, since the removal must commit on a majority of the remaining voters, and the wiped replica cannot acknowledge it. Two intact replicas remain until the rebuild, and a reboot of one in that time can stall the shard. |
+
+Suspected, and not shown:
+
+- `CacheGrants` takes the holders of an earlier process's grants from its own cluster state. A node that confirms a refresh within 1.7 s of its start, with a state that lacks a coordinator, would not revoke that coordinator's results.
+- A `match` on a date field whose `analyzer` produces `now` from other text, such as `NOW`, is still cached.
+- `SetKey.QueryMatches` weighs a query that is not `Accountable` at a constant, so large ones would be undercounted.
+- The load of one cached set (`FilterPlanner.collectMatches`) does not check the timeout, and other searches for that key wait for it.
+
+Nothing was found in the keys of `ResultCache`, `FetchCache` and `ResidentCache`, `BeforeImages`, `SmallSegmentDirectory`, parallel indexing, the stepped checkpoint sync or `QuorumRules`. Not read: the batch scorers and tiers, the membership transitions of joint consensus, and restore.

@@ -105,3 +105,12 @@ The first 3,000 seeds then failed four times. Seed 818 was a [lost document](wro
 `SearchServiceTest.shedsSearchesBeyondQueueCapacityAndRecovers` now sends its 4,000 equal searches with the cache off, because they would otherwise share one execution and fill no queue. A model that had not written the change reviewed it by reading. It is as strict as before: the options differ only in `usesCache`, the load and all assertions are the same, and it still fails if nothing is shed.
 
 It does not cover a rejection on the cached path, which is the default. There a failed search removes its flight, and each search that joined it runs by itself. `joinedSearchSurvivesTheCancellationOfTheFirst` covers that code for a cancellation, but no test in that class does for a full queue.
+
+## Third review
+
+A model that had written neither change read these two. It planted no bugs.
+
+| Change | Verdict |
+|---|---|
+| `DiskOverride.isAssignedToLostDisk` | Accepted. It applies only to replica 0 of the damaged machine, and only if that machine is retired or the route names another disk id. Such a replica can never vote. The bounds on voters and on the time without a leader, and every safety check, still apply. It would excuse a placement on a disk that was already lost, so only `NewShardStallTest` guards against that. |
+| The benchmark driver tries every node before it returns to a silent one (474fa81). | Accepted as a client policy: `LoopClient` changes only the choice of the next node. But it is a change of the measuring client, so the frozen-node figures before and after it do not compare servers. The old server was not measured with the new driver; [failover.md](failover.md) says that the shares are unknown. |

@@ -25,10 +25,18 @@ final class ClockUse {
       }
     }
     for (Map.Entry<String, JsonNode> property : json.properties()) {
-      if (CLOCK_FUNCTIONS.contains(property.getKey()) || mayReadClock(property.getValue())) {
+      if (CLOCK_FUNCTIONS.contains(property.getKey())
+          || mayEmbedDateMath(property.getKey(), property.getValue())
+          || mayReadClock(property.getValue())) {
         return true;
       }
     }
     return false;
+  }
+
+  /** Date math can follow an operator of {@code simple_query_string}, and can hold escapes. */
+  private static boolean mayEmbedDateMath(String key, JsonNode value) {
+    return key.equals("simple_query_string")
+        && value.path("query").asText().replace("\\", "").contains("now");
   }
 }
