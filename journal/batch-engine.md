@@ -81,7 +81,7 @@ only as a ratio to a kind that it cannot affect.
 | A new `MultiReader` for each search | It locks every reader to register itself in a weak map: 8% at 100,000 listings. Searches now share one. |
 | Phrases with the default total | Slower than OpenSearch (11.7 against 8.4 ms), because the count read the positions again. They are now read once. |
 
-Not tried: the Vector API, resident positions and ids, tiers by routing hash within a class, a cache of fuzzy
+Not tried: cached sets of geo cells, for searches that test a small radius against a common term; the Vector API, resident positions and ids, tiers by routing hash within a class, a cache of fuzzy
 expansions (27% of the CPU of the full-text workload), and `function_score` as an operator.
 
 ## A wrong answer
@@ -110,3 +110,6 @@ Fourteen bugs were planted, one at a time. The six seeds of `ExhaustiveCompariso
 | One essential term too few | 2 |
 | A phrase's frequency is always 1 | 2 |
 | A document in two sets is collected twice | 6 |
+
+At full size, the engine also agreed with Lucene on the hits and facets of 20,000 searches of 25 million
+listings, and of 4,000 searches of each of the three other workloads at 2 million.

@@ -60,3 +60,24 @@ The first run passed 198 of 824 cases. Many of the others never reached their te
 - **`top_hits`** keeps one Lucene collector for each bucket, and runs its own scorer, so that other aggregations still need no scores. Recording the matches and replaying them for the final buckets would take memory in proportion to the matches; it was not built.
 
 `_forcemerge` and `_stats` follow what OpenSearch Benchmark's source asks for. Benchmark itself could not be installed here, so it has not been run.
+
+## What the new features cost
+
+Server CPU per search in µs, on one node of each engine on the same 8-core virtual machine: 500,000
+synthetic documents in 4 shards, a one-term `match` with 10 hits, result caches off. Each feature ran for
+2.5 s on each engine in turn, in six rounds. The table has the last three: median and range. In the first
+two, Cedarline had just restarted and was slower on several features, and in the third it was faster on all.
+
+| Feature | Cedarline | OpenSearch 3.5 |
+|---|---|---|
+| `global` with `terms` | 3,132 (2,467–3,766) | 12,092 (11,446–13,901) |
+| `top_hits` under `terms` | 3,626 (2,765–3,980) | 6,102 (4,646–6,175) |
+| `percentiles` | 2,819 (2,033–2,974) | 4,515 (3,098–5,008) |
+| `percentile_ranks` | 2,085 (1,962–2,560) | 4,661 (2,772–5,080) |
+| `extended_stats` | 2,101 (1,087–2,295) | 2,489 (2,033–4,940) |
+| `geo_distance` | 2,233 (2,045–3,225) | 3,231 (2,938–6,658) |
+| `fields` and `docvalue_fields` | 783 (659–1,892) | 1,750 (1,566–4,061) |
+| `term` on an `ip` block | 505 (408–686) | 2,259 (1,884–2,927) |
+
+Before `global` took batches it cost 30,800 against 15,300, and an `ip` block was level at about 3,500. The
+`ip` searches draw from 4,096 blocks, whose matches stay resident, so that row falls from round to round.
