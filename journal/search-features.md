@@ -54,7 +54,7 @@ Run A used an otherwise idle 8-core AMD EPYC virtual machine. Run B repeated the
 | A page of a point in time | **4.46** (4.06-4.65) | 4.42 (4.05-4.89) | 4.93 (4.45-5.53) | 5.73 (5.43-5.85) |
 | A whole scroll of one category | 90.4 (89.2-94.8) | 360 (318-378) | | |
 
-Bold is slower than OpenSearch. The three phrase features are level with it, not faster: in run B their ranges overlap. The `regexp` case and the `nested` case with few matches repeat their queries, so they profit from the resident sets of matches.
+Bold is slower than OpenSearch. In run B the ranges of the three phrase features overlap with its ranges; [run C](#phrases-and-point-in-time-on-an-idle-machine) has the current figures. The `regexp` case and the `nested` case with few matches repeat their queries, so they profit from the resident sets of matches.
 
 | Step | Effect |
 |---|---|
@@ -64,4 +64,35 @@ Bold is slower than OpenSearch. The three phrase features are level with it, not
 | A rare value in a nested number | The join scanned every root, because a column's sample cannot tell how rare a value is. It now asks Lucene's points, and starts from the children: run A to run B. |
 | Exact phrases | Reading positions took 74%, once for the hits and again for the total. Run B has the engine's change to read them once. |
 
-`match_phrase_prefix` and phrases with synonyms still run on Lucene, and spend 30 to 40% looking their terms up in each segment. About 22% is cloning the inputs of small segments that are held in memory. Fewer segments are the next thing to try.
+In run B, `match_phrase_prefix` and phrases with synonyms ran on Lucene, and spent 30 to 40% looking their terms up in each segment. About 22% was cloning the inputs of small segments that are held in memory.
+
+## Phrases and point in time on an idle machine
+
+Run C repeated four cases on the otherwise idle 8-core virtual machine, with 6 GB heaps. It compares the build before and after two changes, each with its own copy of the documents: 38 segments before, 42 after, and 20 in OpenSearch. After four warm-up passes (six for OpenSearch), three rounds of 3,000 searches alternated between the three processes, and all totals agreed. The table has every round, in ms of CPU for each search.
+
+| Case | Before | After | OpenSearch | After, against OpenSearch |
+|---|---|---|---|---|
+| Phrase with synonyms | 3.33, 3.52, 3.90 | 2.38, 2.82, 2.72 | 3.85, 3.56, 3.49 | Faster in every round |
+| A page of a point in time | 4.72, 4.79, 5.00 | 5.45, 4.69, 4.88 | 5.06, 5.40, 5.03 | Level |
+| Highlighted `match_phrase` | 9.32, 8.98, 9.06 | **10.47, 8.98, 9.31** | 8.70, 8.30, 8.97 | Slower in every round, by 4 to 20% |
+| `match_phrase_prefix` | 3.90, 4.33, 4.08 | **4.03, 5.00, 5.07** | 3.55, 3.86, 3.87 | Slower in every round, by 14 to 31% |
+
+Two shorter runs came first, with two warm-up passes for each Cedarline build; the first began 20 s after its load. OpenSearch's own figures differ between them by up to 60%, so they are less reliable. They show the median and range.
+
+| Case | After | OpenSearch | Before | OpenSearch |
+|---|---|---|---|---|
+| Phrase with synonyms | 3.62 (2.99-3.95) | 3.82 (3.51-5.01) | 2.49 (2.42-2.51) | 2.38 (2.19-2.41) |
+| A page of a point in time | 6.29 (6.20-8.06) | 5.96 (5.90-6.05) | 4.39 (4.30-4.64) | 4.32 (4.26-5.42) |
+| Highlighted `match_phrase` | 12.28 (11.03-12.77) | 12.19 (10.49-14.64) | 11.92 (10.65-16.96) | 7.70 (7.47-7.95) |
+| `match_phrase_prefix` | 5.41 (5.01-6.69) | 4.11 (3.82-5.03) | 4.04 (3.65-4.85) | 2.99 (2.71-3.21) |
+
+| Change | Effect |
+|---|---|
+| A span query seeks its terms only in the segments where resident postings show a candidate (`SpanPruner`). | The phrase with synonyms fell from 3.52 to 2.72. |
+| The batch engine accepts a phrase with alternative terms at a position (`ExactPhrase`). | **None, because no request reaches it.** `TextQueryBuilder` wraps such a phrase in `MinScoreQuery` to disable Lucene's pruning, and the planners leave that query to Lucene. `PhraseComparisonTest` passed because both sides ran on Lucene; only the profile showed it. The code for alternatives is therefore untested. Both builds run `match_phrase_prefix` on the same path, and the cause of their difference was not isolated. |
+
+| Case | Profile after the changes | Next step, not tried |
+|---|---|---|
+| `match_phrase_prefix` | 41% builds term states, and 23% clones inputs of segments in memory; the two overlap. | Let the planners unwrap the query, and assert in the test that it does not fall back. |
+| Highlighted `match_phrase` | 75% counts the total and 12% finds the hits, so skipping positions by score could gain little. Fetching with highlighting takes 6%. | Fewer segments, or resident positions. |
+| Point in time | 53% reads the sort's doc values through Lucene. | Resident columns for old readers. |
