@@ -90,6 +90,14 @@ A fuzzy query's terms are resolved in Lucene's segments only if Lucene has to ru
 OpenSearch found that `boosting` rewrites its negative clause inside `createWeight`, after that step, so a
 fuzzy negative clause demoted nothing. The random requests had no query that falls back; now they do.
 
+## One rounding difference
+
+Of seeds 0 to 89 (54,000 requests), seed 79 fails: four scores differ in their last bit, with the same hits in
+the same order. The query has a `must` clause and `minimum_should_match: 2`. By Lucene's source, a segment in
+which only that many optional clauses have any match treats them as required, and rounds their sum with the
+required ones once instead of twice. So Lucene's own score of a document depends on its segment, and the
+engine's does not. I did not copy that, and did not loosen the comparison: `-Dcedarline.seeds=80` fails.
+
 ## Can the comparison fail?
 
 Fourteen bugs were planted, one at a time. The six seeds of `ExhaustiveComparisonTest` caught each.

@@ -89,7 +89,7 @@ Two shorter runs came first, with two warm-up passes for each Cedarline build; t
 | Change | Effect |
 |---|---|
 | A span query seeks its terms only in the segments where resident postings show a candidate (`SpanPruner`). | The phrase with synonyms fell from 3.52 to 2.72. |
-| The batch engine accepts a phrase with alternative terms at a position (`ExactPhrase`). | **None, because no request reaches it.** `TextQueryBuilder` wraps such a phrase in `MinScoreQuery` to disable Lucene's pruning, and the planners leave that query to Lucene. `PhraseComparisonTest` passed because both sides ran on Lucene; only the profile showed it. The code for alternatives is therefore untested. Both builds run `match_phrase_prefix` on the same path, and the cause of their difference was not isolated. |
+| The batch engine accepts a phrase with alternative terms at a position (`ExactPhrase`). | **None, because no request reaches it.** `TextQueryBuilder` wraps such a phrase in `MinScoreQuery` to disable Lucene's pruning, and the planners leave that query to Lucene. `PhraseComparisonTest` passed because both sides ran on Lucene; only the profile showed it. That code was therefore untested, and has been removed. Both builds run `match_phrase_prefix` on the same path, and the cause of their difference was not isolated. |
 
 | Case | Profile after the changes | Next step, not tried |
 |---|---|---|

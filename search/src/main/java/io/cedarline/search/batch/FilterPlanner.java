@@ -27,7 +27,6 @@ import org.apache.lucene.search.FieldExistsQuery;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.MatchNoDocsQuery;
-import org.apache.lucene.search.MultiPhraseQuery;
 import org.apache.lucene.search.MultiTermQuery;
 import org.apache.lucene.search.PhraseQuery;
 import org.apache.lucene.search.PointInSetQuery;
@@ -64,7 +63,7 @@ final class FilterPlanner {
   private final Map<Term, SetFilter> termFilters = new HashMap<>();
 
   private final Map<Term, ScoredTerm> scoredTerms = new HashMap<>();
-  private final Map<ExactPhrase, PhraseFilter> phrases = new HashMap<>();
+  private final Map<PhraseQuery, PhraseFilter> phrases = new HashMap<>();
   private @Nullable SetFilter allDocuments;
 
   /** A term that was loaded with its frequencies. */
@@ -110,10 +109,8 @@ final class FilterPlanner {
       case DisjunctionMaxQuery disMax -> new OrFilter(planAll(disMax.getDisjuncts()), 1);
       case SynonymQuery synonyms ->
           new OrFilter(planAll(synonyms.getTerms().stream().map(TermQuery::new).toList()), 1);
-      case PhraseQuery _, MultiPhraseQuery _ -> {
-        ExactPhrase phrase = ExactPhrase.fromQuery(query);
-        yield createConjunction(List.of(planPhraseTerms(phrase), planPositions(phrase)), List.of());
-      }
+      case PhraseQuery phrase ->
+          createConjunction(List.of(planPhraseTerms(phrase), planPositions(phrase)), List.of());
       case ParentJoinQuery join -> planJoin(join);
       case FieldExistsQuery _, NestedLevelQuery _, PointRangeQuery _, PointInSetQuery _ ->
           planCachedMatches(query, query);
@@ -172,34 +169,21 @@ final class FilterPlanner {
     return Math.max(query.getMinimumNumberShouldMatch(), hasRequiredClause ? 0 : 1);
   }
 
-  /** Returns the filter of the documents that have a term for each position of {@code phrase}. */
-  AndFilter planPhraseTerms(ExactPhrase phrase) throws IOException {
-    List<Filter> positions = new ArrayList<>();
-    for (List<Term> alternatives : phrase.terms()) {
-      List<Filter> terms = new ArrayList<>();
-      for (Term term : alternatives) {
-        terms.add(planScoredTerm(term).filter());
-      }
-      positions.add(terms.size() == 1 ? terms.getFirst() : new OrFilter(terms, 1));
+  /** Returns the filter of the documents that have all terms of {@code phrase}. */
+  AndFilter planPhraseTerms(PhraseQuery phrase) throws IOException {
+    if (phrase.getSlop() > 0) {
+      throw new UnsupportedSearchException();
     }
-    return createConjunction(positions, List.of());
+    List<Filter> terms = new ArrayList<>();
+    for (Term term : phrase.getTerms()) {
+      terms.add(planScoredTerm(term).filter());
+    }
+    return createConjunction(terms, List.of());
   }
 
-  PhraseFilter planPositions(ExactPhrase phrase) throws IOException {
-    PhraseFilter filter = phrases.get(phrase);
-    if (filter == null) {
-      List<List<ScoredTerm>> positions = new ArrayList<>();
-      for (List<Term> alternatives : phrase.terms()) {
-        List<ScoredTerm> terms = new ArrayList<>();
-        for (Term term : alternatives) {
-          terms.add(planScoredTerm(term));
-        }
-        positions.add(terms);
-      }
-      filter = new PhraseFilter(positions, phrase.offsets(), view.getSegments().size());
-      phrases.put(phrase, filter);
-    }
-    return filter;
+  PhraseFilter planPositions(PhraseQuery phrase) {
+    return phrases.computeIfAbsent(
+        phrase, _ -> new PhraseFilter(phrase, view.getSegments().size()));
   }
 
   boolean hasPhrases() {

@@ -1,17 +1,15 @@
 package io.cedarline.search.batch;
 
-import io.cedarline.search.batch.FilterPlanner.ScoredTerm;
-import io.cedarline.search.resident.DocumentSet;
 import io.cedarline.search.resident.Segment;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.internal.hppc.IntIntHashMap;
+import org.apache.lucene.search.PhraseQuery;
 import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
 
@@ -27,45 +25,13 @@ final class PhraseFilter implements Filter {
    */
   private final IntIntHashMap knownCounts = new IntIntHashMap();
 
-  /** For each position of the phrase, a reader of each of its alternative terms. */
-  private final TermReader[][] readers;
-
+  private final Term[] terms;
   private final int[] offsets;
+
+  /** By segment index, one cursor for each term; null until needed. */
+  private final Cursor[] @Nullable [] cursors;
+
   private int[] starts = new int[8];
-  private int[] positions = new int[8];
-
-  /** Reads one term, and looks it up in a segment only when a candidate there has it. */
-  private static final class TermReader {
-    private final ScoredTerm term;
-
-    /** By segment index; null until needed. */
-    private final @Nullable Cursor[] cursors;
-
-    TermReader(ScoredTerm term, int segmentCount) {
-      this.term = term;
-      cursors = new Cursor[segmentCount];
-    }
-
-    boolean occursIn(Segment segment, int doc) {
-      DocumentSet documents = term.filter().findSet(segment);
-      return documents != null && documents.contains(doc);
-    }
-
-    /** Returns the postings at {@code doc}, which has the term. */
-    PostingsEnum moveTo(Segment segment, int doc) throws IOException {
-      Cursor cursor = cursors[segment.index()];
-      if (cursor == null) {
-        Term text = term.term();
-        TermsEnum iterator = Terms.getTerms(segment.reader(), text.field()).iterator();
-        if (!iterator.seekExact(text.bytes())) {
-          throw new IllegalStateException("segment " + segment + " lacks the term " + text);
-        }
-        cursor = new Cursor(iterator);
-        cursors[segment.index()] = cursor;
-      }
-      return cursor.moveTo(doc);
-    }
-  }
 
   /** The postings of one term in one segment, which can go back to an earlier document. */
   private static final class Cursor {
@@ -87,15 +53,10 @@ final class PhraseFilter implements Filter {
     }
   }
 
-  PhraseFilter(List<List<ScoredTerm>> terms, List<Integer> offsets, int segmentCount) {
-    this.offsets = offsets.stream().mapToInt(Integer::intValue).toArray();
-    readers = new TermReader[terms.size()][];
-    for (int i = 0; i < readers.length; i++) {
-      readers[i] =
-          terms.get(i).stream()
-              .map(term -> new TermReader(term, segmentCount))
-              .toArray(TermReader[]::new);
-    }
+  PhraseFilter(PhraseQuery query, int segmentCount) {
+    terms = query.getTerms();
+    offsets = query.getPositions();
+    cursors = new Cursor[segmentCount][];
   }
 
   /** Returns a count that orders this filter after all others. */
@@ -120,7 +81,7 @@ final class PhraseFilter implements Filter {
     return slotCount;
   }
 
-  /** Returns how often the phrase occurs in {@code doc}, which has a term for each position. */
+  /** Returns how often the phrase occurs in {@code doc}, which has all of its terms. */
   int countOccurrences(Segment segment, int doc) {
     int count = knownCounts.getOrDefault(segment.base() + doc, -1);
     if (count < 0) {
@@ -134,17 +95,15 @@ final class PhraseFilter implements Filter {
 
   private int readOccurrences(Segment segment, int doc) {
     try {
-      PostingsEnum first = readers[0][0].moveTo(segment, doc);
+      Cursor[] segmentCursors = getCursors(segment);
+      PostingsEnum first = segmentCursors[0].moveTo(doc);
       int count = first.freq();
       starts = ArrayUtil.grow(starts, count);
       for (int i = 0; i < count; i++) {
         starts[i] = first.nextPosition() - offsets[0];
       }
-      for (int i = 1; i < readers.length && count > 0; i++) {
-        count =
-            readers[i].length == 1
-                ? retainStarts(readers[i][0].moveTo(segment, doc), offsets[i], count)
-                : retainStarts(readPositions(readers[i], segment, doc), offsets[i], count);
+      for (int i = 1; i < terms.length && count > 0; i++) {
+        count = retainStarts(segmentCursors[i].moveTo(doc), offsets[i], count);
       }
       return count;
     } catch (IOException e) {
@@ -168,32 +127,19 @@ final class PhraseFilter implements Filter {
     return retainedCount;
   }
 
-  /** Keeps the starts from which one of the first {@code positionCount} positions is at offset. */
-  private int retainStarts(int positionCount, int offset, int count) {
-    int retainedCount = 0;
-    for (int i = 0; i < count; i++) {
-      if (Arrays.binarySearch(positions, 0, positionCount, starts[i] + offset) >= 0) {
-        starts[retainedCount++] = starts[i];
-      }
-    }
-    return retainedCount;
-  }
-
-  /** Fills {@link #positions} from all {@code alternatives}, ascending, and returns the count. */
-  private int readPositions(TermReader[] alternatives, Segment segment, int doc)
-      throws IOException {
-    int positionCount = 0;
-    for (TermReader alternative : alternatives) {
-      if (alternative.occursIn(segment, doc)) {
-        PostingsEnum postings = alternative.moveTo(segment, doc);
-        int end = positionCount + postings.freq();
-        positions = ArrayUtil.grow(positions, end);
-        while (positionCount < end) {
-          positions[positionCount++] = postings.nextPosition();
+  private Cursor[] getCursors(Segment segment) throws IOException {
+    Cursor[] segmentCursors = cursors[segment.index()];
+    if (segmentCursors == null) {
+      segmentCursors = new Cursor[terms.length];
+      for (int i = 0; i < terms.length; i++) {
+        TermsEnum term = Terms.getTerms(segment.reader(), terms[i].field()).iterator();
+        if (!term.seekExact(terms[i].bytes())) {
+          throw new IllegalStateException("segment " + segment + " lacks the term " + terms[i]);
         }
+        segmentCursors[i] = new Cursor(term);
       }
+      cursors[segment.index()] = segmentCursors;
     }
-    Arrays.sort(positions, 0, positionCount);
-    return positionCount;
+    return segmentCursors;
   }
 }

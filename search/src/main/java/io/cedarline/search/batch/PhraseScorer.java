@@ -5,7 +5,7 @@ import io.cedarline.search.resident.TextColumn;
 /**
  * Scores an exact phrase as a term whose frequency is the phrase's.
  *
- * @param candidates matches the documents that have a term for each position of the phrase
+ * @param candidates matches the documents that have all of the phrase's terms
  * @param firstTerm the phrase's first term with the phrase's weight. Every occurrence uses another
  *     position of it, so its score is a bound.
  */

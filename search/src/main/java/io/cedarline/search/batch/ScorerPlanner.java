@@ -18,7 +18,6 @@ import org.apache.lucene.search.BoostQuery;
 import org.apache.lucene.search.ConstantScoreQuery;
 import org.apache.lucene.search.DisjunctionMaxQuery;
 import org.apache.lucene.search.MatchAllDocsQuery;
-import org.apache.lucene.search.MultiPhraseQuery;
 import org.apache.lucene.search.PhraseQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.SynonymQuery;
@@ -61,8 +60,7 @@ final class ScorerPlanner {
         required.add(filters.plan(term));
         yield scorer;
       }
-      case PhraseQuery _, MultiPhraseQuery _ -> {
-        ExactPhrase phrase = ExactPhrase.fromQuery(query);
+      case PhraseQuery phrase -> {
         required.add(filters.planPhraseTerms(phrase));
         yield planPhrase(phrase, boost, filters.createConjunction(List.of(), List.of()));
       }
@@ -97,10 +95,7 @@ final class ScorerPlanner {
       case DisjunctionMaxQuery disMax ->
           new DisMaxScorer(
               planScorers(disMax.getDisjuncts(), boost), disMax.getTieBreakerMultiplier());
-      case PhraseQuery _, MultiPhraseQuery _ -> {
-        ExactPhrase phrase = ExactPhrase.fromQuery(query);
-        yield planPhrase(phrase, boost, filters.planPhraseTerms(phrase));
-      }
+      case PhraseQuery phrase -> planPhrase(phrase, boost, filters.planPhraseTerms(phrase));
       case ParentJoinQuery join -> {
         float score = computeConstantScore(join, boost);
         yield new ConstantScorer(filters.plan(join), score);
@@ -183,21 +178,18 @@ final class ScorerPlanner {
         term.filter(), term.postings(), field, boost * field.computeIdf(frequency), prefiltered);
   }
 
-  private Scorer planPhrase(ExactPhrase phrase, float boost, AndFilter candidates)
+  private Scorer planPhrase(PhraseQuery query, float boost, AndFilter candidates)
       throws IOException {
-    ScoredField field = getField(phrase.getFirstTerm().field());
+    ScoredField field = getField(query.getField());
     double idfSum = 0;
-    for (List<Term> alternatives : phrase.terms()) {
-      for (Term term : alternatives) {
-        long documentFrequency = filters.planScoredTerm(term).filter().estimateCount();
-        idfSum += documentFrequency == 0 ? 0 : field.computeIdf(documentFrequency);
-      }
+    for (Term term : query.getTerms()) {
+      idfSum += field.computeIdf(filters.planScoredTerm(term).filter().estimateCount());
     }
     float weight = boost * (float) idfSum;
-    FilterPlanner.ScoredTerm first = filters.planScoredTerm(phrase.getFirstTerm());
+    FilterPlanner.ScoredTerm first = filters.planScoredTerm(query.getTerms()[0]);
     return new PhraseScorer(
         candidates,
-        filters.planPositions(phrase),
+        filters.planPositions(query),
         field,
         weight,
         new TermScorer(first.filter(), first.postings(), field, weight, false));

@@ -2,7 +2,6 @@ package io.cedarline.search.resident;
 
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.Objects;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.util.Accountable;
 import org.apache.lucene.util.FixedBitSet;
@@ -112,16 +111,6 @@ public class DocumentSet implements Accountable {
     FixedBitSet bits = new FixedBitSet(maxDoc);
     bits.set(0, maxDoc);
     return new DocumentSet(bits, maxDoc);
-  }
-
-  public final boolean contains(int doc) {
-    long[] exactWords = getExactWords();
-    if (exactWords != null) {
-      return (exactWords[doc >>> 6] & (1L << doc)) != 0;
-    }
-    int[] members = Objects.requireNonNull(getDocuments());
-    int index = SortedInts.advance(members, findStart(doc), doc);
-    return index < members.length && members[index] == doc;
   }
 
   public final int getCount() {
