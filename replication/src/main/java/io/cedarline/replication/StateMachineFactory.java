@@ -12,8 +12,9 @@ import java.util.concurrent.CompletableFuture;
  */
 public interface StateMachineFactory {
   /**
-   * Called once at start-up, before any other method, with the groups that have a local log. The
-   * state of any other group is garbage, unless a listed group descends from it. May block.
+   * Called at start-up, before any other method, with the groups that have a local log. The state
+   * of any other group is garbage, unless a listed group descends from it. May block. After a
+   * {@code DiskFullException} it is called once more, with the disk reserve released.
    */
   void recover(List<ShardId> hostedShards);
 

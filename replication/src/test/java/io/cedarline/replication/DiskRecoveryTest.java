@@ -6,6 +6,7 @@ import io.cedarline.common.codec.CorruptDataException;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.id.ReplicaId;
 import io.cedarline.replication.testing.TestNode;
+import io.cedarline.storage.disk.DiskFile;
 import io.cedarline.storage.disk.DiskFullException;
 import io.cedarline.storage.disk.SimulatedDisk;
 import java.io.IOException;
@@ -30,6 +31,25 @@ class DiskRecoveryTest extends ListClusterFixture {
     n0.kill();
     n1.kill();
     restart(n1);
+    appendValues(SHARD, 1);
+    awaitAllValues(n1);
+  }
+
+  @Test
+  void startReleasesTheReserveIfRecoveryNeedsMoreThanTheFreeSpace() {
+    cluster.runFor(Duration.ofSeconds(3));
+    n1.kill();
+    SimulatedDisk disk = n1.getDisk();
+    try (DiskFile file = disk.create(ListStore.PENDING_REWRITE)) {
+      file.preallocate(80_000);
+    }
+    // The reserve has 65,536 bytes, and is kept while half of that is free.
+    disk.setCapacity(disk.getUsedBytes() + 55_000);
+
+    restart(n1);
+
+    assertThat(disk.exists(ListStore.PENDING_REWRITE)).isFalse();
+    disk.removeCapacityLimit();
     appendValues(SHARD, 1);
     awaitAllValues(n1);
   }

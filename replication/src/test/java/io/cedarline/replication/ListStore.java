@@ -18,6 +18,10 @@ import java.util.stream.Stream;
 /** Stores one snapshot per group. A child without one starts from its nearest ancestor's. */
 final class ListStore implements StateMachineFactory {
   private static final Path DIRECTORY = Path.of("/data/lists");
+
+  /** If this file exists, recovery needs free space for a copy of it. */
+  static final Path PENDING_REWRITE = Path.of("/data/pending-rewrite");
+
   private static final String EXPORT_NAME = "snapshot";
 
   private final Disk disk;
@@ -96,6 +100,13 @@ final class ListStore implements StateMachineFactory {
   @Override
   public void recover(List<ShardId> hostedShards) {
     disk.createDirectories(DIRECTORY);
+    if (disk.exists(PENDING_REWRITE)) {
+      Path target = PENDING_REWRITE.resolveSibling("rewritten");
+      try (DiskFile file = disk.exists(target) ? disk.open(target) : disk.create(target)) {
+        file.preallocate(disk.getFileSize(PENDING_REWRITE));
+      }
+      disk.delete(PENDING_REWRITE);
+    }
     deleteSnapshots(stored -> hostedShards.stream().noneMatch(hosted -> covers(stored, hosted)));
   }
 

@@ -26,6 +26,7 @@ import io.cedarline.replication.group.Replica;
 import io.cedarline.replication.host.HostProtocol.CopyOffer;
 import io.cedarline.replication.host.ReplicaSlot.InboundMessage;
 import io.cedarline.storage.disk.Disk;
+import io.cedarline.storage.disk.DiskFullException;
 import io.cedarline.storage.log.DiskStatus;
 import io.cedarline.storage.log.LogStore;
 import java.nio.file.Path;
@@ -36,6 +37,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -109,9 +111,10 @@ public final class LocalReplicationHost implements ReplicationHost {
   public CompletableFuture<Void> start(
       StateMachineFactory metadataFactory, StateMachineFactory shardFactory) {
     factories = new Factories(metadataFactory, shardFactory);
-    return CompletableFuture.runAsync(
+    return CompletableFuture.supplyAsync(
             () -> recoverFiles(metadataFactory, shardFactory),
             context.runtime().getExecutor(WorkerPool.BACKGROUND))
+        .thenCompose(Function.identity())
         .thenComposeAsync(
             _ -> {
               CompletableFuture<Void> opened = lifecycle.openAll();
@@ -128,7 +131,8 @@ public final class LocalReplicationHost implements ReplicationHost {
             });
   }
 
-  private void recoverFiles(StateMachineFactory metadataFactory, StateMachineFactory shardFactory) {
+  private CompletableFuture<Void> recoverFiles(
+      StateMachineFactory metadataFactory, StateMachineFactory shardFactory) {
     context.disk().createDirectories(directory);
     registry.load();
     copyServer.start();
@@ -136,7 +140,17 @@ public final class LocalReplicationHost implements ReplicationHost {
     List<ShardId> shardIds = new ArrayList<>(context.logStore().getGroups().keySet());
     metadataFactory.recover(
         shardIds.remove(ShardId.METADATA) ? List.of(ShardId.METADATA) : List.of());
-    shardFactory.recover(List.copyOf(shardIds));
+    Runnable recoverShards = () -> shardFactory.recover(List.copyOf(shardIds));
+    try {
+      recoverShards.run();
+      return CompletableFuture.completedFuture(null);
+    } catch (DiskFullException _) {
+      // An interrupted deletion can need more than the free space at which the reserve is released.
+      return context
+          .logStore()
+          .releaseReserve()
+          .thenRunAsync(recoverShards, context.runtime().getExecutor(WorkerPool.BACKGROUND));
+    }
   }
 
   private void registerHandlers() {

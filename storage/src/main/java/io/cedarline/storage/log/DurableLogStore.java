@@ -161,6 +161,11 @@ public final class DurableLogStore implements LogStore {
   }
 
   @Override
+  public CompletableFuture<Void> releaseReserve() {
+    return CompletableFuture.runAsync(reserve::release, executors::executeOnCheckpointThread);
+  }
+
+  @Override
   public void close() {
     executors.stop(committer::closeFiles);
     directoryLock.close();

@@ -69,6 +69,9 @@ public interface LogStore extends AutoCloseable {
    */
   long getUsableBytes();
 
+  /** Deletes the reserve, for a writer that found the disk full. It is rebuilt once it fits. */
+  CompletableFuture<Void> releaseReserve();
+
   /** Releases files and the directory lock. Changes that are not yet durable may be lost. */
   @Override
   void close();
