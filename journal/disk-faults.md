@@ -36,3 +36,16 @@ One of three nodes ran on a 900 MiB tmpfs, with a pull consumer that did not rea
 | The consumer is deleted, the foreign file removed, the node started | Green within 35 s |
 
 The 29 s are the wait for the next store flush, which a trim needs. A flush on demand would shorten them.
+
+## A damaged table that a compaction reads
+
+`DiskDamageIT` failed once, with a flipped bit in `documents/*.sst`. The node started, both replicas stopped
+on the block's checksum, and then every attempt to delete or rebuild them failed with the same error, until
+the node stopped itself 30 s later. The log does not name the first reader of the block; the likely one is a
+compaction, after which RocksDB refuses all writes. A restart could repeat that, and never print the steps
+for a rebuild.
+
+A start now verifies every table, and refuses a damaged store with those steps. The test is unchanged. The
+price is one sequential read of the store at each start, which is not measured at full size, and that a
+damaged block found at a start now needs the operator. Dropping the damaged file and rebuilding only the
+replicas in its key range would avoid both, and is not built.

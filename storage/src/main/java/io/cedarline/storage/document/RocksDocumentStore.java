@@ -64,11 +64,26 @@ public final class RocksDocumentStore extends EncodedReader implements DocumentS
     loadNativeLibrary(directory);
     RocksConfiguration configuration = new RocksConfiguration(memoryBytes, backgroundThreadCount);
     try {
-      return new RocksDocumentStore(
-          configuration, RocksDB.open(configuration.getOptions(), directory.toString()));
+      return new RocksDocumentStore(configuration, openVerified(configuration, directory));
     } catch (RocksDBException e) {
       configuration.close();
       throw NativeGuard.translateException(e);
+    }
+  }
+
+  /**
+   * A compaction that reads a damaged block stops all writes for good, including those that would
+   * delete and rebuild the replica. So a store with such a block is refused, at every start alike.
+   */
+  private static RocksDB openVerified(RocksConfiguration configuration, Path directory)
+      throws RocksDBException {
+    RocksDB database = RocksDB.open(configuration.getOptions(), directory.toString());
+    try {
+      database.verifyChecksum();
+      return database;
+    } catch (RocksDBException e) {
+      database.close();
+      throw e;
     }
   }
 
