@@ -83,6 +83,8 @@ What the misses taught us:
 | f518ca5 | 1 to 108,000 | 7: 3 from [a move that spread a wrong value](expiry-and-repair.md), and the 4 stalls below |
 | 71282f5 | 1 to 108,000 | The same 4 stalls; no safety invariant failed |
 | 18243ef | 1 to 3,000 | 0, with the [stricter checks](test-changes.md#the-four-gaps-closed) |
+| 7966334 | 200,001 to 206,000 | 1: a start on a full disk |
+| 5cef638 | 1 to 48,300 and 50,401 to 100,800 | [5](verification.md#simulator-failures) |
 
 When the bug "repair keeps an extra document" was planted again shortly before 71282f5, seeds 1 to 300 missed it. `RepairTest` and `HousekeepingIT` cover that case; the simulator now has [a direct check](test-changes.md#the-four-gaps-closed).
 

@@ -130,3 +130,60 @@ Each run had its own 8-core virtual machine, with 3 or 5 nodes and all kinds of 
 | f518ca5 | 400 to 403, 409 to 417 | 13 | 69,934,971 | 278 | 0 |
 | f518ca5 | 500, with 1 million documents; only kills and pauses, of nodes and the queue | 1 | 4,183,093 | 25 | 0 |
 | 71282f5 | 600 to 603, 609 to 617, 636 | 14 | 57,222,256 | 241 | 0 |
+| 7966334 | 714, 715, 717, 718 | 4 | 11,161,494 | 76 | 0 |
+| 5cef638 | 813 to 822 for 7 minutes; 913 to 922 for 5, with 1,000 to 500,000 documents | 20 | 83,703,567 | 364 | 0 |
+| ebdfbb7 | 1017 | 1 | 9,212,517 | 18 | 0 |
+
+## After the speed work
+
+Consensus, repair, the write path, the search engine, the caches, the feed encoding and the transport had changed.
+All runs predate the check of RocksDB's tables at start-up.
+
+At 7966334, `OverloadIT`, `MemoryBoundsIT` and `BacklogIT` passed, each alone on an 8-core machine. The backlog of
+18,005,000 events drained in 65 s during 2.1 million more writes, and all 20,109,000 were in order.
+
+Six nodes ran on six 8-core machines, with `verify --url` and the queue on a seventh, at up to 20,000 items a second.
+
+| | 7966334, seed 731, 330 s | 5cef638, seed 831, 570 s |
+|---|---|---|
+| Power loss of one node; of all | 1; 1 | 2; 2 |
+| Two-way; one-way partitions | 1; 2 | 2; 2 |
+| Frozen nodes, for 7 s | 2 | 3, each metadata voter |
+| Packet loss, with jitter, reordering and duplication | 5% for 15 s | 10% for 20 s |
+| Two clocks 20 minutes ahead, and two behind | 20 s | 30 s |
+| Rolling restart; two of three metadata voters cut off; a destroyed voter | 1 each | 1 each |
+| Acknowledged writes; violations | 4,788,855; 0 | 8,133,731; 0 |
+
+The destroyed node was replaced only after the load. While the voters were cut off, a script wrote 1,200 documents
+to a second index of 12 shards. Both times, creating an index got a 503, and the nine shards with a majority saved
+their 890 documents; the feed, `_mget` and a partial search each had exactly those. The other 310 got a 503.
+
+| Also seen, and not changed | |
+|---|---|
+| A wrong `red` | In each round, one node's first health answer after the replacement missed a node, and its next was green. The likely cause is an idle connection to the destroyed machine. |
+| Slow recovery | Seeds 913 and 918 took 116 and 96 s to become green after a fault, while rollovers ran. The limit is 180 s. Not investigated. |
+| A warning | Two nodes logged "the document store snapshot is closed" in a repair during the rolling restart. The repair completed. |
+
+### Simulator failures
+
+One of seeds 200,001 to 206,000 failed at 7966334, and five of 98,700 at 5cef638. Of the planned 1 to 100,800,
+seeds 48,301 to 50,400 were stopped before they reported.
+
+**203818, 35772, 55050: a start on a nearly full disk. Fixed in ebdfbb7.** Completing an interrupted deletion needed
+more than the free space, but too much was free for the reserve to be released, so the node exited. It now releases
+the reserve and tries once more. Ignoring the error was rejected: a child's leftover state could be adopted at a later
+split. The test in `DiskRecoveryTest` fails without the fix. The three seeds and 55,001 to 56,000 pass with it.
+
+**83523: a stale search after a refresh. Open.** For 1.7 s after its start, a node revokes cached results on all
+nodes that it knows. A wiped node knows none: a temporary trace showed an empty list three times at the time of that refresh.
+The search returned a version that had been replaced about 0.5 s earlier. `experiments/wait-out-inherited-grants.patch` waits out the
+1.7 s instead. With it the seed and `RefreshTest` pass, but it also changes timing, and an attempt at a regression test
+passed without the patch too.
+
+**32151: a pull consumer lacks one event. Open.** The event is of a write whose client got no answer. It committed at
+14,784 ms, 4 s after the faults ended. The run waits for 3 quiet seconds, then gets the
+documents and compares the feeds without draining them again. So the consumer probably had not read it yet. That was not
+confirmed, and the check was not changed.
+
+**23538: a new shard never gets its definition. Open.** Indices were created around wiped disks and power losses, and
+the stall outlasted the operator's override. It resembles [the earlier stalls](suspect-stalls.md); its cause was not traced.
