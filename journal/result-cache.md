@@ -53,3 +53,6 @@ favours the fetch cache. The hit rate falls with the rate per coordinator, which
 `OverloadIT` failed, because no search was shed any more: a search that joined an equal one reserved no memory
 until the result arrived. It now reserves like any other. The test did not change. One unit test did:
 `shedsSearchesBeyondQueueCapacity…` sends 4,000 equal searches to fill the queue, and now turns the cache off.
+
+Revoking on every known node after a restart was wrong: a wiped node knows none. A node now waits out the 1.7 s
+instead ([seed 83523](verification.md#simulator-failures)).

@@ -174,11 +174,11 @@ more than the free space, but too much was free for the reserve to be released, 
 the reserve and tries once more. Ignoring the error was rejected: a child's leftover state could be adopted at a later
 split. The test in `DiskRecoveryTest` fails without the fix. The three seeds and 55,001 to 56,000 pass with it.
 
-**83523: a stale search after a refresh. Open.** For 1.7 s after its start, a node revokes cached results on all
+**83523: a stale search after a refresh. Fixed.** For 1.7 s after its start, a node revoked cached results on all
 nodes that it knows. A wiped node knows none: a temporary trace showed an empty list three times at the time of that refresh.
-The search returned a version that had been replaced about 0.5 s earlier. `experiments/wait-out-inherited-grants.patch` waits out the
+The search returned a version that had been replaced about 0.5 s earlier. A node now waits out the
 1.7 s instead. With it the seed and `RefreshTest` pass, but it also changes timing, and an attempt at a regression test
-passed without the patch too.
+passed without the change too, so it has no regression test yet.
 
 **32151: a pull consumer lacks one event. Open.** The event is of a write whose client got no answer. It committed at
 14,784 ms, 4 s after the faults ended. The run waits for 3 quiet seconds, then gets the

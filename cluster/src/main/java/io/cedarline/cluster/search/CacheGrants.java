@@ -1,6 +1,5 @@
 package io.cedarline.cluster.search;
 
-import io.cedarline.cluster.metadata.MetadataClient;
 import io.cedarline.common.codec.Empty;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.runtime.Clock;
@@ -24,7 +23,6 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 final class CacheGrants {
   private final Transport transport;
-  private final MetadataClient metadata;
   private final Clock clock;
   private final EventLoop loop;
   private final Map<NodeId, AtomicLong> expiryNanosByNode = new ConcurrentHashMap<>();
@@ -32,9 +30,8 @@ final class CacheGrants {
   /** Until then, any node may hold a grant of the process that ran before this one. */
   private final long inheritedExpiryNanos;
 
-  CacheGrants(Transport transport, MetadataClient metadata, Clock clock, EventLoop loop) {
+  CacheGrants(Transport transport, Clock clock, EventLoop loop) {
     this.transport = transport;
-    this.metadata = metadata;
     this.clock = clock;
     this.loop = loop;
     inheritedExpiryNanos = computeExpiryNanos();
@@ -67,14 +64,14 @@ final class CacheGrants {
     Map<NodeId, Long> grants = new TreeMap<>();
     expiryNanosByNode.forEach((node, expiryNanos) -> grants.put(node, expiryNanos.get()));
     long now = clock.getNanoTime();
-    if (inheritedExpiryNanos - now > 0) {
-      metadata
-          .getState()
-          .nodes()
-          .keySet()
-          .forEach(node -> grants.putIfAbsent(node, inheritedExpiryNanos));
-    }
     List<CompletableFuture<Empty>> revocations = new ArrayList<>();
+    if (inheritedExpiryNanos - now > 0) {
+      // An empty or old disk does not name every node, so inherited grants can only be waited out.
+      CompletableFuture<Empty> ended = new CompletableFuture<>();
+      Duration remaining = Duration.ofNanos(inheritedExpiryNanos - now);
+      loop.schedule(remaining, () -> ended.complete(Empty.INSTANCE));
+      revocations.add(ended);
+    }
     grants.forEach(
         (node, expiryNanos) -> {
           if (expiryNanos - now > 0) {

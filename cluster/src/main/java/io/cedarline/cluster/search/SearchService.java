@@ -85,7 +85,7 @@ public final class SearchService {
             new FetchCache(runtime, 2 * cacheBytes),
             executor,
             runtime);
-    grants = new CacheGrants(transport, metadata, clock, loop);
+    grants = new CacheGrants(transport, clock, loop);
     cache = new ResultCache(runtime, cacheBytes);
     transport.register(
         SearchMessages.REVOKE,
