@@ -104,3 +104,9 @@ The second stall is a liveness defect: all three nodes run, and none of them can
 **Check.** In a temporary build, the operator trusted every node with a suspect replica, twice, 10 seconds apart. All four seeds then passed every invariant. That operator also trusts rolled-back disks, so it is not in the simulator.
 
 **Not tried.** A `COPYING` replica could answer the suspects from its stored term, vote and minimum index, or a copy could include entries after the applied index. Both change the safety argument for suspects.
+
+## Out of heap on 32 cores
+
+One run of the 3,000 seeds ran out of its 2 GB heap. The suspect, not confirmed by a heap dump, is the table of
+recent misses in `ResidentCache`, 2 MB for every start of a simulated node. The table is now 16 times smaller, and
+the simulator has 6 GB. Neither change has been run at that size yet.

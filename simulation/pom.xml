@@ -10,6 +10,11 @@
   </parent>
   <artifactId>cedarline-simulation</artifactId>
 
+  <properties>
+    <!-- One whole cluster runs on each core. -->
+    <test.jvm.options>-Xmx6g --enable-native-access=ALL-UNNAMED --add-modules=jdk.incubator.vector</test.jvm.options>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.cedarline</groupId>

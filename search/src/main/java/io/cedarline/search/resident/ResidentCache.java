@@ -24,7 +24,7 @@ public final class ResidentCache {
   /** A smaller entry is cached only when it misses for the second time. */
   private static final int MIN_FIRST_MISS_BYTES = 4096;
 
-  private static final int BYTES_PER_MISSED_HASH = 1024;
+  private static final int BYTES_PER_MISSED_HASH = 16_384;
 
   private final MemoryBudget columnBudget;
   private final TermDictionaries dictionaries;
