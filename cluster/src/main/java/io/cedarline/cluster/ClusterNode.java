@@ -26,6 +26,7 @@ import io.cedarline.cluster.metadata.MetadataClient;
 import io.cedarline.cluster.metadata.MetadataGroup;
 import io.cedarline.cluster.metadata.NodeReport;
 import io.cedarline.cluster.metadata.RoutedMetadataClient;
+import io.cedarline.cluster.placement.PlacementConfirmer;
 import io.cedarline.cluster.placement.PlacementService;
 import io.cedarline.cluster.routing.LeaderDirectory;
 import io.cedarline.cluster.routing.LeaderEndpoint;
@@ -204,6 +205,7 @@ public final class ClusterNode {
     placement =
         new PlacementService(clock, transport, metadata, replication, shards, config.placement());
     metadataGroup.addController(placement.getController());
+    metadataGroup.addController(new PlacementConfirmer(controlLoop, metadata));
     addFenceController(
         new FenceController(clock, controlLoop, metadata, router, refreshes::refresh));
   }

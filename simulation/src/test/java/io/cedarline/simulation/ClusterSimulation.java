@@ -4,7 +4,6 @@ import static io.cedarline.simulation.workload.Clients.INDEX;
 
 import io.cedarline.cluster.ClusterNode;
 import io.cedarline.cluster.feed.ConsumerStatus;
-import io.cedarline.cluster.state.ShardRoute;
 import io.cedarline.common.simulation.InvariantViolation;
 import io.cedarline.common.simulation.SimulatedScheduler;
 import io.cedarline.simulation.cluster.ClusterInspector;
@@ -30,7 +29,6 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -209,40 +207,12 @@ final class ClusterSimulation {
     environment.getMachines().forEach(Machine::start);
     if (!poll(() -> inspector.findReplicationProblem().isEmpty(), OVERRIDE_DELAY)) {
       override.releasePermanentStalls(PROGRESS_TIMEOUT);
-      environment.getMachines().stream()
-          .filter(Machine::isRetired)
-          .forEach(this::replaceIfOneOfTwoVoters);
     }
     clients.updateAllDocuments(/* upserts= */ false);
     await("a write does not finish", () -> !clients.hasOpenWrites());
     await("a change to a name is not acknowledged", () -> !nameChanges.isChanging());
     awaitConsumers();
     awaitRest();
-  }
-
-  /**
-   * An index that is being created when a machine is destroyed can be placed on that machine and
-   * one other. Its shards have no majority until a node of that name returns, so the operator
-   * starts one, but only after every other group has replaced its voter there.
-   */
-  private void replaceIfOneOfTwoVoters(Machine destroyed) {
-    Supplier<Stream<ShardRoute>> routes =
-        () ->
-            environment.getLatestState().routes().values().stream()
-                .filter(route -> route.getVoterNodes().contains(destroyed.getId()));
-    Predicate<ShardRoute> hasTwoInitialVoters =
-        route -> route.membershipIndex() == 0 && route.membership().voters().size() == 2;
-    if (routes.get().noneMatch(hasTwoInitialVoters)) {
-      return;
-    }
-    await(
-        "a group keeps its voter on " + destroyed,
-        () -> {
-          operator.drainDestroyedNodes();
-          return routes.get().allMatch(hasTwoInitialVoters);
-        });
-    environment.trace("replacing {} under its name", destroyed);
-    destroyed.replace();
   }
 
   /**

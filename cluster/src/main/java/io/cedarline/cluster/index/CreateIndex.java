@@ -2,6 +2,7 @@ package io.cedarline.cluster.index;
 
 import io.cedarline.cluster.fence.FenceWaiter;
 import io.cedarline.cluster.metadata.PlacingCommand;
+import io.cedarline.cluster.placement.ConfirmPlacement;
 import io.cedarline.cluster.placement.InitialPlacement;
 import io.cedarline.cluster.placement.VoterCounts;
 import io.cedarline.cluster.state.ClusterState;
@@ -60,6 +61,8 @@ public record CreateIndex(
         InitialPlacement.selectCandidates(state, respondingNodes, copyCount);
     InitialPlacement.placeIndex(
             state, candidates, index.uuid(), settings.getShardCount(), copyCount)
+        .stream()
+        .map(route -> ConfirmPlacement.isRequiredFor(route) ? route.toProvisional() : route)
         .forEach(builder::putRoute);
     ClusterState created = builder.build();
     checkReplicaLimit(created);

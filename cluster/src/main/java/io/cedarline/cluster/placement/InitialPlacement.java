@@ -67,10 +67,10 @@ public final class InitialPlacement {
   private final List<Row> rows = new ArrayList<>();
   private final int nodeCount;
 
-  private InitialPlacement(ClusterState state, Collection<NodeMetadata> candidates) {
+  private InitialPlacement(List<ShardRoute> existingRoutes, Collection<NodeMetadata> candidates) {
     Map<NodeId, Slot> slots = new TreeMap<>();
     candidates.forEach(node -> slots.put(node.id(), new Slot(node)));
-    state.routes().values().forEach(route -> countExistingRoute(route, slots));
+    existingRoutes.forEach(route -> countExistingRoute(route, slots));
     Map<Integer, List<Slot>> slotsByRow = new TreeMap<>();
     slots.values().stream()
         .sorted(Comparator.comparingInt(slot -> slot.existingReplicaCount))
@@ -131,7 +131,11 @@ public final class InitialPlacement {
       UUID indexUuid,
       int shardCount,
       int copyCount) {
-    InitialPlacement placement = new InitialPlacement(state, candidates);
+    List<ShardRoute> existingRoutes =
+        state.routes().values().stream()
+            .filter(route -> !route.shardId().indexUuid().equals(indexUuid))
+            .toList();
+    InitialPlacement placement = new InitialPlacement(existingRoutes, candidates);
     if (placement.nodeCount == 0) {
       throw new CedarlineException(
           MetadataClient.NO_LEADER, "no node accepts replicas: all are draining");

@@ -1,5 +1,6 @@
 package io.cedarline.cluster.state;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.id.ReplicaId;
 import io.cedarline.common.id.ShardId;
@@ -10,8 +11,8 @@ import java.util.List;
  * Where a group was last known to be. The group's own log is the authority, so a route may lag.
  *
  * @param membershipIndex the log index at which {@code membership} was known to be committed
- * @param initialMembers the members that create the group, the intended leader first; empty once
- *     all of them have been removed
+ * @param initialMembers the members that create the group, the intended leader first; empty while
+ *     the route is provisional, and once all of them have been removed
  * @param inherited whether {@code initialMembers} created an ancestor of this group
  */
 public record ShardRoute(
@@ -30,6 +31,17 @@ public record ShardRoute(
         Membership.ofVoters(
             members.stream().map(member -> new ReplicaId(member.node(), 0)).toList());
     return new ShardRoute(shardId, membership, 0, members, false);
+  }
+
+  /** Returns this initial route without the permission to create its replicas. */
+  public ShardRoute toProvisional() {
+    return new ShardRoute(shardId, membership, 0, List.of(), false);
+  }
+
+  /** Returns whether no state has permitted a replica yet, so that the voters may still change. */
+  @JsonIgnore
+  public boolean isProvisional() {
+    return membershipIndex == 0 && initialMembers.isEmpty();
   }
 
   /** Returns the nodes of the voters, then those of the learners. */

@@ -4,18 +4,24 @@ import static io.cedarline.cluster.simulation.TestSearches.countDocuments;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarline.cluster.health.HealthStatus;
+import io.cedarline.cluster.index.DeleteIndices;
 import io.cedarline.cluster.simulation.SimulatedCluster;
 import io.cedarline.cluster.simulation.SimulatedNode;
 import io.cedarline.cluster.simulation.TestDocuments;
+import io.cedarline.cluster.state.ClusterState;
 import io.cedarline.cluster.state.IndexMetadata;
+import io.cedarline.cluster.state.NodeMetadata;
+import io.cedarline.cluster.state.ShardRoute;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.replication.ReplicaStatus;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Shards that are created around wipes and reboots accept writes without an operator. */
 class NewShardStallTest {
@@ -147,10 +153,14 @@ class NewShardStallTest {
     } else {
       cluster
           .getScheduler()
-          .runUntil(
-              () -> cluster.getProcess(0).getMetadata().getState().indices().containsKey(INDEX));
+          .runUntil(() -> hasFinalRoutes(cluster.getProcess(0).getMetadata().getState()));
     }
     return cluster;
+  }
+
+  private static boolean hasFinalRoutes(ClusterState state) {
+    return state.indices().containsKey(INDEX)
+        && state.routes().values().stream().noneMatch(ShardRoute::isProvisional);
   }
 
   private static void wipeNode(SimulatedNode node) {
@@ -206,6 +216,124 @@ class NewShardStallTest {
 
     cluster.await(cluster.getProcess(0).getReplication().trustDisk());
     assertRecovers(cluster, 40);
+  }
+
+  /**
+   * A creation whose probe {@code leader} and {@code responder} have answered, and which waits for
+   * the timeout of the probe that {@code silent} did not receive.
+   */
+  private record ProbedCreation(
+      SimulatedCluster cluster,
+      SimulatedNode leader,
+      SimulatedNode responder,
+      SimulatedNode silent) {
+
+    static ProbedCreation start(long seed) {
+      SimulatedCluster cluster = SimulatedCluster.start(seed, 3);
+      SimulatedNode leader = cluster.awaitLeader(ShardId.METADATA);
+      List<SimulatedNode> others =
+          cluster.getNodes().stream().filter(node -> !node.equals(leader)).toList();
+      SimulatedNode silent = others.getLast();
+      cluster
+          .getNetwork()
+          .setDropFilter(
+              packet ->
+                  packet.target().equals(silent.getId())
+                      && packet.rpcName().equals("metadata.discover"));
+      startCreation(leader);
+      cluster.runFor(Duration.ofMillis(900));
+      cluster.getNetwork().setDropFilter(_ -> false);
+      return new ProbedCreation(cluster, leader, others.getFirst(), silent);
+    }
+
+    ClusterState getState() {
+      return leader.getProcess().getMetadata().getState();
+    }
+
+    /** Waits until the index is committed with its two voters, and returns its UUID. */
+    UUID awaitCommit() {
+      cluster.getScheduler().runUntil(() -> getState().indices().containsKey(INDEX));
+      UUID indexUuid = getState().indices().get(INDEX).uuid();
+      assertThat(getState().getRoutes(indexUuid))
+          .flatMap(ShardRoute::getNodes)
+          .containsOnly(leader.getId(), responder.getId());
+      return indexUuid;
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void indexAcceptsWritesIfAMachineIsDestroyedAfterItsAnswerToTheProbe(long seed) {
+    ProbedCreation creation = ProbedCreation.start(seed);
+
+    wipeNode(creation.responder);
+    creation.awaitCommit();
+
+    assertWritesSucceed(creation.cluster, creation.leader);
+  }
+
+  @Test
+  void indexThatALaterMetadataLeaderCommitsAvoidsADestroyedMachine() {
+    ProbedCreation creation = ProbedCreation.start(1);
+    SimulatedCluster cluster = creation.cluster;
+    wipeNode(creation.responder);
+    creation.silent.losePower();
+    cluster.runFor(Duration.ofSeconds(1));
+    creation.silent.start();
+    cluster.runFor(Duration.ofSeconds(60));
+    assertThat(creation.getState().indices()).isEmpty();
+
+    cluster.await(creation.silent.getProcess().getReplication().trustDisk());
+    creation.awaitCommit();
+
+    assertWritesSucceed(cluster, creation.leader);
+  }
+
+  @Test
+  void deletionOfAnIndexThatWasPlacedOnADestroyedMachineCompletes() {
+    ProbedCreation creation = ProbedCreation.start(1);
+    wipeNode(creation.responder);
+    UUID indexUuid = creation.awaitCommit();
+
+    creation
+        .leader
+        .getProcess()
+        .getMetadata()
+        .submit(new DeleteIndices(INDEX, false), SimulatedCluster.TIMEOUT);
+    creation.cluster.runFor(Duration.ofSeconds(20));
+
+    assertThat(creation.getState().deletedIndices()).containsKey(indexUuid);
+    assertThat(creation.getState().pendingFences()).isEmpty();
+  }
+
+  @Test
+  void provisionalRouteHasNoReplicaUntilAMajorityAnswersAgain() {
+    ProbedCreation creation = ProbedCreation.start(1);
+    SimulatedCluster cluster = creation.cluster;
+    cluster.getNetwork().setDropFilter(packet -> packet.rpcName().equals("metadata.discover"));
+    creation.awaitCommit();
+
+    cluster.runFor(Duration.ofSeconds(10));
+    assertThat(cluster.getNodes())
+        .flatMap(node -> node.getProcess().getReplication().getStatuses())
+        .map(ReplicaStatus::shardId)
+        .containsOnly(ShardId.METADATA);
+
+    wipeNode(creation.leader);
+    cluster.getNetwork().setDropFilter(_ -> false);
+    assertWritesSucceed(cluster, creation.responder);
+  }
+
+  @Test
+  void repeatedConfirmationKeepsTheRoutes() {
+    SimulatedCluster cluster = startWithTwoVoters(1, true);
+    ClusterState state = cluster.getState();
+    ConfirmPlacement confirmation =
+        new ConfirmPlacement(
+            state.indices().get(INDEX).uuid(),
+            state.nodes().values().stream().map(NodeMetadata::info).toList());
+
+    assertThat(confirmation.apply(state, 0).routes()).isEqualTo(state.routes());
   }
 
   private static void assertRecovers(SimulatedCluster cluster, long documentCount) {

@@ -77,14 +77,6 @@ public final class Machine {
     retired = true;
   }
 
-  /** Starts a new machine, with an empty disk, under the name of this retired one. */
-  public void replace() {
-    node.losePower();
-    node.wipeDisk();
-    retired = false;
-    start();
-  }
-
   /** Starts a process, unless one is running. */
   public void start() {
     if (isRunning() || retired) {
