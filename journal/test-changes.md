@@ -194,6 +194,13 @@ No invariant, timeout, fault or workload changed. [The seeds](verification.md#si
 | `awaitRest` | It failed on the correct refusal of a node that had not yet joined. | Rest now also requires that every running node has joined. |
 | `heal` | It required a leader in a shard of two voters after destroying one, which [no safe rule can give](two-voters.md#a-destroyed-machine). | The operator starts an empty node under that name, only for a shard that still has its two initial voters, and only after every other group has replaced its voter there. The shard must then recover completely. |
 
+## Provisional routes
+
+| Test | Change |
+|---|---|
+| `ClusterSimulation.heal` | The replacement of a destroyed machine, above, is removed, because [the product avoids that stall](two-voters.md#an-index-that-appears-on-a-destroyed-machine). |
+| `NewShardStallTest.startWithTwoVoters` | Without documents, it waits for the final routes instead of the index. A wipe before them would no longer exercise the restoration of a voter. |
+
 ## A store per replica
 
 These tests described [one store per node](store-per-replica.md), or a leader that keeps its role while it cannot apply.

@@ -93,16 +93,39 @@ In seeds 10760 and 70790 at d5e3b13, an index was created around a partition and
 
 No rule may continue without the peer. Survivor A cannot tell a destroyed B from one that is cut off. Suppose that A acknowledges writes without B, then is rolled back to before that, and B returns. Both know only {A, B}, exactly as after a plain reboot of A, in which case they must elect a leader. One old disk would thus lose writes. An empty node under B's name is the proof that B's replica is gone.
 
-So this stall is permanent by design, and the simulator, which never destroys a machine while a known group has two voters, had left its own fault model. Its operator now [replaces the machine](test-changes.md#the-simulators-joins-and-destroyed-machines). `shardOfTwoVotersWaitsForAnEmptyNodeWithTheNameOfADestroyedOne` checks both the wait and the recovery; it passed before these changes too.
+So this stall is permanent by design, and the simulator, which never destroys a machine while a known group has two voters, had left its own fault model. Until [the next change](#an-index-that-appears-on-a-destroyed-machine), its operator [replaced the machine](test-changes.md#the-simulators-joins-and-destroyed-machines). `shardOfTwoVotersWaitsForAnEmptyNodeWithTheNameOfADestroyedOne` checks both the wait and the recovery; it passed before these changes too.
 
-## Still open: an index that appears on a destroyed machine
+## An index that appears on a destroyed machine
 
-Seed 49229 fails `PROGRESS_AFTER_HEALING` at 97ec810. A shard has the voters n0 and n2, n2 is destroyed, and n0's log is empty, so
-no write was accepted. It is the stall of two voters again. The metadata group had no leader until the operator's override, and
-the simulated operator looks for such shards only once, at that moment. It found none, so the index's creation probably committed afterwards.
+Seed 49229 failed `PROGRESS_AFTER_HEALING` at 97ec810, with the same stall. The first guess was a partition, but the trace shows only a lossy network.
 
-The simulator is unchanged. Letting its operator look again would hide a second case of a weakness that belongs to the product: a
-shard that has never had a leader could be placed anew, if its surviving voter can be fenced first.
+| Time | Event |
+|---|---|
+| 1.113 s | The creation of an index starts. n0 and n2 answer the probe, and the leader waits a second for n1. |
+| 1.996 s | Every known group has three healthy voters, so the simulator destroys n2. |
+| 2.008 s | n1 loses power. The metadata group can no longer commit the creation, which is placed on {n0, n2}. |
+| 212.75 s | After `trust-disk`, the next term commits it. The simulated operator has already looked for such shards. |
+
+The trace does not log probes; their part is inferred from the route and the timeout. An operator could do the same: see a green cluster, discard one machine, and get a stalled shard that did not exist yet. The options were compared by argument.
+
+| Option | Outcome |
+|---|---|
+| The simulated operator looks again | It hides a weakness of the product. |
+| Expire a probe's answers | The entry was logged in time. A later leader must commit it, however old it is. |
+| Never place two voters until the third node has long been silent | Creation fails during every short outage, and the same stall remains afterwards. |
+| Refuse writes until the metadata records that both voters hold the first entry; until then, place the shard again | The first replicas exist, and a rolled-back one can revive their group. That needs new replica numbers, and a filter for the old group in routing, reports and deletion. The record can commit late too. |
+| The survivor proves that its log is empty, and is fenced | The same new identities. A shard logs its definition at once, so this covers little more than the first election. |
+| **Create no replica until a second probe, after the commit** | Chosen. It needs no change to Raft, replication or the stored layout. |
+
+A route with two voters is committed without initial members, which makes it provisional. The metadata leader then probes again, and `ConfirmPlacement` places the index from scratch on the nodes that answer. A node that missed only the first probe thus becomes the third voter at once. It costs such a creation one more probe and commit, and up to 200 ms for the controller's step.
+
+It is safe because only an initial member of a route may create an empty replica. No node can do so from a provisional route, however stale its state or old its disk, and the command changes only provisional routes. Each shard therefore still has one initial membership. A deleted index is confirmed too, because its shards must log the fence, as in seed 10760.
+
+This differs from the rejected second probe *before* the commit: both voters have now answered while the index was already in the cluster state. A machine that is destroyed before the index appears is never one of two voters.
+
+**The shard is still exposed from the second probe until its third voter joins**, even if it has no write yet. The confirmation can itself commit late, as the last step of any such protocol can. The remedy is still an empty node under the lost name. The simulator destroys no machine while a known route has two voters, so only `shardOfTwoVotersWaitsForAnEmptyNodeWithTheNameOfADestroyedOne` covers that period.
+
+Five new cases of `NewShardStallTest` fail if no route is made provisional. Seed 49229 keeps its faults and their times, and passes. The simulated operator no longer replaces machines.
 
 ## Still open: a drain just after another node has lost its disk
 
