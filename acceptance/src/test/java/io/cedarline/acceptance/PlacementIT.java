@@ -4,6 +4,7 @@ import static io.cedarline.acceptance.fixture.ApiAssertions.assertError;
 import static io.cedarline.acceptance.fixture.ApiAssertions.assertStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.acceptance.fixture.Polling;
 import io.cedarline.acceptance.fixture.RecordedWrites;
 import io.cedarline.acceptance.fixture.TestCluster;
@@ -14,6 +15,7 @@ import io.cedarline.client.http.ApiClient;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -33,9 +35,11 @@ class PlacementIT {
   }
 
   private static int runNodeCommand(
-      String command, ManagedProcess node, ManagedProcess coordinator) {
+      String command, ManagedProcess node, ManagedProcess coordinator, String... options) {
+    Stream<String> arguments =
+        Stream.of("node", command, node.getName(), "--url", coordinator.getUrl().toString());
     return Main.createCommandLine()
-        .execute("node", command, node.getName(), "--url", coordinator.getUrl().toString());
+        .execute(Stream.concat(arguments, Stream.of(options)).toArray(String[]::new));
   }
 
   @Test
@@ -89,5 +93,30 @@ class PlacementIT {
         409,
         "node_in_use_exception");
     assertStatus(client.send("POST", "/_nodes/unknown/_drain", null), 404);
+    checkDrainWaitsUntilShrinkIsAllowed(coordinator, originals.getLast());
+  }
+
+  /** Three nodes run, and {@code deadNode} is the only other node of the cluster. */
+  private static void checkDrainWaitsUntilShrinkIsAllowed(
+      ManagedProcess coordinator, ManagedProcess deadNode) throws Exception {
+    ApiClient client = coordinator.getClient();
+    client.send("PUT", "/listings/_settings", "{\"number_of_replicas\":0}").requireSuccess();
+    String problem =
+        client
+            .send("POST", "/_nodes/" + coordinator.getName() + "/_drain", null)
+            .requireSuccess()
+            .path("problem")
+            .asText();
+    assertThat(problem).contains("no running node can take 1 of its replicas");
+    assertThat(client.get("/_cluster/health").requireSuccess().path("problems"))
+        .map(JsonNode::asText)
+        .contains(problem);
+
+    assertError(
+        client.send("POST", "/_nodes/" + deadNode.getName() + "/_drain", null),
+        409,
+        "node_in_use_exception");
+    assertThat(runNodeCommand("drain", deadNode, coordinator, "--allow-shrink")).isZero();
+    assertThat(runNodeCommand("drain", coordinator, coordinator)).isZero();
   }
 }

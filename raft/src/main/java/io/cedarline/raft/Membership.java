@@ -82,6 +82,14 @@ public record Membership(
     return hasPreviousVoters() ? List.of(voters, previousVoters) : List.of(voters);
   }
 
+  /**
+   * Returns whether {@code first} and {@code second} are all the voters, or all the previous
+   * voters, so that every quorum needs both.
+   */
+  public boolean hasVoterPair(ReplicaId first, ReplicaId second) {
+    return getVoterSets().contains(Stream.of(first, second).sorted().toList());
+  }
+
   /** Returns the replicas that count in some quorum: the voters and the previous voters. */
   public List<ReplicaId> getElectorate() {
     return Stream.concat(voters.stream(), previousVoters.stream()).distinct().toList();

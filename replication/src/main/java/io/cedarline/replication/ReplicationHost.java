@@ -37,9 +37,10 @@ public interface ReplicationHost {
   CompletableFuture<Void> createInheritedMember(ShardId shardId, DiskIncarnation assignee);
 
   /**
-   * Restores this node's {@code voter}, of which the disk has no record, in a group of two voters.
-   * The caller must know from the metadata that the other voter is on {@code peer}. Does nothing
-   * unless {@code peer} confirms that, and is not suspect.
+   * Restores this node's {@code voter}, of which the disk has no record. The caller must know from
+   * the metadata that it and a replica on {@code peer} are members. Does nothing unless that
+   * replica is not suspect, and its latest membership has just these two as its voters or previous
+   * voters.
    */
   CompletableFuture<Void> restoreLostVoter(ShardId shardId, ReplicaId voter, NodeId peer);
 

@@ -29,6 +29,12 @@ final class NodeDrainCommand implements Callable<Integer> {
   @Option(names = "--cancel", description = "Lets the node hold replicas again.")
   private boolean cancel;
 
+  @Option(
+      names = "--allow-shrink",
+      description =
+          "Permits draining one of three nodes. Two nodes do not tolerate a node failure.")
+  private boolean allowsShrink;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     ApiClient client = target.connection.createClient();
@@ -38,7 +44,8 @@ final class NodeDrainCommand implements Callable<Integer> {
       client.send("DELETE", path, null).requireSuccess();
       output.println("Node [" + target.name + "] accepts replicas.");
     } else {
-      followDrain(client, path, client.send("POST", path, null).requireSuccess());
+      String query = allowsShrink ? "?allow_shrink=true" : "";
+      followDrain(client, path, client.send("POST", path + query, null).requireSuccess());
       output.println("Node [" + target.name + "] holds no replicas, and can be stopped.");
     }
     return 0;
@@ -48,11 +55,18 @@ final class NodeDrainCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     JsonNode status = initialStatus;
     int shownCount = status.path("replicas").asInt();
-    try (ProgressBar bar = new ProgressBar(command.commandLine().getErr(), "drain", shownCount)) {
+    String shownProblem = "";
+    PrintWriter errorOutput = command.commandLine().getErr();
+    try (ProgressBar bar = new ProgressBar(errorOutput, "drain", shownCount)) {
       while (!status.path("completed").asBoolean()) {
         if (!status.path("draining").asBoolean()) {
           throw new IOException("the drain of node [" + target.name + "] was cancelled");
         }
+        String problem = status.path("problem").asText();
+        if (!problem.isEmpty() && !problem.equals(shownProblem)) {
+          errorOutput.printf("%nWarning: %s%n", problem).flush();
+        }
+        shownProblem = problem;
         Thread.sleep(POLL_INTERVAL);
         status = client.getWithRetries(path).requireSuccess();
         // A split raises the count.

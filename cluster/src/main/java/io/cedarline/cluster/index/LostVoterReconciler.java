@@ -7,6 +7,7 @@ import io.cedarline.common.id.NodeId;
 import io.cedarline.common.id.ReplicaId;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.runtime.EventLoop;
+import io.cedarline.common.runtime.Futures;
 import io.cedarline.replication.ReplicaStatus;
 import io.cedarline.replication.ReplicationHost;
 import java.util.HashSet;
@@ -20,9 +21,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds the groups of two voters in which this node has lost its replica, and restores it.
- * Placement cannot replace such a voter, because the other has no majority. The control loop owns
- * the state.
+ * Finds the groups in which this node has lost its replica, and restores it if it is one of two
+ * voters. Placement cannot replace such a voter, because the other has no majority. A route does
+ * not show a membership that the loss left uncommitted, so every other member is asked, whatever
+ * the route's size. The control loop owns the state.
  */
 final class LostVoterReconciler {
   private static final Logger LOG = LoggerFactory.getLogger(LostVoterReconciler.class);
@@ -48,7 +50,7 @@ final class LostVoterReconciler {
     for (ShardRoute route : state.routes().values()) {
       ShardId shardId = route.shardId();
       if (!localGroups.contains(shardId)
-          && findRestorableVoter(route).isPresent()
+          && findRestorableMember(route).isPresent()
           && runningAttempts.add(shardId)) {
         readCurrentState(shardId)
             .thenCompose(current -> restoreVoter(current, shardId))
@@ -79,21 +81,20 @@ final class LostVoterReconciler {
     if (route == null) {
       return CompletableFuture.completedFuture(null);
     }
-    List<NodeId> nodes = route.getVoterNodes();
-    NodeId peer = nodes.getFirst().equals(localNode) ? nodes.getLast() : nodes.getFirst();
-    return findRestorableVoter(route)
-        .map(voter -> replication.restoreLostVoter(shardId, voter, peer))
-        .orElseGet(() -> CompletableFuture.completedFuture(null));
+    List<NodeId> peers = route.getNodes().stream().filter(node -> !node.equals(localNode)).toList();
+    List<CompletableFuture<Void>> attempts =
+        findRestorableMember(route).stream()
+            .flatMap(
+                member ->
+                    peers.stream().map(peer -> replication.restoreLostVoter(shardId, member, peer)))
+            .toList();
+    return Futures.collectAll(attempts).thenAccept(_ -> {});
   }
 
-  private Optional<ReplicaId> findRestorableVoter(ShardRoute route) {
-    List<ReplicaId> voters = route.membership().voters();
-    if (voters.size() != 2) {
-      return Optional.empty();
-    }
-    return voters.stream()
-        .filter(voter -> voter.node().equals(localNode))
-        .filter(voter -> voter.number() > 0 || isAssignedToReplacedDisk(route))
+  private Optional<ReplicaId> findRestorableMember(ShardRoute route) {
+    return route.membership().getMembers().stream()
+        .filter(member -> member.node().equals(localNode))
+        .filter(member -> member.number() > 0 || isAssignedToReplacedDisk(route))
         .findFirst();
   }
 

@@ -1,19 +1,65 @@
 package io.cedarline.cluster.placement;
 
 import io.cedarline.cluster.state.ClusterState;
+import io.cedarline.cluster.state.NodeMetadata;
+import io.cedarline.cluster.state.ShardRoute;
 import io.cedarline.common.id.NodeId;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The progress of a node's drain.
  *
  * @param replicaCount the groups, the metadata group included, that have a member on the node
+ * @param problem why the drain waits for another node and what the operator can do, or null
  */
-public record DrainStatus(NodeId node, boolean draining, int replicaCount) {
+public record DrainStatus(
+    NodeId node, boolean draining, int replicaCount, @Nullable String problem) {
   static DrainStatus of(ClusterState state, NodeId node) {
+    NodeMetadata metadata = NodeCommands.requireNode(state, node);
     return new DrainStatus(
         node,
-        NodeCommands.requireNode(state, node).draining(),
-        NodeCommands.countReplicas(state, node));
+        metadata.draining(),
+        NodeCommands.countReplicas(state, node),
+        findProblem(state, metadata).orElse(null));
+  }
+
+  /** Returns the {@link #problem} of each drain that has one. */
+  public static List<String> listProblems(ClusterState state) {
+    return state.nodes().values().stream()
+        .flatMap(node -> findProblem(state, node).stream())
+        .toList();
+  }
+
+  private static Optional<String> findProblem(ClusterState state, NodeMetadata node) {
+    if (!node.draining()) {
+      return Optional.empty();
+    }
+    long blockedCount =
+        state.routes().values().stream()
+            .filter(
+                route ->
+                    route.getVoterNodes().contains(node.id()) && lacksReplacementNode(state, route))
+            .count();
+    return blockedCount == 0
+        ? Optional.empty()
+        : Optional.of(
+            "the drain of node [%s] waits: no running node can take %d of its replicas; add a node, start a stopped one, or cancel the drain"
+                .formatted(node.id(), blockedCount));
+  }
+
+  /** Returns whether the group has no surplus voter, and no node could hold another. */
+  private static boolean lacksReplacementNode(ClusterState state, ShardRoute route) {
+    List<NodeId> voters = route.getVoterNodes();
+    int targetCount =
+        state
+            .findIndex(route.shardId().indexUuid())
+            .map(index -> VoterCounts.computeTarget(state, index))
+            .orElseGet(() -> VoterCounts.computeMetadataTarget(state, voters.size()));
+    return voters.size() <= targetCount
+        && state.nodes().values().stream()
+            .noneMatch(node -> node.acceptsReplicas() && !voters.contains(node.id()));
   }
 
   /** Returns whether the node can be stopped permanently. */

@@ -8,6 +8,7 @@ import io.cedarline.cluster.state.ShardRoute;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.NodeId;
+import java.util.stream.Stream;
 
 /** The metadata commands that administer nodes. */
 public final class NodeCommands {
@@ -15,14 +16,25 @@ public final class NodeCommands {
 
   private NodeCommands() {}
 
-  /** Starts or cancels a drain. It refuses a drain that the other nodes cannot absorb. */
-  public record SetDraining(NodeId node, boolean draining) implements MetadataCommand {
+  /**
+   * Starts or cancels a drain. It refuses a drain that the other nodes cannot absorb.
+   *
+   * @param allowsShrink whether the drain may take the cluster from three nodes to two
+   */
+  public record SetDraining(NodeId node, boolean draining, boolean allowsShrink)
+      implements MetadataCommand {
     @Override
     public ClusterState apply(ClusterState state, long epochMillis) {
       NodeMetadata metadata = requireNode(state, node);
       ClusterState updated = state.toBuilder().putNode(metadata.withDraining(draining)).build();
       if (draining && !metadata.draining()) {
         checkCapacity(updated);
+      }
+      if (!allowsShrink && VoterCounts.losesFaultTolerance(state, updated)) {
+        throw new CedarlineException(
+            NODE_IN_USE,
+            "cannot drain node [%s]: the 2 remaining nodes would not tolerate a node failure; add a node first, or accept that with [allow_shrink=true] (--allow-shrink)"
+                .formatted(node));
       }
       return updated;
     }
@@ -62,7 +74,22 @@ public final class NodeCommands {
       if (live) {
         throw new CedarlineException(NODE_IN_USE, "node [" + node + "] is running; stop it first");
       }
-      return state.toBuilder().removeNode(node).build();
+      ClusterState updated = state.toBuilder().removeNode(node).build();
+      if (VoterCounts.losesFaultTolerance(state, updated)) {
+        checkNoRunningDrain(updated);
+      }
+      return updated;
+    }
+
+    private void checkNoRunningDrain(ClusterState state) {
+      for (NodeMetadata other : state.nodes().values()) {
+        if (other.draining() && countReplicas(state, other.id()) > 0) {
+          throw new CedarlineException(
+              NODE_IN_USE,
+              "cannot remove node [%s]: the drain of node [%s] would leave only 2 nodes; add a node or cancel that drain first"
+                  .formatted(node, other.id()));
+        }
+      }
     }
   }
 
@@ -74,11 +101,16 @@ public final class NodeCommands {
     return metadata;
   }
 
+  /** A previous voter counts, because the recovery of a joint membership needs it. */
   static int countReplicas(ClusterState state, NodeId node) {
     return (int)
         state.routes().values().stream()
-            .map(ShardRoute::getNodes)
-            .filter(nodes -> nodes.contains(node))
+            .map(ShardRoute::membership)
+            .filter(
+                membership ->
+                    Stream.concat(
+                            membership.getElectorate().stream(), membership.learners().stream())
+                        .anyMatch(replica -> replica.node().equals(node)))
             .count();
   }
 }

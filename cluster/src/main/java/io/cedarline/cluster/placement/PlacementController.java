@@ -153,10 +153,8 @@ final class PlacementController implements ClusterController {
   /** The group has an odd size, and keeps a larger one that its bootstrap chose. */
   private int computeMetadataVoterCount(ClusterState state, ReplicaStatus leader) {
     int currentCount = Optional.ofNullable(leader.membership()).orElseThrow().voters().size();
-    long remainingNodeCount = VoterCounts.countRemainingNodes(state);
-    int count =
-        Math.clamp(remainingNodeCount, 1, Math.max(settings.metadataVoterCount(), currentCount));
-    return count % 2 == 0 ? count - 1 : count;
+    return VoterCounts.computeMetadataTarget(
+        state, Math.max(settings.metadataVoterCount(), currentCount));
   }
 
   /** The groups with the fewest current voters get the nodes' capacity for copies first. */

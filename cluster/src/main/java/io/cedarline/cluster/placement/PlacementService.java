@@ -65,11 +65,21 @@ public final class PlacementService {
     return controller;
   }
 
-  public CompletableFuture<DrainStatus> setDraining(
-      NodeId node, boolean draining, Duration timeout) {
+  /** Refuses to drain one of three remaining nodes, unless {@code allowsShrink} is true. */
+  public CompletableFuture<DrainStatus> startDrain(
+      NodeId node, boolean allowsShrink, Duration timeout) {
+    return setDraining(new NodeCommands.SetDraining(node, true, allowsShrink), timeout);
+  }
+
+  public CompletableFuture<DrainStatus> cancelDrain(NodeId node, Duration timeout) {
+    return setDraining(new NodeCommands.SetDraining(node, false, false), timeout);
+  }
+
+  private CompletableFuture<DrainStatus> setDraining(
+      NodeCommands.SetDraining command, Duration timeout) {
     return metadata
-        .submit(new NodeCommands.SetDraining(node, draining), timeout)
-        .thenApply(state -> DrainStatus.of(state, node));
+        .submit(command, timeout)
+        .thenApply(state -> DrainStatus.of(state, command.node()));
   }
 
   public CompletableFuture<DrainStatus> getDrainStatus(NodeId node, Duration timeout) {

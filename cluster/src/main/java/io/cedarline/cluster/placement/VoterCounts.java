@@ -22,6 +22,21 @@ public final class VoterCounts {
         : requestedCount;
   }
 
+  /** Returns the largest odd size, up to {@code maxCount}, that the remaining nodes can hold. */
+  static int computeMetadataTarget(ClusterState state, int maxCount) {
+    int count = Math.clamp(countRemainingNodes(state), 1, maxCount);
+    return count % 2 == 0 ? count - 1 : count;
+  }
+
+  /**
+   * Returns whether the change from {@code before} to {@code after} lowers targets below three
+   * voters, so that the controller would remove healthy voters without replacing them.
+   */
+  static boolean losesFaultTolerance(ClusterState before, ClusterState after) {
+    return countRemainingNodes(before) >= MIN_FAULT_TOLERANT_COUNT
+        && countRemainingNodes(after) < MIN_FAULT_TOLERANT_COUNT;
+  }
+
   /** Counts the nodes that are not draining, whether or not they are live. */
   static long countRemainingNodes(ClusterState state) {
     return state.nodes().values().stream().filter(node -> !node.draining()).count();

@@ -154,13 +154,17 @@ final class PlacementFixture {
                         && !status.suspect());
   }
 
-  DrainStatus setDraining(NodeId node, boolean draining) {
-    return cluster.await(
-        getProcess().getPlacement().setDraining(node, draining, SimulatedCluster.TIMEOUT));
+  void startDrain(NodeId node) {
+    startDrain(node, /* allowsShrink= */ false);
+  }
+
+  void startDrain(NodeId node, boolean allowsShrink) {
+    cluster.await(
+        getProcess().getPlacement().startDrain(node, allowsShrink, SimulatedCluster.TIMEOUT));
   }
 
   void drainNode(SimulatedNode node) {
-    setDraining(node.getId(), true);
+    startDrain(node.getId());
     writeUntil(() -> node.getProcess().getReplication().getStatuses().isEmpty());
   }
 

@@ -202,9 +202,9 @@ class PlacementTest {
     SimulatedCluster cluster = fixture.cluster;
     SimulatedNode node = cluster.getNode(2);
     PlacementService placement = cluster.getProcess(0).getPlacement();
-    assertThatThrownBy(() -> fixture.setDraining(new NodeId("unknown"), true))
+    assertThatThrownBy(() -> fixture.startDrain(new NodeId("unknown")))
         .hasMessageContaining("no such node [unknown]");
-    assertThatThrownBy(() -> fixture.setDraining(node.getId(), true))
+    assertThatThrownBy(() -> fixture.startDrain(node.getId()))
         .hasMessageContaining("needs 3 nodes, but only 2 others");
     assertThatThrownBy(() -> cluster.await(placement.removeNode(node.getId(), TIMEOUT)))
         .hasMessageContaining("drain it first");
@@ -250,7 +250,7 @@ class PlacementTest {
     SimulatedCluster cluster = fixture.cluster;
     RandomGenerator random = cluster.getScheduler().createRandom();
     addNodes(cluster, 2);
-    fixture.setDraining(new NodeId("n0"), true);
+    fixture.startDrain(new NodeId("n0"));
     for (int round = 0; round < 12; round++) {
       if (round == seed % 6) {
         cluster.await(fixture.getProcess().getTasks().startReshard(INDEX, 8, TIMEOUT));

@@ -53,7 +53,9 @@ class ThirdVoterTest {
   void clusterOfThreeCanBeDrainedToTwo() {
     PlacementFixture fixture = new PlacementFixture(3, 3, SHARD_COUNT, 1);
 
-    fixture.drainNode(fixture.cluster.getNode(2));
+    SimulatedNode node = fixture.cluster.getNode(2);
+    fixture.startDrain(node.getId(), /* allowsShrink= */ true);
+    fixture.writeUntil(() -> node.getProcess().getReplication().getStatuses().isEmpty());
 
     checkGreen(fixture, 2);
     fixture.checkFeedAndDocuments();

@@ -12,7 +12,6 @@ import io.cedarline.replication.copy.ReplicaExport;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -94,14 +93,14 @@ public final class ReplicaHandle {
   }
 
   /**
-   * Yields whether this replica is not suspect, and its log names no voter but it and {@code peer}.
+   * Yields whether this replica is not suspect, and its latest membership has just it and {@code
+   * peer} as the voters or as the previous voters.
    */
   public CompletableFuture<Boolean> isIntactSolePeerOf(ReplicaId peer) {
     return supplyOnLoop(
         () ->
             !log.isSuspectOnDisk()
-                && Set.copyOf(log.getMembership().getElectorate())
-                    .equals(Set.of(replica.getReplicaId(), peer)));
+                && log.getMembership().hasVoterPair(replica.getReplicaId(), peer));
   }
 
   public CompletableFuture<Long> getCommitIndex() {

@@ -17,7 +17,9 @@ final class HostProtocol {
   /** Tells a follower that the sender has trimmed the entries up to {@code trimmedIndex}. */
   record CopyOffer(ShardId shardId, ReplicaId follower, long trimmedIndex) {}
 
-  /** Asks whether the receiver is not suspect, and the only voter besides {@code lostVoter}. */
+  /**
+   * Asks whether the receiver is not suspect, and forms a set of two voters with {@code lostVoter}.
+   */
   record SolePeerRequest(ShardId shardId, ReplicaId lostVoter) {}
 
   /** Asks a replica of {@code descendant} for the entries of {@code ancestor} after an index. */

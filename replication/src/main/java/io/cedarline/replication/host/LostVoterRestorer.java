@@ -13,7 +13,8 @@ import java.util.concurrent.CompletableFuture;
  * Restores one of two voters after the loss of its disk. The other voter alone cannot admit a new
  * identity, but it holds every committed entry and knows every term that had a leader. The member
  * therefore returns under its old identity, as a suspect whose disk was rolled back to before its
- * creation. It runs on the control loop.
+ * creation. The same applies to the set of two in a joint membership, where the suspect also needs
+ * the answer of the third voter. It runs on the control loop.
  */
 record LostVoterRestorer(
     NodeContext context, EventLoop controlLoop, ReplicaTable table, ReplicaLifecycle lifecycle) {

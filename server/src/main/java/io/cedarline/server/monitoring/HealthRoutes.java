@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.cluster.health.ClusterHealth;
 import io.cedarline.cluster.health.HealthService;
 import io.cedarline.cluster.health.ShardHealth;
+import io.cedarline.cluster.placement.DrainStatus;
 import io.cedarline.cluster.state.IndexMetadata;
 import io.cedarline.common.json.Json;
 import io.cedarline.common.security.Role;
@@ -87,6 +88,7 @@ public final class HealthRoutes {
     if (health.metadataProblem() != null) {
       problems.add("metadata: " + health.metadataProblem());
     }
+    DrainStatus.listProblems(health.state()).forEach(problems::add);
     health.indexProblems().forEach(problems::add);
     for (ShardHealth shard : health.shards()) {
       if (shard.problem() != null) {

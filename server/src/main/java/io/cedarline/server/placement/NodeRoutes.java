@@ -14,10 +14,10 @@ import io.cedarline.common.id.NodeId;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.json.Json;
 import io.cedarline.common.security.Role;
+import io.cedarline.http.RestRequest;
 import io.cedarline.http.RestResponse;
 import io.cedarline.http.Route;
 import io.cedarline.http.Router;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -27,44 +27,49 @@ import java.util.function.Function;
 public record NodeRoutes(PlacementService placement) {
   private static final String NODE_PATH = "/_nodes/{node}";
   private static final String DRAIN_PATH = NODE_PATH + "/_drain";
+  private static final String ALLOW_SHRINK = "allow_shrink";
 
   public void register(Router router) {
     router.add(
         createRoute(
-            Route.of(Role.ADMIN, POST),
+            Route.of(Role.ADMIN, POST).withParameters(ALLOW_SHRINK),
             DRAIN_PATH,
-            (node, timeout) -> placement.setDraining(node, true, timeout),
+            (node, request) ->
+                placement.startDrain(
+                    node,
+                    request.getParameters().getBoolean(ALLOW_SHRINK, false),
+                    parseTimeout(request)),
             NodeRoutes::renderDrain));
     router.add(
         createRoute(
             Route.of(Role.ADMIN, DELETE),
             DRAIN_PATH,
-            (node, timeout) -> placement.setDraining(node, false, timeout),
+            (node, request) -> placement.cancelDrain(node, parseTimeout(request)),
             NodeRoutes::renderDrain));
     router.add(
         createRoute(
             Route.of(Role.ADMIN, GET),
             DRAIN_PATH,
-            placement::getDrainStatus,
+            (node, request) -> placement.getDrainStatus(node, parseTimeout(request)),
             NodeRoutes::renderDrain));
     router.add(
         createRoute(
             Route.of(Role.ADMIN, DELETE),
             NODE_PATH,
-            placement::removeNode,
+            (node, request) -> placement.removeNode(node, parseTimeout(request)),
             _ -> createAcknowledgement()));
     router.add(
         createRoute(
             Route.of(Role.ADMIN, POST).forRecovery(),
             NODE_PATH + "/_trust_disk",
-            placement::trustDisk,
+            (node, request) -> placement.trustDisk(node, parseTimeout(request)),
             NodeRoutes::renderTrusted));
   }
 
   private static <T> Route createRoute(
       Route.Builder route,
       String path,
-      BiFunction<NodeId, Duration, CompletableFuture<T>> action,
+      BiFunction<NodeId, RestRequest, CompletableFuture<T>> action,
       Function<T, ObjectNode> renderer) {
     return route
         .at(path)
@@ -72,7 +77,7 @@ public record NodeRoutes(PlacementService placement) {
         .handledBy(
             request ->
                 action
-                    .apply(new NodeId(request.getPathParameter("node")), parseTimeout(request))
+                    .apply(new NodeId(request.getPathParameter("node")), request)
                     .thenApply(result -> RestResponse.ofJson(200, renderer.apply(result))));
   }
 
@@ -81,12 +86,14 @@ public record NodeRoutes(PlacementService placement) {
   }
 
   private static ObjectNode renderDrain(DrainStatus status) {
-    return Json.MAPPER
-        .createObjectNode()
-        .put("node", status.node().name())
-        .put("draining", status.draining())
-        .put("replicas", status.replicaCount())
-        .put("completed", status.isCompleted());
+    ObjectNode body =
+        Json.MAPPER
+            .createObjectNode()
+            .put("node", status.node().name())
+            .put("draining", status.draining())
+            .put("replicas", status.replicaCount())
+            .put("completed", status.isCompleted());
+    return status.problem() == null ? body : body.put("problem", status.problem());
   }
 
   private static ObjectNode renderTrusted(List<ShardId> groups) {

@@ -192,7 +192,7 @@ public final class Operator {
         && environment.getLatestState().nodes().containsKey(machine.getId())
         && countRemainingMachines() > COPY_COUNT) {
       drainedNode = machine.getId();
-      request(node -> node.getPlacement().setDraining(drainedNode, true, REQUEST_TIMEOUT));
+      request(node -> node.getPlacement().startDrain(drainedNode, false, REQUEST_TIMEOUT));
     }
   }
 
@@ -203,7 +203,7 @@ public final class Operator {
     for (Machine machine : environment.getMachines()) {
       NodeMetadata metadata = environment.getLatestState().nodes().get(machine.getId());
       if (machine.isRetired() && metadata != null && !metadata.draining()) {
-        request(node -> node.getPlacement().setDraining(machine.getId(), true, REQUEST_TIMEOUT));
+        request(node -> node.getPlacement().startDrain(machine.getId(), false, REQUEST_TIMEOUT));
       }
     }
   }

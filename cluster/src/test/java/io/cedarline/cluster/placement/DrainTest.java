@@ -1,0 +1,83 @@
+package io.cedarline.cluster.placement;
+
+import static io.cedarline.cluster.simulation.SimulatedCluster.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cedarline.cluster.simulation.SimulatedCluster;
+import io.cedarline.cluster.simulation.SimulatedNode;
+import io.cedarline.common.id.NodeId;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Without {@code allow_shrink}, a drain takes no group below three voters. */
+class DrainTest {
+  private static final NodeId DRAINED_NODE = new NodeId("n1");
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void drainOfOneOfThreeNodesIsRefused(int replicaCount) {
+    PlacementFixture fixture = new PlacementFixture(1, 3, 2, replicaCount);
+
+    assertThatThrownBy(() -> fixture.startDrain(DRAINED_NODE))
+        .hasMessageContainingAll("cannot drain node [n1]", "add a node", "[allow_shrink=true]");
+
+    assertThat(getDrainStatus(fixture).draining()).isFalse();
+  }
+
+  @Test
+  void drainWaitsAndReportsTheReasonWhileTheSpareNodeIsDown() {
+    PlacementFixture fixture = new PlacementFixture(1, 3, 2, 1);
+    SimulatedNode spare = startDrainAndStopSpare(fixture);
+
+    fixture.cluster.runFor(SimulatedCluster.DEAD_NODE_TIMEOUT.multipliedBy(2));
+
+    assertThat(fixture.isConverged(3, 3)).isTrue();
+    String problem = getDrainStatus(fixture).problem();
+    assertThat(problem).contains("node [n1]", "3 of its replicas", "add a node");
+    assertThat(DrainStatus.listProblems(fixture.cluster.getState())).containsExactly(problem);
+
+    spare.start();
+    fixture.cluster.awaitAllNodes();
+
+    assertThat(getDrainStatus(fixture).problem()).isNull();
+    fixture.writeUntil(() -> getDrainStatus(fixture).isCompleted() && fixture.isConverged(3, 3));
+    fixture.checkFeedAndDocuments();
+  }
+
+  @Test
+  void removalOfTheSpareNodeIsRefusedUntilTheDrainIsCancelled() {
+    PlacementFixture fixture = new PlacementFixture(1, 3, 2, 1);
+    SimulatedCluster cluster = fixture.cluster;
+    NodeId spare = startDrainAndStopSpare(fixture).getId();
+    PlacementService placement = fixture.getProcess().getPlacement();
+
+    assertThatThrownBy(() -> cluster.await(placement.removeNode(spare, TIMEOUT)))
+        .hasMessageContainingAll("cannot remove node [n3]", "drain of node [n1]");
+
+    cluster.await(placement.cancelDrain(DRAINED_NODE, TIMEOUT));
+    cluster.await(placement.removeNode(spare, TIMEOUT));
+    cluster.runFor(Duration.ofSeconds(10));
+    assertThat(fixture.isConverged(3, 3)).isTrue();
+  }
+
+  /** Returns the fourth node, which stops before it gets a replica. */
+  private static SimulatedNode startDrainAndStopSpare(PlacementFixture fixture) {
+    SimulatedCluster cluster = fixture.cluster;
+    cluster.getNetwork().setDropFilter(packet -> packet.rpcName().equals("placement/join"));
+    SimulatedNode spare = cluster.addNode(null);
+    cluster.awaitAllNodes();
+    fixture.startDrain(DRAINED_NODE);
+    spare.kill();
+    cluster.getNetwork().heal();
+    cluster.awaitState(state -> !state.isLive(spare.getId()));
+    return spare;
+  }
+
+  private static DrainStatus getDrainStatus(PlacementFixture fixture) {
+    return fixture.cluster.await(
+        fixture.getProcess().getPlacement().getDrainStatus(DRAINED_NODE, TIMEOUT));
+  }
+}
