@@ -194,6 +194,13 @@ No invariant, timeout, fault or workload changed. [The seeds](verification.md#si
 | `awaitRest` | It failed on the correct refusal of a node that had not yet joined. | Rest now also requires that every running node has joined. |
 | `heal` | It required a leader in a shard of two voters after destroying one, which [no safe rule can give](two-voters.md#a-destroyed-machine). | The operator starts an empty node under that name, only for a shard that still has its two initial voters, and only after every other group has replaced its voter there. The shard must then recover completely. |
 
+## Drains below three nodes
+
+| Test | Change |
+|---|---|
+| `ThirdVoterTest.clusterOfThreeCanBeDrainedToTwo` | It passes `allowsShrink`, which that drain [now needs](two-voters.md#a-drain-just-after-another-node-has-lost-its-disk). Its assertions are the same. |
+| The simulator's `Operator` | It sends the same requests, without `allowsShrink`. A drain that precedes the fourth node's join is now refused, so no seed shrinks a cluster to two nodes any more. `MembershipChangeLossTest` scripts that case. |
+
 ## Provisional routes
 
 | Test | Change |

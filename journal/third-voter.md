@@ -51,7 +51,8 @@ A witness is worth building if clusters turn out to be limited by resident memor
 - `VoterCounts` gives the target to creation, the controller, drains, health, metrics and the `_shards.total` of a refresh. Nothing is
   stored, so older indices need no migration.
 - On two nodes the target stays two, and health is green, as a client that waits for green expects. A stopped node still counts as a
-  node; otherwise an outage would remove the third voter. A draining one does not, so three nodes can still be drained to two.
+  node; otherwise an outage would remove the third voter. A draining one does not, so three nodes can still be drained to two,
+  [on request](two-voters.md#a-drain-just-after-another-node-has-lost-its-disk).
 - The setting reads back as 1, so a tool that compares settings finds no difference. A write still reports a total of 2 shards.
 - Other even counts stay as they are: four voters already survive one stopped node.
 

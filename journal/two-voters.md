@@ -127,13 +127,43 @@ This differs from the rejected second probe *before* the commit: both voters hav
 
 Five new cases of `NewShardStallTest` fail if no route is made provisional. Seed 49229 keeps its faults and their times, and passes. The simulated operator no longer replaces machines.
 
-## Still open: a drain just after another node has lost its disk
+## A drain just after another node has lost its disk
 
-Seed 26116 is the other failure of seeds 1 to 100,000 at 97ec810, and the worse one. The disk of n2 is wiped, and 180 ms later the operator
+Seed 26116 was the other failure of seeds 1 to 100,000 at 97ec810, and the worse one. The disk of n2 is wiped, and 180 ms later the operator
 drains n1. The controller does not know of the wipe yet, and removes n1 from every group without first adding a replacement. The leader n0
 logs the joint membership of {n0, n2} and {n0, n1, n2}, which needs the lost n2. From then on n0 cannot win an election, and n1 cannot either,
 because its log is shorter than n0's. The metadata group stalls too, and `trust-disk` does not help. Every acknowledged write is still on disk.
 
-The same range had passed at 452df6c, with other schedules. Not fixed yet. Candidates: a drain never takes a group from three voters to two;
-or the leader confirms that both remaining voters answer just before it logs the change, which only narrows the window; or the restoration above
-also covers an uncommitted joint membership.
+The same range had passed at 452df6c, with other schedules.
+
+The first guess was that drains remove before they add. They do not. A fourth machine had started but not yet joined, so two nodes remained. That lowered the
+targets to two voters for `number_of_replicas: 1` and to one for the metadata, and n1 was simply surplus. These are all the paths through two healthy voters:
+
+| Path | Voters | Now |
+|---|---|---|
+| Drain of one of three nodes, shard with one replica | 3, 2 | Needs `allow_shrink`; recovers |
+| The same, metadata group | 3, 2, 1 | Needs `allow_shrink`; recovers |
+| Removal of a stopped, empty fourth node during a drain | As above | Refused |
+| `number_of_replicas` lowered to 0 | 3, 2, 1 | Already explicit; recovers |
+| Move of a sole replica | 1, 2, 1 | Recovers |
+| Growth, or a move of one of two voters | 1, 2, 3 or 2, 3, 2 | Recovers |
+
+The stall was therefore wider than drains: growth had it too. The restoration required a route of exactly two voters, and a peer whose log names no third.
+But a route shows only committed memberships, and the loss is what keeps this one from committing. The options were compared by argument.
+
+| Option | Outcome |
+|---|---|
+| The leader probes both voters just before the change | It only narrows the window. |
+| The leader keeps replicating to the removed voter | The set of two still needs the lost one. |
+| Never shrink | Version 0.1.0 permits it, and the last three paths stay open. |
+| Accept a drain of one of three, and let it wait | Consent to a shrink would have to be stored. With the default `number_of_replicas`, the same drain already gets a 409. |
+| **Refuse it without `allow_shrink`** | Chosen. Only two commands lower the number of remaining nodes, so checking both needs no stored state. A drain whose spare node stops later waits, and says why. |
+| **Restore a voter of any set of two in the peer's latest membership** | Chosen too. The wiped node asks every other member of the route, learners included. |
+
+The wider restoration rests on the same argument: an empty disk under the old identity is one old disk, which joint consensus tolerates. The peer's joint entry may be
+stale, because the lost voter and the third one can have elected a leader and committed without it. A suspect must hear from both sets, so it learns that term from the third
+voter, whose log then wins the election. For that reason a drain is not complete while its node is a previous voter. Both replicas must still be members in the current route, so a
+removed one cannot revive a sole voter. It costs a wiped node one metadata read and one request per peer for each group and attempt, until its old members are removed.
+
+With the old restoration, 14 of the 15 cases of `MembershipChangeLossTest` stalled; the other checks that a sole voter is not restored. One case still failed with the
+new one: it wiped the cluster's only seed, which then cannot find the cluster at all. That limit stays, and the two cases of that method now use three seeds.
