@@ -51,3 +51,10 @@ probe of the nodes had the same fault, and now shares that code.
 
 - Searches that are refused before their index is resolved, by the HTTP server or the limit on concurrent searches.
 - The stale connection is tested with an injected reset. No machine was replaced, and the full-size run was not repeated.
+
+## Yellow without a cause
+
+At full size, several yellow answers had an empty `problems`. It was no race: a yellow shard had a text only for a full disk, so
+every missing or unready replica went unexplained. One function now returns why a replica is not started, and a replica is started
+exactly if it returns nothing. The state and its explanation therefore cannot differ. `HealthTest` polls every 5 ms through a
+restart and a rebuild.

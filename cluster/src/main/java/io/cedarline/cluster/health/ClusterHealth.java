@@ -2,6 +2,7 @@ package io.cedarline.cluster.health;
 
 import io.cedarline.cluster.state.ClusterState;
 import io.cedarline.common.id.NodeId;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -42,6 +43,21 @@ public record ClusterHealth(
     }
     HealthStatus status = getWorstStatus(shards);
     return status == HealthStatus.GREEN && metadataProblem != null ? HealthStatus.YELLOW : status;
+  }
+
+  /** Returns the causes of a status other than green, and the pending fences. */
+  public List<String> listProblems() {
+    List<String> problems = new ArrayList<>();
+    if (metadataProblem != null) {
+      problems.add("metadata: " + metadataProblem);
+    }
+    problems.addAll(indexProblems);
+    for (ShardHealth shard : shards) {
+      if (shard.problem() != null) {
+        problems.add("[" + shard.indexName() + "][" + shard.ordinal() + "]: " + shard.problem());
+      }
+    }
+    return problems;
   }
 
   public static HealthStatus getWorstStatus(List<ShardHealth> shards) {

@@ -160,11 +160,54 @@ final class HealthEvaluator {
     if (outage != null) {
       return new ShardHealth(indexName, shardId, 0, HealthStatus.RED, copies, outage);
     }
-    String writeBlockReason = leaderStatus.orElseThrow().writeBlockReason();
+    List<String> problems = new ArrayList<>();
+    Optional.ofNullable(leaderStatus.orElseThrow().writeBlockReason()).ifPresent(problems::add);
     long startedCount = copies.stream().filter(copy -> copy.state() == State.STARTED).count();
-    boolean green = startedCount >= copyCount && writeBlockReason == null;
-    HealthStatus status = green ? HealthStatus.GREEN : HealthStatus.YELLOW;
-    return new ShardHealth(indexName, shardId, 0, status, copies, writeBlockReason);
+    if (startedCount < copyCount) {
+      problems.add(
+          "%d of %d replicas are started: %s"
+              .formatted(startedCount, copyCount, explainUnstartedCopies(route, copyCount)));
+    }
+    return problems.isEmpty()
+        ? new ShardHealth(indexName, shardId, 0, HealthStatus.GREEN, copies, null)
+        : new ShardHealth(
+            indexName, shardId, 0, HealthStatus.YELLOW, copies, String.join("; ", problems));
+  }
+
+  private String explainUnstartedCopies(ShardRoute route, int copyCount) {
+    List<String> problems = new ArrayList<>();
+    route
+        .membership()
+        .getMembers()
+        .forEach(member -> findStartProblem(route, member).ifPresent(problems::add));
+    int unassignedCount = copyCount - route.membership().getMembers().size();
+    if (unassignedCount > 0) {
+      problems.add("no node is assigned to " + unassignedCount + " of them");
+    }
+    return String.join("; ", problems);
+  }
+
+  /** Returns why {@code member} is not {@link State#STARTED}. */
+  private Optional<String> findStartProblem(ShardRoute route, ReplicaId member) {
+    String subject = "node [" + member.node() + "] ";
+    Optional<GroupReports.Entry> entry = findEntry(route, member);
+    if (entry.isPresent() && entry.get().replica().state() == ReplicaState.COPYING) {
+      return Optional.of(subject + "is copying its replica");
+    }
+    Optional<String> problem = findProblem(route, member);
+    if (problem.isPresent()) {
+      return problem;
+    }
+    ShardStatus shard = entry.orElseThrow().shard();
+    if (shard == null) {
+      return Optional.of(subject + "is opening its replica");
+    }
+    if (!route.membership().isVoter(member)) {
+      return Optional.of(subject + "holds a learner that has not been promoted");
+    }
+    return shard.searchable()
+        ? Optional.empty()
+        : Optional.of(subject + "has no search view within [index.search.max_staleness]");
   }
 
   /** Returns why a shard that has a leader serves no writes or no searches, or null. */
@@ -189,16 +232,10 @@ final class HealthEvaluator {
       return new Copy(member.node(), false, State.UNASSIGNED, 0);
     }
     ShardStatus shard = entry.shard();
-    boolean started =
-        shard != null
-            && shard.searchable()
-            && !entry.replica().suspect()
-            && !isStalled(entry.replica())
-            && route.membership().isVoter(member);
     return new Copy(
         member.node(),
         member.equals(leader),
-        started ? State.STARTED : State.INITIALIZING,
+        findStartProblem(route, member).isEmpty() ? State.STARTED : State.INITIALIZING,
         shard == null ? 0 : shard.documentCount());
   }
 

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param ordinal the shard's position among the shards of its index, in range order
  * @param copies the leader first, if there is one; padded with unassigned copies up to the target
  *     number of voters
- * @param problem why the shard takes no writes or searches, naming the nodes that it waits for, or
- *     null
+ * @param problem why its replicas make the shard yellow or red, naming the nodes that it waits for,
+ *     or null
  */
 public record ShardHealth(
     String indexName,

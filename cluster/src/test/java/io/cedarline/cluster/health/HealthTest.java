@@ -19,6 +19,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HealthTest {
   private static final String INDEX = "items";
@@ -65,6 +67,34 @@ class HealthTest {
     cluster.awaitLeader(ShardId.METADATA).kill();
 
     assertThat(cluster.await(requestHealth(INDEX)).getStatus()).isEqualTo(HealthStatus.YELLOW);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void everyStatusUntilGreenNamesTheRestartedNode(boolean wipesDisk) {
+    SimulatedNode node = cluster.getNode(3);
+    node.kill();
+    assertThat(cluster.await(requestHealth(INDEX)).listProblems())
+        .isNotEmpty()
+        .allMatch(
+            problem -> problem.endsWith("2 of 3 replicas are started: node [n3] is unreachable"));
+
+    if (wipesDisk) {
+      node.wipeDisk();
+    }
+    node.start();
+
+    Deadline deadline = Deadline.after(cluster.getNode(0).getRuntime().getClock(), TIMEOUT);
+    ClusterHealth health = cluster.await(requestHealth(INDEX));
+    while (health.getStatus() != HealthStatus.GREEN) {
+      assertThat(deadline.hasPassed()).isFalse();
+      assertThat(health.listProblems())
+          .isNotEmpty()
+          .allSatisfy(
+              problem -> assertThat(problem).containsAnyOf("[n3]", "no node is assigned to 1"));
+      cluster.runFor(Duration.ofMillis(5));
+      health = cluster.await(requestHealth(INDEX));
+    }
   }
 
   @Test

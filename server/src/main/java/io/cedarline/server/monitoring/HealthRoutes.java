@@ -85,16 +85,8 @@ public final class HealthRoutes {
         .put("number_of_in_flight_fetch", 0)
         .put("task_max_waiting_in_queue_millis", 0);
     ArrayNode problems = body.putArray("problems");
-    if (health.metadataProblem() != null) {
-      problems.add("metadata: " + health.metadataProblem());
-    }
+    health.listProblems().forEach(problems::add);
     DrainStatus.listProblems(health.state()).forEach(problems::add);
-    health.indexProblems().forEach(problems::add);
-    for (ShardHealth shard : health.shards()) {
-      if (shard.problem() != null) {
-        problems.add("[" + shard.indexName() + "][" + shard.ordinal() + "]: " + shard.problem());
-      }
-    }
     return body;
   }
 
