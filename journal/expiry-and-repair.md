@@ -53,3 +53,10 @@ The pass keeps its position in memory, and starts again under a new leader. It c
 value that went wrong between the pass and the export would slip through. It adds about the time of one repair
 of the shard to each move. Promotion does not wait for it while a voter is down, since two voters cannot outvote
 each other.
+
+## A capture that closes during its inspection
+
+Twelve verification runs logged 99 `StoreClosedException` warnings from `shard.repair.inspect`. A background thread reads the
+capture, and the event loop closes it when the replica stops, or when a leader that timed out or was replaced logs the next
+capture. The second cause explains the warnings without a SIGTERM; `RepairTest` reproduces both. Nobody waits for such a report, so
+the read now ends with the ordinary "holds no capture". Counting references would only have finished useless work.

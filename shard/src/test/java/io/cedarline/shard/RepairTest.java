@@ -9,11 +9,16 @@ import static io.cedarline.shard.ShardCluster.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.id.ReplicaId;
 import io.cedarline.common.id.RoutingHash;
 import io.cedarline.common.index.IndexSettings;
+import io.cedarline.common.runtime.WorkerPool;
+import io.cedarline.common.simulation.SimulatedNetwork;
+import io.cedarline.common.simulation.SimulatedRuntime;
 import io.cedarline.replication.testing.TestNode;
 import io.cedarline.search.index.SearchIndex;
 import io.cedarline.search.index.SearchIndexId;
@@ -25,12 +30,17 @@ import io.cedarline.shard.event.EventType;
 import io.cedarline.shard.event.Origin;
 import io.cedarline.shard.host.ShardHost;
 import io.cedarline.shard.mutation.IdempotencyKey;
+import io.cedarline.shard.repair.RepairProtocol;
+import io.cedarline.shard.repair.RepairProtocol.InspectRequest;
 import io.cedarline.shard.store.StoreChange;
 import io.cedarline.shard.store.StoredValue;
 import io.cedarline.shard.store.TableKey;
 import io.cedarline.storage.document.StoreBatch;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -215,5 +225,47 @@ class RepairTest {
       assertThat(cluster.getSource(replica, "extra")).isEmpty();
       assertThat(outcomeKey.readValue(cluster.getStore(node))).isNotNull();
     }
+  }
+
+  /** The transport logs a warning for each failure that it reports as {@code INTERNAL}. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void inspectionWhoseCaptureIsReleasedIsNoInternalError(boolean closesReplica) {
+    TestNode<ShardHost> follower = cluster.getFollowerNode(ROOT);
+    SequencedSet<InspectRequest> requests = new LinkedHashSet<>();
+    SimulatedNetwork network = cluster.nodes.getNetwork();
+    network.setMessageObserver(
+        (packet, body) -> {
+          if (!packet.isResponse() && packet.rpcName().equals(RepairProtocol.INSPECT.name())) {
+            requests.add(RepairProtocol.INSPECT.requestCodec().decode(body));
+          }
+        });
+    cluster.execute(ROOT, new ShardCommand.StartRepair(1));
+    // In the first slice, the checksum pass would fail before the capture is read.
+    cluster.nodes.runUntil(() -> requests.size() == 2);
+    // The leader's request times out first, and its retry replaces the capture.
+    follower.getRuntime().setServiceTime(WorkerPool.BACKGROUND, Duration.ofSeconds(40));
+    CompletableFuture<?> report =
+        network
+            .createTransport(
+                new NodeId("client"), new SimulatedRuntime(cluster.nodes.getScheduler(), "client"))
+            .request(
+                follower.getId(),
+                RepairProtocol.INSPECT,
+                requests.getLast(),
+                Duration.ofMinutes(10));
+    cluster.nodes.runFor(Duration.ofSeconds(1));
+    assertThat(report).isNotDone();
+
+    if (closesReplica) {
+      follower.getHost().deleteReplica(ROOT, follower.findStatus(ROOT).orElseThrow().replicaId());
+    }
+    cluster.nodes.runFor(Duration.ofMinutes(5));
+
+    assertThat(report.exceptionNow())
+        .isInstanceOfSatisfying(
+            CedarlineException.class,
+            error ->
+                assertThat(error.getType()).as(error.getReason()).isEqualTo(ErrorType.NO_QUORUM));
   }
 }

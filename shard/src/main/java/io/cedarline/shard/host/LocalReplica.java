@@ -41,6 +41,7 @@ import io.cedarline.shard.write.Leadership;
 import io.cedarline.shard.write.StoredOutcomes;
 import io.cedarline.shard.write.WriteBatcher;
 import io.cedarline.storage.document.DocumentStore;
+import io.cedarline.storage.document.StoreClosedException;
 import io.cedarline.storage.document.StoreSnapshot;
 import java.time.Duration;
 import java.util.List;
@@ -374,7 +375,7 @@ final class LocalReplica implements ShardReplica, ShardStateMachine.Observer {
           } catch (CorruptDataException e) {
             group.reportCorruption(e);
             throw createUnreadable(e);
-          } catch (LogUnavailableException e) {
+          } catch (LogUnavailableException | StoreClosedException e) {
             throw createUnreadable(e);
           }
         },

@@ -14,6 +14,7 @@ import io.cedarline.shard.store.TableKey;
 import io.cedarline.shard.task.ReplicaContext;
 import io.cedarline.shard.task.TaskScope;
 import io.cedarline.shard.view.ReplicaViews;
+import io.cedarline.storage.document.StoreClosedException;
 import io.cedarline.storage.document.StoreSnapshot;
 import io.cedarline.storage.document.Table;
 import java.time.Duration;
@@ -100,14 +101,30 @@ public final class SliceInspector {
 
   private Capture getCapture(long logIndex) {
     if (capture == null || capture.logIndex != logIndex) {
-      throw new ShardUnavailableException(
-          "shard [%s] holds no capture at log index %d".formatted(context.getShardId(), logIndex),
-          false);
+      throw createMissingCaptureError(logIndex);
     }
     return capture;
   }
 
+  private ShardUnavailableException createMissingCaptureError(long logIndex) {
+    return new ShardUnavailableException(
+        "shard [%s] holds no capture at log index %d".formatted(context.getShardId(), logIndex),
+        false);
+  }
+
+  /**
+   * Runs on a background thread, so the loop may replace the capture or close the store meanwhile.
+   */
   private SliceReport createReport(Capture current, boolean listsKeys) {
+    try {
+      return computeDigests(current, listsKeys)
+          .toReport(views.findMisindexedDocuments(current.slice));
+    } catch (StoreClosedException _) {
+      throw createMissingCaptureError(current.logIndex);
+    }
+  }
+
+  private DigestAccumulator computeDigests(Capture current, boolean listsKeys) {
     DigestAccumulator accumulator = new DigestAccumulator(current.retention, listsKeys);
     ShardId slice = new ShardId(context.getShardId().indexUuid(), current.slice);
     try {
@@ -118,7 +135,7 @@ public final class SliceInspector {
       context.group().reportCorruption(e);
       throw e;
     }
-    return accumulator.toReport(views.findMisindexedDocuments(current.slice));
+    return accumulator;
   }
 
   /** Skips forgotten values, because replicas remove them at different times. */
