@@ -56,3 +56,14 @@ until the result arrived. It now reserves like any other. The test did not chang
 
 Revoking on every known node after a restart was wrong: a wiped node knows none. A node now waits out the 1.7 s
 instead ([seed 83523](verification.md#simulator-failures)).
+
+## Equal searches that fail
+
+Three equal searches on a cut-off node once got their 503 after 7, 13 and 25 s: a search that joined another began its own 10 s of
+retries after that one failed. a3d8c81 had since ended that, without a test. The test for it found the remainder: the joining search
+still made one more round, which cost a further second against silent nodes (32 s, against a deadline of 31 s, in virtual time).
+It now takes the first search's 503 once its own retry window or timeout has passed. Other failures are not shared, because a
+cancellation or a memory refusal belongs to one request.
+
+A search still waits for its whole `timeout` if the only replicas are silent. Failing it after 10 s was rejected, because a paused
+node may yet answer within the time that the client allowed.

@@ -245,7 +245,7 @@ These ran on real processes at d5e3b13. SIGSTOP of each side in turn replaced a 
 | A pending alias moves again, is added to another index, or becomes an index's name. | Pending or 503. Only the former index accepts writes. |
 | Cut-off nodes with a shard's majority write during its pending deletion. | 201, and the deletion then removes the writes. |
 | A keyed retry after two alias switches | The original response |
-| Three equal searches on a cut-off node | 503 after 7, 13 and 25 s. The delay was not investigated. |
+| Three equal searches on a cut-off node | 503 after 7, 13 and 25 s. [Since fixed](result-cache.md#equal-searches-that-fail). |
 | 14 date patterns; 25 pairs of spellings of an expiry path | No wrong year but that of `YYYY` alone, which starts at its first week. Two updates into an array get a 400. |
 | One of two voters is wiped under load, with and without an earlier split. | Green, with all 3,615 acknowledged writes in the store and once in the feed |
 
@@ -334,4 +334,4 @@ No node logged an error.
 | | |
 |---|---|
 | Slow recovery | Green came 95 to 105 s after the restart for three `WIPE_DISK` faults late in their runs (seeds 9081, 9087, 9088) and one `ROLLING_RESTART` (9081). The limit is 180 s, and the median from a fault's start was 23 s. Not investigated. |
-| A warning with a stack trace | The local runs logged "the handler of RPC [shard.repair.inspect] failed" 99 times, each with `StoreClosedException`, and not only around a SIGTERM. The cause was not traced. |
+| A warning with a stack trace | The local runs logged "the handler of RPC [shard.repair.inspect] failed" 99 times, each with `StoreClosedException`, and not only around a SIGTERM. [Since fixed](expiry-and-repair.md#a-capture-that-closes-during-its-inspection). |

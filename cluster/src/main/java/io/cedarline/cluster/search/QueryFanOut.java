@@ -31,12 +31,6 @@ import org.jspecify.annotations.Nullable;
  * whole fallback, never a mixture, so no range is counted twice. Thread-safe without locks.
  */
 final class QueryFanOut {
-
-  /** How long to retry a range that no replica serves. It outlasts an election or a split. */
-  private static final Duration RETRY_WINDOW = Duration.ofSeconds(10);
-
-  private static final Duration PARTIAL_RETRY_WINDOW = Duration.ofMillis(250);
-
   private final SearchContext context;
   private final IndexDefinition index;
   private final FetchMode fetchMode;
@@ -150,7 +144,7 @@ final class QueryFanOut {
 
   private CompletableFuture<Coverage> retryOrFail(List<HashRange> ranges, History history) {
     Duration elapsed = context.getElapsedTime();
-    Duration window = context.options().allowPartialResults() ? PARTIAL_RETRY_WINDOW : RETRY_WINDOW;
+    Duration window = context.getRetryWindow();
     Duration deadline =
         Objects.requireNonNullElse(
             history.retryDeadline(), context.restarted().get() ? window : elapsed.plus(window));

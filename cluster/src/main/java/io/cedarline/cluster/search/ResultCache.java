@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.cedarline.cluster.routing.Failures;
 import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.common.runtime.NodeCounter;
 import io.cedarline.common.runtime.NodeCounters;
@@ -54,13 +55,16 @@ final class ResultCache {
   /** One array instead of hundreds of objects, which every young collection would copy. */
   private record Entry(byte[] response, long expiryNanos, long stateVersion) {}
 
+  /** How a search in flight ended. {@code entry} is empty if it has no result to repeat. */
+  private record Outcome(Optional<Entry> entry, @Nullable Throwable failure) {}
+
   private final NodeCounters counters;
   private final long maxEntryBytes;
   private final AtomicLongArray epochs = new AtomicLongArray(EPOCH_COUNT);
   private final Cache<Key, Entry> entries;
 
   /** Bounded by the number of searches that a node coordinates. */
-  private final Map<Key, CompletableFuture<Optional<Entry>>> flights = new ConcurrentHashMap<>();
+  private final Map<Key, CompletableFuture<Outcome>> flights = new ConcurrentHashMap<>();
 
   ResultCache(NodeRuntime runtime, long maxBytes) {
     counters = runtime.getCounters();
@@ -95,15 +99,10 @@ final class ResultCache {
     if (entry != null && isCurrent(entry, context)) {
       return completedFuture(serveEntry(entry, context));
     }
-    CompletableFuture<Optional<Entry>> flight = new CompletableFuture<>();
-    CompletableFuture<Optional<Entry>> running = flights.putIfAbsent(key, flight);
+    CompletableFuture<Outcome> flight = new CompletableFuture<>();
+    CompletableFuture<Outcome> running = flights.putIfAbsent(key, flight);
     if (running != null) {
-      context.restarted().set(true);
-      return running.thenCompose(
-          shared ->
-              shared.isPresent() && isCurrent(shared.get(), context)
-                  ? completedFuture(serveEntry(shared.get(), context))
-                  : executeMiss(execution).thenApply(Result::response));
+      return joinFlight(running, context, execution);
     }
     return executeMiss(execution)
         .whenComplete(
@@ -114,9 +113,35 @@ final class ResultCache {
                       : Optional.empty();
               created.ifPresent(value -> entries.put(key, value));
               flights.remove(key);
-              flight.complete(created);
+              flight.complete(new Outcome(created, failure));
             })
         .thenApply(Result::response);
+  }
+
+  /**
+   * The retries of {@code flight} count as those of the joining search, which therefore starts no
+   * further round after its own retry window or timeout.
+   */
+  private CompletableFuture<SearchResponse> joinFlight(
+      CompletableFuture<Outcome> flight,
+      SearchContext context,
+      Supplier<CompletableFuture<Result>> execution) {
+    context.restarted().set(true);
+    return flight.thenCompose(
+        outcome -> {
+          if (outcome.entry.isPresent() && isCurrent(outcome.entry.get(), context)) {
+            return completedFuture(serveEntry(outcome.entry.get(), context));
+          }
+          boolean mayRetry =
+              context.getRemainingTime().isPositive()
+                  && context.getElapsedTime().compareTo(context.getRetryWindow()) < 0;
+          if (!mayRetry
+              && outcome.failure != null
+              && Failures.hasType(outcome.failure, SearchErrors.UNAVAILABLE)) {
+            return CompletableFuture.failedFuture(outcome.failure);
+          }
+          return executeMiss(execution).thenApply(Result::response);
+        });
   }
 
   private CompletableFuture<Result> executeMiss(Supplier<CompletableFuture<Result>> execution) {

@@ -43,6 +43,11 @@ record SearchContext(
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
 
+  /** It outlasts an election or a split. */
+  private static final Duration RETRY_WINDOW = Duration.ofSeconds(10);
+
+  private static final Duration PARTIAL_RETRY_WINDOW = Duration.ofMillis(250);
+
   SearchContext withStateVersion(long version) {
     return new SearchContext(
         searchId,
@@ -66,6 +71,11 @@ record SearchContext(
     CompletableFuture<Empty> elapsed = new CompletableFuture<>();
     loop.schedule(RETRY_DELAY, () -> elapsed.complete(Empty.INSTANCE));
     return elapsed;
+  }
+
+  /** Returns how long to retry a range that no replica serves. */
+  Duration getRetryWindow() {
+    return options.allowPartialResults() ? PARTIAL_RETRY_WINDOW : RETRY_WINDOW;
   }
 
   /** Returns whether nobody waits for the requests that are still outstanding. */

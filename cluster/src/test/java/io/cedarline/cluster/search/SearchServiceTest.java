@@ -27,6 +27,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs searches on a simulated network, in virtual time. */
@@ -360,6 +361,39 @@ class SearchServiceTest {
     searchAndCheckPage();
 
     assertThat(first).isCompletedExceptionally();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 0, 10", "false, 1000, 10", "true, 0, 31", "true, 1000, 31"})
+  void equalSearchesWithoutAReplicaEachFailWithinTheirOwnDeadline(
+      boolean isIsolated, int intervalMillis, int maxSeconds) {
+    startCachingCluster();
+    cluster.nodes.forEach(node -> node.snapshots.clear());
+    if (isIsolated) {
+      cluster.network.isolate(coordinator.id);
+    }
+    List<CompletableFuture<SearchResponse>> searches = new ArrayList<>();
+    List<Duration> latencies = new ArrayList<>();
+    for (int i = 0; i < 3; i++) {
+      long startNanos = cluster.scheduler.getNanoTime();
+      searches.add(
+          cluster
+              .startSearch(coordinator, PAGE, SearchOptions.DEFAULT)
+              .whenComplete(
+                  (_, _) ->
+                      latencies.add(
+                          Duration.ofNanos(cluster.scheduler.getNanoTime() - startNanos))));
+      cluster.scheduler.runFor(Duration.ofMillis(intervalMillis));
+    }
+
+    assertThat(searches).extracting(this::awaitError).containsOnly(SearchErrors.UNAVAILABLE);
+    assertThat(latencies)
+        .hasSize(3)
+        .allSatisfy(
+            latency ->
+                assertThat(latency)
+                    .isBetween(
+                        Duration.ofSeconds(10), Duration.ofSeconds(maxSeconds).plusMillis(100)));
   }
 
   @Test
