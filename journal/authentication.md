@@ -78,3 +78,17 @@ thread used 0.48 cores. All 474 requests with the right password, from the same 
 | The `toString` of records | Overridden for sinks, credentials and TLS identities |
 | Process arguments | Commands take files only |
 | A key pasted into `api-keys.txt` in place of its digest | The error gives the line number, not the line |
+
+## A revoked key on a node that is cut off
+
+`_trust_disk` was exempt from the check for the latest credentials, so that it would work without a metadata majority. A deleted
+admin key could thus clear the suspect flags of a stale node, which can lose acknowledged writes. `FenceIT` got a 200 for it.
+
+| Option | Verdict |
+|---|---|
+| Ask the reachable peers for a newer state | They may all have missed the deletion. |
+| Accept a stored credential for a limited time after the last contact | The deletion may fall within that time, and an outage may outlast it. |
+| Refuse all requests of stored credentials | Prometheus and `cedarline status` would fail exactly when they are needed. |
+| **Remove the exemption** | Chosen. The key in `api-keys.txt` exists for this case, and cannot be stale. |
+
+Health, metrics and `local=true` stay open to such a key. They change nothing, and show metadata from before its deletion.

@@ -38,7 +38,7 @@ record Authenticator(Map<String, Principal> configuredKeys, CredentialVerifier v
    * needs the latest credentials.
    */
   CompletableFuture<RestResponse> handleRevocable(Route route, RestRequest request) {
-    if (route.role() == Role.WRITE || route.isRecovery()) {
+    if (route.role() == Role.WRITE) {
       return route.handler().handle(request);
     }
     if (route.role() == Role.ADMIN && request.getMethod() != Method.GET) {

@@ -21,13 +21,11 @@ import java.util.Set;
  *
  * @param name the first method and the first path template, for metrics
  * @param role what a client needs for this route; there is no default
- * @param isRecovery whether the route must work while the latest credentials are unavailable
  */
 public record Route(
     String name,
     Role role,
     boolean isPublic,
-    boolean isRecovery,
     List<Method> methods,
     List<String> paths,
     Set<String> parameters,
@@ -51,7 +49,6 @@ public record Route(
     private final List<String> paths = new ArrayList<>();
     private final Set<String> parameters = new HashSet<>(ResponseFormat.PARAMETERS);
     private boolean acceptsBody;
-    private boolean isRecovery;
 
     private Builder(Role role, boolean isPublic, List<Method> methods) {
       this.isPublic = isPublic;
@@ -81,18 +78,12 @@ public record Route(
       return this;
     }
 
-    public Builder forRecovery() {
-      isRecovery = true;
-      return this;
-    }
-
     public Route handledBy(RestHandler handler) {
       String name = methods.getFirst() + " " + paths.getFirst();
       return new Route(
           name,
           role,
           isPublic,
-          isRecovery,
           methods,
           List.copyOf(paths),
           Set.copyOf(parameters),

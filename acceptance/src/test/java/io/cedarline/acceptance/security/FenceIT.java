@@ -38,26 +38,53 @@ class FenceIT {
     return assertStatus(response, 200).get("acknowledged").asBoolean();
   }
 
-  @Test
-  void refusesRequestsThatItAuthenticatedWithARevokedKey() throws Exception {
-    cluster.createIndex("listings", "{}");
-    assertStatus(sendAsAdmin("PUT", "/listings/_doc/1?refresh=true", "{}"), 201);
+  /**
+   * Returns a client of {@code staleNode} with an admin key whose deletion that node has missed.
+   */
+  private static ApiClient revokeKeyAndIsolateNode(ManagedProcess staleNode, String readablePath)
+      throws Exception {
     String key =
         assertStatus(sendAsAdmin("PUT", "/_security/api_keys/old", "{\"roles\":[\"admin\"]}"), 200)
             .get("api_key")
             .asText();
-    ManagedProcess staleNode = cluster.getNode(2);
     ApiClient client =
         new ApiClient(
             List.of(staleNode.getUrl()),
             cluster.getAccess().nodeSettings().withCredentials(Credentials.ofApiKey(key)));
-    assertStatus(client.get("/listings/_doc/1"), 200);
+    assertStatus(client.get(readablePath), 200);
 
     staleNode.kill();
     assertThat(isAcknowledged(sendAsAdmin("DELETE", "/_security/api_keys/old", null))).isTrue();
     cluster.getNode(0).pause();
     cluster.getNode(1).pause();
     cluster.restart(List.of(staleNode));
+    return client;
+  }
+
+  @Test
+  void isolatedNodeTrustsItsDiskOnlyForTheConfiguredAdminKey() throws Exception {
+    ManagedProcess staleNode = cluster.getNode(2);
+    ApiClient client = revokeKeyAndIsolateNode(staleNode, "/_security/api_keys");
+    String path = "/_nodes/" + staleNode.getName() + "/_trust_disk";
+
+    try {
+      ApiResponse refusal = client.send("POST", path, null);
+      assertError(refusal, 503, "cluster_manager_not_discovered_exception");
+      assertThat(refusal.toString()).contains("api-keys.txt");
+      assertStatus(staleNode.getClient().send("POST", path, null), 200);
+    } finally {
+      cluster.getNode(0).resume();
+      cluster.getNode(1).resume();
+    }
+    cluster.awaitGreen();
+    assertStatus(client.send("POST", path, null), 401);
+  }
+
+  @Test
+  void refusesRequestsThatItAuthenticatedWithARevokedKey() throws Exception {
+    cluster.createIndex("listings", "{}");
+    assertStatus(sendAsAdmin("PUT", "/listings/_doc/1?refresh=true", "{}"), 201);
+    ApiClient client = revokeKeyAndIsolateNode(cluster.getNode(2), "/listings/_doc/1");
 
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       List<Future<ApiResponse>> responses =

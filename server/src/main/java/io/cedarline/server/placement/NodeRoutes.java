@@ -60,7 +60,7 @@ public record NodeRoutes(PlacementService placement) {
             _ -> createAcknowledgement()));
     router.add(
         createRoute(
-            Route.of(Role.ADMIN, POST).forRecovery(),
+            Route.of(Role.ADMIN, POST),
             NODE_PATH + "/_trust_disk",
             (node, request) -> placement.trustDisk(node, parseTimeout(request)),
             NodeRoutes::renderTrusted));

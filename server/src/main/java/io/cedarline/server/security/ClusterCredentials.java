@@ -1,6 +1,7 @@
 package io.cedarline.server.security;
 
 import io.cedarline.cluster.metadata.MetadataClient;
+import io.cedarline.cluster.routing.Failures;
 import io.cedarline.cluster.security.CredentialCommands;
 import io.cedarline.cluster.state.ClusterState;
 import io.cedarline.cluster.state.Credential;
@@ -45,7 +46,18 @@ public final class ClusterCredentials implements CredentialVerifier {
 
   @Override
   public CompletableFuture<?> awaitLatestCredentials() {
-    return metadata.readLatestState(MetadataClient.RESOLVE_TIMEOUT);
+    return metadata
+        .readLatestState(MetadataClient.RESOLVE_TIMEOUT)
+        .exceptionally(
+            failure -> {
+              CedarlineException cause = Failures.toCedarlineException(failure);
+              throw new CedarlineException(
+                  cause.getType(),
+                  "the metadata leader must confirm this credential, unlike a key from"
+                      + " [api-keys.txt]: "
+                      + cause.getReason(),
+                  cause);
+            });
   }
 
   /** A 401 is final, so a node that may have missed the creation of the credential answers 503. */
