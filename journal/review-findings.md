@@ -75,3 +75,9 @@ Suspected, and not shown:
 - The load of one cached set (`FilterPlanner.collectMatches`) does not check the timeout, and other searches for that key wait for it.
 
 Nothing was found in the keys of `ResultCache`, `FetchCache` and `ResidentCache`, `BeforeImages`, `SmallSegmentDirectory`, parallel indexing, the stepped checkpoint sync or `QuorumRules`. Not read: the batch scorers and tiers, the membership transitions of joint consensus, and restore.
+
+## An exception in a batch of writes
+
+`WriteBatcher` left the rest of a batch incomplete if one write threw. Expected failures never reach it, so such an exception is a
+defect, which stops the node. Catching it and going on was rejected, because the leader's pending state may be half updated. The
+remaining writes now fail without starting, and the exception still stops the node.

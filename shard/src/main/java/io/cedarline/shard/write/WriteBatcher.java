@@ -34,10 +34,13 @@ public final class WriteBatcher {
   /** The number of batches over which the commit latency is smoothed. */
   private static final int LATENCY_SAMPLE_COUNT = 8;
 
+  private record WaitingWrite<T>(
+      Supplier<CompletableFuture<T>> action, CompletableFuture<T> result) {}
+
   private final EventLoop loop;
   private final Clock clock;
   private final ThroughputProbe probe = new ThroughputProbe();
-  private List<Runnable> waitingWrites = new ArrayList<>();
+  private List<WaitingWrite<?>> waitingWrites = new ArrayList<>();
   private long waitingMutationCount;
   private int incompleteWriteCount;
   private long batchingEndNanos;
@@ -61,8 +64,7 @@ public final class WriteBatcher {
       batchingEndNanos = clock.getNanoTime() + BATCHING_DURATION_NANOS;
     }
     CompletableFuture<T> result = new CompletableFuture<>();
-    boolean isFirstOfBatch = waitingWrites.isEmpty();
-    waitingWrites.add(() -> startWrite(write, isFirstOfBatch, result));
+    waitingWrites.add(new WaitingWrite<>(write, result));
     waitingMutationCount += mutationCount;
     if (!batchQueued && (timer == null || waitingMutationCount >= FULL_BATCH_MUTATION_COUNT)) {
       batchQueued = true;
@@ -71,13 +73,25 @@ public final class WriteBatcher {
     return result;
   }
 
+  /**
+   * A write that throws may have left the replica's state inconsistent. So the rest of its batch
+   * fails without starting, and the exception reaches the loop, which stops the node.
+   */
   private void startBatch() {
-    takeBatch().forEach(Runnable::run);
+    List<WaitingWrite<?>> batch = takeBatch();
+    for (int i = 0; i < batch.size(); i++) {
+      try {
+        startWrite(batch.get(i), i == 0);
+      } catch (RuntimeException e) {
+        batch.subList(i, batch.size()).forEach(write -> write.result.completeExceptionally(e));
+        throw e;
+      }
+    }
   }
 
   /** The loop sets its own timer, so a write that joins the next batch wakes no thread. */
-  private synchronized List<Runnable> takeBatch() {
-    List<Runnable> batch = waitingWrites;
+  private synchronized List<WaitingWrite<?>> takeBatch() {
+    List<WaitingWrite<?>> batch = waitingWrites;
     waitingWrites = new ArrayList<>();
     waitingMutationCount = 0;
     batchQueued = false;
@@ -95,14 +109,13 @@ public final class WriteBatcher {
     return batch;
   }
 
-  private <T> void startWrite(
-      Supplier<CompletableFuture<T>> write, boolean isFirstOfBatch, CompletableFuture<T> result) {
+  private <T> void startWrite(WaitingWrite<T> write, boolean isFirstOfBatch) {
     long startNanos = clock.getNanoTime();
-    CompletableFuture<T> outcome = write.get();
+    CompletableFuture<T> outcome = write.action.get();
     outcome.whenComplete(
         (_, _) -> {
           recordCompletion(isFirstOfBatch, startNanos);
-          Futures.forward(outcome, result);
+          Futures.forward(outcome, write.result);
         });
   }
 

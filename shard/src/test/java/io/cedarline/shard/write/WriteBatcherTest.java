@@ -146,4 +146,27 @@ class WriteBatcherTest {
     assertThat(result.exceptionNow()).isSameAs(failure);
     assertThat(findMaxDelayNanos()).isLessThan(TOLERANCE_NANOS);
   }
+
+  @Test
+  void writeThatThrowsFailsTheRestOfItsBatchAndStopsTheNode() {
+    List<Throwable> fatalErrors = new ArrayList<>();
+    runtime.setFatalErrorHandler((_, cause) -> fatalErrors.add(cause));
+    RuntimeException defect = new IllegalStateException("defect");
+    CompletableFuture<Long> earlier =
+        batcher.submit(1, () -> CompletableFuture.completedFuture(1L));
+    CompletableFuture<Long> throwing =
+        batcher.submit(
+            1,
+            () -> {
+              throw defect;
+            });
+    CompletableFuture<Long> later = submitWrite(1, SLOW_COMMIT);
+
+    scheduler.runFor(Duration.ofSeconds(1));
+
+    assertThat(earlier).isCompletedWithValue(1L);
+    assertThat(List.of(throwing, later)).allMatch(CompletableFuture::isCompletedExceptionally);
+    assertThat(startedWrites).isEmpty();
+    assertThat(fatalErrors).containsExactly(defect);
+  }
 }
