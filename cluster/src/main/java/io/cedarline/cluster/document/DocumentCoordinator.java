@@ -15,11 +15,6 @@ import org.jspecify.annotations.Nullable;
 public interface DocumentCoordinator {
   Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
 
-  default CompletableFuture<WriteResult> write(
-      WriteItem item, RefreshPolicy refresh, Duration timeout) {
-    return write(item, refresh, timeout, () -> {});
-  }
-
   /**
    * Completes with the result of one write.
    *
@@ -28,11 +23,6 @@ public interface DocumentCoordinator {
    */
   CompletableFuture<WriteResult> write(
       WriteItem item, RefreshPolicy refresh, Duration timeout, Runnable credentialCheck);
-
-  default CompletableFuture<List<WriteResult>> writeBulk(
-      List<WriteItem> items, @Nullable String requestKey, RefreshPolicy refresh, Duration timeout) {
-    return writeBulk(items, requestKey, refresh, timeout, () -> {});
-  }
 
   /**
    * Completes with one result per item, in order.

@@ -80,12 +80,9 @@ record GetCoordinator(MetadataClient metadata, Fences fences, LeaderDirectory di
       }
     }
 
-    /** An index that resolved and then lost its routes was deleted meanwhile. */
     boolean isFenced() {
       CedarlineException failure = results[position].failure();
-      return failure != null
-          && (failure.getType().equals(ErrorType.STALE_METADATA)
-              || failure.getType().equals(ErrorType.INDEX_NOT_FOUND));
+      return failure != null && Fences.isStaleResolution(failure.getType());
     }
 
     /** A read has no outcome that could be unknown. */

@@ -1,5 +1,6 @@
 package io.cedarline.cluster.document;
 
+import io.cedarline.cluster.fence.Fences;
 import io.cedarline.cluster.state.IndexMetadata;
 import io.cedarline.cluster.state.WriteHistory;
 import io.cedarline.common.error.CedarlineException;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,17 +57,17 @@ final class PendingWrite implements ShardBatches.Part<ClientMutation, WriteOutco
         : Optional.empty();
   }
 
-  private boolean isRefusedWith(ErrorType type) {
-    return outcome instanceof WriteOutcome.Refused refused && refused.type().equals(type);
+  private boolean isRefusedWith(Predicate<ErrorType> typeFilter) {
+    return outcome instanceof WriteOutcome.Refused refused && typeFilter.test(refused.type());
   }
 
   boolean isOutcomeUnknown() {
-    return isRefusedWith(ErrorType.OUTCOME_UNKNOWN);
+    return isRefusedWith(ErrorType.OUTCOME_UNKNOWN::equals);
   }
 
   /** Returns whether a prepared write was not applied because its resolution is out of date. */
   boolean isFenced() {
-    return isRefusedWith(ErrorType.STALE_METADATA) || isRefusedWith(ErrorType.INDEX_NOT_FOUND);
+    return isRefusedWith(Fences::isStaleResolution);
   }
 
   boolean isSaved() {

@@ -4,6 +4,7 @@ import io.cedarline.cluster.metadata.Resolved;
 import io.cedarline.cluster.routing.Deadline;
 import io.cedarline.cluster.state.ClusterState;
 import io.cedarline.cluster.state.IndexMetadata;
+import io.cedarline.common.error.ErrorType;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -11,6 +12,14 @@ import java.util.function.Function;
 
 /** What requests need in order to respect fences. Thread-safe; no method blocks. */
 public interface Fences {
+  /**
+   * Returns whether an error of {@code type}, for an index that has resolved, means that the
+   * resolution is out of date. An index that has lost its routes was deleted meanwhile.
+   */
+  static boolean isStaleResolution(ErrorType type) {
+    return type.equals(ErrorType.STALE_METADATA) || type.equals(ErrorType.INDEX_NOT_FOUND);
+  }
+
   /**
    * Throws {@code STALE_METADATA} if a local replica of the index has applied a fence above {@code
    * stateVersion}. Call it after a ReadIndex, or after acquiring a view.

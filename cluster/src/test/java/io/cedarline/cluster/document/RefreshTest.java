@@ -1,6 +1,7 @@
 package io.cedarline.cluster.document;
 
 import static io.cedarline.cluster.simulation.SimulatedCluster.TIMEOUT;
+import static io.cedarline.cluster.simulation.TestDocuments.NO_CREDENTIAL_CHECK;
 import static io.cedarline.cluster.simulation.TestDocuments.createIndexItem;
 import static io.cedarline.cluster.simulation.TestDocuments.write;
 import static io.cedarline.cluster.simulation.TestSearches.countDocuments;
@@ -41,7 +42,11 @@ class RefreshTest {
             cluster
                 .getProcess(1)
                 .getDocuments()
-                .write(createIndexItem("items", "a", "{}", null), policy, TIMEOUT));
+                .write(
+                    createIndexItem("items", "a", "{}", null),
+                    policy,
+                    TIMEOUT,
+                    NO_CREDENTIAL_CHECK));
 
     assertThat(result.refreshed()).isTrue();
     assertThat(
@@ -87,7 +92,10 @@ class RefreshTest {
     WriteResult result =
         cluster.await(
             documents.write(
-                createIndexItem("items", "a", "{}", null), policy, Duration.ofSeconds(1)));
+                createIndexItem("items", "a", "{}", null),
+                policy,
+                Duration.ofSeconds(1),
+                NO_CREDENTIAL_CHECK));
 
     assertThat(result.refreshed()).isTrue();
     cluster.getNetwork().heal();
@@ -133,7 +141,7 @@ class RefreshTest {
                       cluster
                           .getProcess(1)
                           .getDocuments()
-                          .write(item, RefreshPolicy.IMMEDIATE, TIMEOUT))
+                          .write(item, RefreshPolicy.IMMEDIATE, TIMEOUT, NO_CREDENTIAL_CHECK))
                   .refreshed())
           .isTrue();
       writeCount++;
@@ -171,7 +179,7 @@ class RefreshTest {
                     leader
                         .getProcess()
                         .getDocuments()
-                        .write(item, RefreshPolicy.IMMEDIATE, TIMEOUT))
+                        .write(item, RefreshPolicy.IMMEDIATE, TIMEOUT, NO_CREDENTIAL_CHECK))
                 .refreshed())
         .isTrue();
 
@@ -254,7 +262,11 @@ class RefreshTest {
           cluster
               .getProcess(0)
               .getDocuments()
-              .write(createIndexItem("items", "d" + count, "{}", null), policy, TIMEOUT));
+              .write(
+                  createIndexItem("items", "d" + count, "{}", null),
+                  policy,
+                  TIMEOUT,
+                  NO_CREDENTIAL_CHECK));
     }
   }
 
@@ -318,7 +330,10 @@ class RefreshTest {
                 .getProcess()
                 .getDocuments()
                 .write(
-                    createIndexItem("items", "a", "{}", null), RefreshPolicy.IMMEDIATE, TIMEOUT));
+                    createIndexItem("items", "a", "{}", null),
+                    RefreshPolicy.IMMEDIATE,
+                    TIMEOUT,
+                    NO_CREDENTIAL_CHECK));
 
     assertThat(result.refreshed()).isTrue();
     assertThat(cluster.await(countDocuments(coordinator.getProcess(), "items"))).isEqualTo(1);

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Short forms of document requests, with the default timeout. */
 public final class TestDocuments {
+  /** The check of a credential that is never revoked. */
+  public static final Runnable NO_CREDENTIAL_CHECK = () -> {};
+
   private TestDocuments() {}
 
   public static WriteItem createIndexItem(
@@ -27,13 +30,19 @@ public final class TestDocuments {
   }
 
   public static CompletableFuture<WriteResult> write(ClusterNode node, WriteItem item) {
-    return node.getDocuments().write(item, RefreshPolicy.NONE, DocumentCoordinator.DEFAULT_TIMEOUT);
+    return node.getDocuments()
+        .write(item, RefreshPolicy.NONE, DocumentCoordinator.DEFAULT_TIMEOUT, NO_CREDENTIAL_CHECK);
   }
 
   public static CompletableFuture<List<WriteResult>> writeBulk(
       ClusterNode node, List<WriteItem> items, @Nullable String requestKey) {
     return node.getDocuments()
-        .writeBulk(items, requestKey, RefreshPolicy.NONE, DocumentCoordinator.DEFAULT_TIMEOUT);
+        .writeBulk(
+            items,
+            requestKey,
+            RefreshPolicy.NONE,
+            DocumentCoordinator.DEFAULT_TIMEOUT,
+            NO_CREDENTIAL_CHECK);
   }
 
   public static CompletableFuture<GetResult> getDocument(

@@ -1,5 +1,6 @@
 package io.cedarline.simulation.workload;
 
+import static io.cedarline.cluster.simulation.TestDocuments.NO_CREDENTIAL_CHECK;
 import static io.cedarline.common.simulation.InvariantViolation.check;
 import static io.cedarline.simulation.cluster.Environment.REQUEST_TIMEOUT;
 
@@ -175,7 +176,9 @@ public final class Clients {
     writes.forEach(WriteRecord::recordAttempt);
     openWriteCount++;
     environment.call(
-        node -> node.getDocuments().writeBulk(items, null, RefreshPolicy.NONE, REQUEST_TIMEOUT),
+        node ->
+            node.getDocuments()
+                .writeBulk(items, null, RefreshPolicy.NONE, REQUEST_TIMEOUT, NO_CREDENTIAL_CHECK),
         results -> {
           for (int i = 0; i < writes.size(); i++) {
             recordResponse(writes.get(i), results.get(i).outcome());

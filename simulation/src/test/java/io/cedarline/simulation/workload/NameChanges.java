@@ -1,5 +1,6 @@
 package io.cedarline.simulation.workload;
 
+import static io.cedarline.cluster.simulation.TestDocuments.NO_CREDENTIAL_CHECK;
 import static io.cedarline.simulation.cluster.Environment.REQUEST_TIMEOUT;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -145,7 +146,9 @@ public final class NameChanges {
     WriteItem item =
         TestDocuments.createIndexItem(name, DOCUMENT_ID, "{\"write\": " + writeNumber + "}", null);
     environment.call(
-        node -> node.getDocuments().write(item, RefreshPolicy.NONE, REQUEST_TIMEOUT),
+        node ->
+            node.getDocuments()
+                .write(item, RefreshPolicy.NONE, REQUEST_TIMEOUT, NO_CREDENTIAL_CHECK),
         result -> {
           if (result.outcome() instanceof WriteOutcome.Saved saved) {
             history.recordSavedWrite(writeNumber, saved.eventId().shard().indexUuid());
