@@ -125,7 +125,7 @@ This differs from the rejected second probe *before* the commit: both voters hav
 
 **The shard is still exposed from the second probe until its third voter joins**, even if it has no write yet. The confirmation can itself commit late, as the last step of any such protocol can. The remedy is still an empty node under the lost name. The simulator destroys no machine while a known route has two voters, so only `shardOfTwoVotersWaitsForAnEmptyNodeWithTheNameOfADestroyedOne` covers that period.
 
-Five new cases of `NewShardStallTest` fail if no route is made provisional. Seed 49229 keeps its faults and their times, and passes. The simulated operator no longer replaces machines.
+Five new cases of `NewShardStallTest` fail if no route is made provisional. Seed 49229 keeps its faults and their times, and passes. The simulated operator no longer replaces machines. Seeds 1 to 4,000 pass with this change alone, and 10,001 to 12,000 at 2fd67de. The stall occurred once or twice in 100,000 seeds, so these runs test only for side effects.
 
 ## A drain just after another node has lost its disk
 

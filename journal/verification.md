@@ -200,7 +200,7 @@ Nine of seeds 1 to 100,000 failed at d5e3b13, on twenty 8-core virtual machines.
 |---|---|---|
 | 95510 | A shard was created with one voter among five nodes. Its second voter was then rolled back, and nothing restored it. | [Two fixes](two-voters.md#a-voter-that-was-added-later) |
 | 90548 | A replica whose log was deleted for the install of a copy still reported `FOLLOWER`. The simulator took it for healthy and destroyed its machine, but did not record it as lost, and so refused the `trust-disk` that later reboots needed. | It reports `COPYING`. The new test in `CopyTest` fails without that. |
-| 10760, 70790 | One of a new shard's two voters was destroyed. | [The stall is necessary](two-voters.md#a-destroyed-machine); the simulated operator ends it. |
+| 10760, 70790 | One of a new shard's two voters was destroyed. | At first [the simulated operator ended the stall](two-voters.md#a-destroyed-machine). Such a placement is now [confirmed after its commit](two-voters.md#an-index-that-appears-on-a-destroyed-machine). |
 | 2660, 15160, 22284, 69047, 77122 | The simulator asked a node that had not joined for the feed's status, and did not expect the refusal. In 15160, the one that was traced, the node had been wiped, and its replicas had all moved before it restarted. | The simulator waits until every node has joined. |
 
 With only the simulator changed, the last seven pass at d5e3b13, including the checks of their histories. So does 95510, with only the restoration added to the product.
