@@ -29,6 +29,8 @@ public enum NodeCounter {
       "Query phases that used Lucene's scorers, because of their query or sort."),
   SEARCH_MEMORY_FALLBACKS(
       "Query phases that used Lucene's scorers, because the heap was too small."),
+  SEARCH_MEMORY_SHORTAGES(
+      "Query phases that did without a resident column or tiers, because the heap was too small."),
   SINK_FAILURES("Append requests to sinks that failed or timed out.");
 
   private final String description;

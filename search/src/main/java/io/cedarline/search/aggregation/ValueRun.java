@@ -44,46 +44,48 @@ final class ValueRun {
   }
 
   /**
-   * Returns a leaf that passes single documents to {@code single}, and divides batches into runs
-   * for {@code consumer}. Those have the positions in a column with {@code offsets}, but no values.
+   * Divides {@code rows} into runs for {@code consumer}. Those have the positions in a column with
+   * {@code offsets}, but no values. {@code columnRows} has each document's row in that column.
    */
-  Aggregator.Leaf createLeaf(
-      Aggregator.Leaf single, int @Nullable [] offsets, IOConsumer<ValueRun> consumer) {
-    return Aggregator.Leaf.withBatches(
-        single,
-        rows -> {
-          ensureCapacity(LENGTH);
-          soleOwner = rows.getSoleOwner();
-          hasOneValuePerDocument = offsets == null;
-          for (int start = 0; start < rows.count; start += LENGTH) {
-            int length = Math.min(LENGTH, rows.count - start);
-            if (offsets == null) {
-              copyRows(rows, start, length);
-              consumer.accept(this);
-            } else {
-              expandRows(rows, start, length, offsets, consumer);
-            }
-          }
-        });
+  void divideBatch(
+      Rows rows, int[] columnRows, int @Nullable [] offsets, IOConsumer<ValueRun> consumer)
+      throws IOException {
+    ensureCapacity(LENGTH);
+    soleOwner = rows.getSoleOwner();
+    hasOneValuePerDocument = offsets == null;
+    for (int start = 0; start < rows.count; start += LENGTH) {
+      int length = Math.min(LENGTH, rows.count - start);
+      if (offsets == null) {
+        copyRows(rows, columnRows, start, length);
+        consumer.accept(this);
+      } else {
+        expandRows(rows, columnRows, start, length, offsets, consumer);
+      }
+    }
   }
 
-  private void copyRows(Rows rows, int start, int length) {
+  private void copyRows(Rows rows, int[] columnRows, int start, int length) {
     count = length;
     System.arraycopy(rows.documents, start, documents, 0, length);
-    System.arraycopy(rows.documents, start, positions, 0, length);
+    System.arraycopy(columnRows, start, positions, 0, length);
     for (int i = 0; i < length; i++) {
       owners[i] = rows.getOwner(start + i);
     }
   }
 
   private void expandRows(
-      Rows rows, int start, int length, int[] offsets, IOConsumer<ValueRun> consumer)
+      Rows rows,
+      int[] columnRows,
+      int start,
+      int length,
+      int[] offsets,
+      IOConsumer<ValueRun> consumer)
       throws IOException {
     // Reading all offsets first lets the cache misses overlap.
     int[] bounds = new int[2 * length];
     for (int i = 0; i < length; i++) {
-      bounds[2 * i] = offsets[rows.documents[start + i]];
-      bounds[2 * i + 1] = offsets[rows.documents[start + i] + 1];
+      bounds[2 * i] = offsets[columnRows[start + i]];
+      bounds[2 * i + 1] = offsets[columnRows[start + i] + 1];
     }
     int valueCount = 0;
     for (int i = 0; i < length; i++) {

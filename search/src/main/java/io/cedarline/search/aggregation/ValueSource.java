@@ -7,8 +7,12 @@ import io.cedarline.search.mapping.NumberFieldType;
 import io.cedarline.search.mapping.NumericFieldType;
 import io.cedarline.search.resident.KeywordColumn;
 import io.cedarline.search.resident.NumericColumn;
+import io.cedarline.search.resident.NumericRows;
+import io.cedarline.search.resident.PerSegment;
+import io.cedarline.search.resident.ResidentView;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Objects;
 import java.util.function.ToLongFunction;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.LeafReaderContext;
@@ -55,6 +59,7 @@ final class ValueSource {
   private @Nullable ResidentKeywords keywords;
 
   private boolean hasLoadedKeywords;
+  private @Nullable PerSegment<NumericColumn> numberColumns;
 
   ValueSource(ValueOptions options, CollectionContext context) {
     this.options = options;
@@ -119,7 +124,7 @@ final class ValueSource {
   }
 
   /**
-   * Returns a leaf that passes batches to {@code consumer} if the segment has a resident column,
+   * Returns a leaf that passes batches to {@code consumer} if the field is numeric or resident,
    * with the codes and, for a numeric field, the numbers. Other documents go to {@code single}.
    */
   Aggregator.Leaf openBatches(
@@ -129,26 +134,42 @@ final class ValueSource {
     ResidentKeywords resident = findKeywords();
     if (resident != null) {
       KeywordColumn column = resident.getColumn(leaf);
-      return createRunLeaf(fallback, column.getOffsets(), _ -> consumer.accept(readCodes(column)));
+      IOConsumer<ValueRun> reader = _ -> consumer.accept(readCodes(column));
+      return Aggregator.Leaf.withBatches(
+          fallback,
+          rows -> collectRuns(rows, rows.documents, column.getOffsets(), fallback, reader));
     }
     BatchSearcher searcher = context.getBatchSearcher();
     if (searcher == null || !(field instanceof NumericFieldType type)) {
       return fallback;
     }
-    NumericColumn column = searcher.getView().findNumbers(leaf.ord, type.getName());
-    return column == null
-        ? fallback
-        : createRunLeaf(
-            fallback,
-            column.getOffsets(),
-            _ -> consumer.accept(readNumbers(column.getValues(), type)));
+    ResidentView view = searcher.getView();
+    if (numberColumns == null) {
+      numberColumns = view.getNumbers(type.getName());
+    }
+    NumericColumn column =
+        Objects.requireNonNull(numberColumns.get(view.getSegments().get(leaf.ord)));
+    return Aggregator.Leaf.withBatches(
+        fallback,
+        rows -> {
+          NumericRows numbers = column.readRows(rows.documents, rows.count);
+          IOConsumer<ValueRun> reader = _ -> consumer.accept(readNumbers(numbers.values(), type));
+          collectRuns(rows, numbers.rows(), numbers.offsets(), fallback, reader);
+        });
   }
 
-  private Aggregator.Leaf createRunLeaf(
-      Aggregator.Leaf fallback, int @Nullable [] offsets, IOConsumer<ValueRun> consumer) {
-    return offsets != null && options.missing() != null
-        ? fallback
-        : run.createLeaf(fallback, offsets, consumer);
+  private void collectRuns(
+      Rows rows,
+      int[] columnRows,
+      int @Nullable [] offsets,
+      Aggregator.Leaf fallback,
+      IOConsumer<ValueRun> consumer)
+      throws IOException {
+    if (offsets != null && options.missing() != null) {
+      fallback.collectBatch(rows);
+    } else {
+      run.divideBatch(rows, columnRows, offsets, consumer);
+    }
   }
 
   private ValueRun readCodes(KeywordColumn column) {

@@ -5,6 +5,7 @@ import io.cedarline.search.column.GeoBox;
 import io.cedarline.search.column.GeoCircle;
 import io.cedarline.search.column.ValuePredicate;
 import io.cedarline.search.resident.NumericColumn;
+import io.cedarline.search.resident.NumericRows;
 import io.cedarline.search.resident.PerSegment;
 import io.cedarline.search.resident.ResidentView;
 import io.cedarline.search.resident.Segment;
@@ -78,29 +79,34 @@ final class ColumnFilter implements Filter {
   public int selectSlots(Batch batch, int[] slots) {
     NumericColumn column = Objects.requireNonNull(columns.get(batch.segment));
     ValuePredicate predicate = condition.getPredicate();
-    int[] offsets = column.getOffsets();
-    if (offsets != null) {
-      return selectByAnyValue(predicate, column.getValues(), offsets, batch, slots);
+    NumericRows numbers = column.readRows(batch.documents, batch.count);
+    if (numbers.offsets() != null) {
+      return selectByAnyValue(predicate, numbers, batch.count, slots);
     }
-    long[] values = column.getValues();
+    long[] values = numbers.values();
+    int[] rows = numbers.rows();
     return switch (predicate) {
-      case ValuePredicate.Range range -> selectInRange(range, values, batch, slots);
-      case GeoBox box -> selectInBox(box, values, batch, slots);
+      case ValuePredicate.Range range -> selectInRange(range, values, rows, batch.count, slots);
+      case GeoBox box -> selectInBox(box, values, rows, batch.count, slots);
       case GeoCircle circle ->
           retainSlots(
-              circle, values, batch, slots, selectInBox(circle.bounds(), values, batch, slots));
+              circle,
+              values,
+              rows,
+              slots,
+              selectInBox(circle.bounds(), values, rows, batch.count, slots));
       case ValuePredicate.AnyOf _ ->
-          retainSlots(predicate, values, batch, slots, batch.selectAll(slots));
+          retainSlots(predicate, values, rows, slots, batch.selectAll(slots));
     };
   }
 
   /** Without a call or a branch in the loop, the cache misses overlap. */
   private static int selectInRange(
-      ValuePredicate.Range range, long[] values, Batch batch, int[] slots) {
+      ValuePredicate.Range range, long[] values, int[] rows, int count, int[] slots) {
     long width = range.maximum() - range.minimum();
     int slotCount = 0;
-    for (int slot = 0; slot < batch.count; slot++) {
-      long distance = values[batch.documents[slot]] - range.minimum();
+    for (int slot = 0; slot < count; slot++) {
+      long distance = values[rows[slot]] - range.minimum();
       // The borrow of the unsigned subtraction width - distance.
       long borrow = (~width & distance) | (~(width ^ distance) & (width - distance));
       slots[slotCount] = slot;
@@ -109,20 +115,20 @@ final class ColumnFilter implements Filter {
     return slotCount;
   }
 
-  private static int selectInBox(GeoBox box, long[] values, Batch batch, int[] slots) {
+  private static int selectInBox(GeoBox box, long[] values, int[] rows, int count, int[] slots) {
     int slotCount = 0;
-    for (int slot = 0; slot < batch.count; slot++) {
+    for (int slot = 0; slot < count; slot++) {
       slots[slotCount] = slot;
-      slotCount += box.countIfInside(values[batch.documents[slot]]);
+      slotCount += box.countIfInside(values[rows[slot]]);
     }
     return slotCount;
   }
 
   private static int retainSlots(
-      ValuePredicate predicate, long[] values, Batch batch, int[] slots, int slotCount) {
+      ValuePredicate predicate, long[] values, int[] rows, int[] slots, int slotCount) {
     int retainedCount = 0;
     for (int i = 0; i < slotCount; i++) {
-      if (predicate.test(values[batch.documents[slots[i]]])) {
+      if (predicate.test(values[rows[slots[i]]])) {
         slots[retainedCount++] = slots[i];
       }
     }
@@ -130,12 +136,11 @@ final class ColumnFilter implements Filter {
   }
 
   private static int selectByAnyValue(
-      ValuePredicate predicate, long[] values, int[] offsets, Batch batch, int[] slots) {
+      ValuePredicate predicate, NumericRows numbers, int count, int[] slots) {
     int slotCount = 0;
-    for (int slot = 0; slot < batch.count; slot++) {
-      int doc = batch.documents[slot];
-      for (int i = offsets[doc]; i < offsets[doc + 1]; i++) {
-        if (predicate.test(values[i])) {
+    for (int slot = 0; slot < count; slot++) {
+      for (int i = numbers.getStart(slot); i < numbers.getEnd(slot); i++) {
+        if (predicate.test(numbers.values()[i])) {
           slots[slotCount++] = slot;
           break;
         }

@@ -4,12 +4,13 @@ import io.cedarline.common.error.CedarlineException;
 import io.cedarline.search.column.ValueBounds;
 import io.cedarline.search.compile.FieldFunction;
 import io.cedarline.search.resident.NumericColumn;
+import io.cedarline.search.resident.NumericRows;
 import io.cedarline.search.resident.PerSegment;
 import io.cedarline.search.resident.Segment;
 import java.util.Arrays;
 import java.util.Objects;
 
-/** Evaluates a function of a field over resident columns. A bound of NaN may hide an error. */
+/** Evaluates a function of a field over its columns. A bound of NaN may hide an error. */
 record ColumnFunction(FieldFunction function, PerSegment<NumericColumn> columns) {
   double computeMaxValue(ScoreLimits limits) {
     ValueBounds bounds = limits.cell() == null ? null : limits.cell().findBounds(function.field());
@@ -19,15 +20,15 @@ record ColumnFunction(FieldFunction function, PerSegment<NumericColumn> columns)
 
   /** Writes the values of the documents in the first {@code slotCount} of {@code slots}. */
   void computeValues(Batch batch, int[] slots, int slotCount, double[] values) {
-    NumericColumn column = getColumn(batch.segment);
-    if (column.getOffsets() == null) {
-      long[] stored = readFirstValues(column, batch, slots, slotCount);
+    NumericRows numbers = getColumn(batch.segment).readRows(batch.documents, batch.count);
+    if (numbers.offsets() == null) {
+      long[] stored = readFirstValues(numbers, batch, slots, slotCount);
       for (int i = 0; i < slotCount; i++) {
         values[i] = function.decode(stored[i]);
       }
     } else {
       for (int i = 0; i < slotCount; i++) {
-        values[i] = decodeDocument(column, batch.documents[slots[i]]);
+        values[i] = decodeDocument(numbers, slots[i]);
       }
     }
     try {
@@ -43,17 +44,16 @@ record ColumnFunction(FieldFunction function, PerSegment<NumericColumn> columns)
   /** Writes upper bounds of what {@link #computeValues} writes. */
   void computeMaxValues(Batch batch, int[] slots, int slotCount, double[] maxValues) {
     NumericColumn column = getColumn(batch.segment);
+    NumericRows numbers = column.readRows(batch.documents, batch.count);
     if (column.getBounds().hasValues()) {
       function.computeMaxValues(
-          readFirstValues(column, batch, slots, slotCount), slotCount, maxValues);
+          readFirstValues(numbers, batch, slots, slotCount), slotCount, maxValues);
     }
-    int[] offsets = column.getOffsets();
-    if (offsets != null) {
+    if (numbers.offsets() != null) {
       double missingValue = function.computeMaxValue(ValueBounds.MISSING);
       double maxValue = function.computeMaxValue(column.getBounds());
       for (int i = 0; i < slotCount; i++) {
-        int doc = batch.documents[slots[i]];
-        int valueCount = offsets[doc + 1] - offsets[doc];
+        int valueCount = numbers.getEnd(slots[i]) - numbers.getStart(slots[i]);
         if (valueCount != 1) {
           maxValues[i] = valueCount == 0 ? missingValue : maxValue;
         }
@@ -66,26 +66,26 @@ record ColumnFunction(FieldFunction function, PerSegment<NumericColumn> columns)
    * overlap.
    */
   private static long[] readFirstValues(
-      NumericColumn column, Batch batch, int[] slots, int slotCount) {
+      NumericRows numbers, Batch batch, int[] slots, int slotCount) {
     long[] stored = batch.scratch.storedValues;
-    long[] values = column.getValues();
-    int[] offsets = column.getOffsets();
-    int[] documents = batch.documents;
+    long[] values = numbers.values();
+    int[] offsets = numbers.offsets();
+    int[] rows = numbers.rows();
     for (int i = 0; i < slotCount; i++) {
-      int doc = documents[slots[i]];
-      stored[i] = values[offsets == null ? doc : Math.min(offsets[doc], values.length - 1)];
+      int row = rows[slots[i]];
+      stored[i] = values[offsets == null ? row : Math.min(offsets[row], values.length - 1)];
     }
     return stored;
   }
 
-  private double decodeDocument(NumericColumn column, int doc) {
-    int start = column.getOffset(doc);
-    int count = column.getOffset(doc + 1) - start;
+  private double decodeDocument(NumericRows numbers, int slot) {
+    int start = numbers.getStart(slot);
+    int count = numbers.getEnd(slot) - start;
     if (count <= 1) {
-      return count == 0 ? function.missingValue() : function.decode(column.getValues()[start]);
+      return count == 0 ? function.missingValue() : function.decode(numbers.values()[start]);
     }
     double[] decoded = new double[count];
-    Arrays.setAll(decoded, i -> function.decode(column.getValues()[start + i]));
+    Arrays.setAll(decoded, i -> function.decode(numbers.values()[start + i]));
     return function.mode().reduce(decoded, count);
   }
 

@@ -3,6 +3,7 @@ package io.cedarline.search.batch;
 import io.cedarline.search.column.GeoBox;
 import io.cedarline.search.query.MultiValueMode;
 import io.cedarline.search.resident.NumericColumn;
+import io.cedarline.search.resident.NumericRows;
 import io.cedarline.search.resident.PerSegment;
 import io.cedarline.search.resident.Segment;
 import io.cedarline.search.sort.SortClause;
@@ -39,18 +40,18 @@ final class DistanceKey implements SortKeys.NumericKey {
 
   @Override
   public void readKeys(Segment segment, int[] documents, float[] scores, int count, long[] keys) {
-    NumericColumn column = Objects.requireNonNull(columns.get(segment));
-    long[] points = column.getValues();
-    int[] offsets = column.getOffsets();
-    if (offsets != null) {
+    NumericRows numbers = Objects.requireNonNull(columns.get(segment)).readRows(documents, count);
+    long[] points = numbers.values();
+    if (numbers.offsets() != null) {
       for (int i = 0; i < count; i++) {
-        keys[i] = toKey(reduceDistances(points, offsets[documents[i]], offsets[documents[i] + 1]));
+        keys[i] = toKey(reduceDistances(points, numbers.getStart(i), numbers.getEnd(i)));
       }
       return;
     }
+    int[] rows = numbers.rows();
     // Reading all points first lets the cache misses overlap.
     for (int i = 0; i < count; i++) {
-      keys[i] = points[documents[i]];
+      keys[i] = points[rows[i]];
     }
     for (int i = 0; i < count; i++) {
       keys[i] = toKey(measureDistance(keys[i]));

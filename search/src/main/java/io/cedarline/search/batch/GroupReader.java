@@ -4,6 +4,7 @@ import io.cedarline.search.mapping.FieldType;
 import io.cedarline.search.mapping.KeywordFieldType;
 import io.cedarline.search.resident.KeywordOrder;
 import io.cedarline.search.resident.NumericColumn;
+import io.cedarline.search.resident.NumericRows;
 import io.cedarline.search.resident.PerSegment;
 import io.cedarline.search.resident.ResidentView;
 import io.cedarline.search.resident.Segment;
@@ -30,10 +31,7 @@ interface GroupReader {
   }
 
   private static @Nullable Long readLowestValue(NumericColumn column, int doc) {
-    int[] offsets = column.getOffsets();
-    if (offsets == null) {
-      return column.getValues()[doc];
-    }
-    return offsets[doc] == offsets[doc + 1] ? null : column.getValues()[offsets[doc]];
+    NumericRows numbers = column.readRows(new int[] {doc}, 1);
+    return numbers.getStart(0) == numbers.getEnd(0) ? null : numbers.values()[numbers.getStart(0)];
   }
 }

@@ -1,6 +1,5 @@
 package io.cedarline.search.batch;
 
-import io.cedarline.search.resident.NotResidentException;
 import io.cedarline.search.resident.PerSegment;
 import io.cedarline.search.resident.PositionMasks;
 import io.cedarline.search.resident.Postings;
@@ -24,7 +23,6 @@ final class TermPositions {
   /** By segment index; null until needed. */
   private final @Nullable Cursor[] cursors;
 
-  private boolean hasRequestedMasks;
   private @Nullable PerSegment<PositionMasks> masks;
 
   /** The postings of the term in one segment, which can go back to an earlier document. */
@@ -81,15 +79,10 @@ final class TermPositions {
   }
 
   private @Nullable PositionMasks findMasks(Segment segment) throws IOException {
-    if (!hasRequestedMasks) {
-      hasRequestedMasks = true;
-      try {
-        masks = new PositionMasks.Key(term.term()).getMasks(view, term.postings());
-      } catch (NotResidentException _) {
-        // Masks only save time, so a search does without those that do not fit.
-      }
+    if (masks == null) {
+      masks = new PositionMasks.Key(term.term()).getMasks(view, term.postings());
     }
-    return masks == null ? null : masks.get(segment);
+    return masks.get(segment);
   }
 
   /** Appends the term's positions in {@code doc}, if it has any. */

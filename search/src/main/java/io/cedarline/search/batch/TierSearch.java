@@ -14,7 +14,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -110,7 +109,7 @@ final class TierSearch {
 
     boolean expand(Segment segment) throws IOException {
       if (term == null && treeKey.hasTree(set.getCount(segment))) {
-        return addTree(segment, 0, null);
+        return tryAddTree(segment, 0, null) || scanSet(segment, set);
       }
       if (set.getCount(segment) < Tiers.MIN_DOCUMENT_COUNT) {
         return scanSet(segment, set);
@@ -121,7 +120,10 @@ final class TierSearch {
       if (tiersBySegment == null) {
         tiersBySegment = view.getFrequencyTiers(term.term(), term.postings());
       }
-      FrequencyTiers tiers = Objects.requireNonNull(tiersBySegment.get(segment));
+      FrequencyTiers tiers = tiersBySegment.get(segment);
+      if (tiers == null) {
+        return scanSet(segment, set);
+      }
       for (int i = 0; i < tiers.getTierCount(); i++) {
         int tier = i;
         boolean isSplit =
@@ -139,9 +141,8 @@ final class TierSearch {
             segment,
             scorer.computeMaxScore(new ScoreLimits(segment, set.coverRank, limits)),
             () ->
-                isSplit
-                    ? addTree(segment, tier, limits)
-                    : scanTier(segment, set, tiers, tier, limits));
+                (isSplit && tryAddTree(segment, tier, limits))
+                    || scanTier(segment, set, tiers, tier, limits));
       }
       return true;
     }
@@ -156,8 +157,12 @@ final class TierSearch {
       if (tieTiers == null) {
         tieTiers = new ValueTiersKey(set.getKey(), order, false).getTiers(view, set.getSets());
       }
+      ValueTiers tiers = tieTiers.get(segment);
+      if (tiers == null) {
+        return scanSet(segment, set);
+      }
       float maxScore = scorer.computeMaxScore(new ScoreLimits(segment, set.coverRank, null));
-      addTieTier(segment, Objects.requireNonNull(tieTiers.get(segment)), 0, maxScore);
+      addTieTier(segment, tiers, 0, maxScore);
       return true;
     }
 
@@ -175,13 +180,14 @@ final class TierSearch {
           });
     }
 
-    private boolean addTree(Segment segment, int rootIndex, ScoreLimits.@Nullable Tier tier)
+    /** Returns false if the tree does not fit in memory. */
+    private boolean tryAddTree(Segment segment, int rootIndex, ScoreLimits.@Nullable Tier tier)
         throws IOException {
       if (trees == null) {
-        trees = treeKey.getTrees(view, set.getSets());
+        trees = treeKey.getTrees(view, set.getSets(), tiersBySegment);
       }
-      KdTree tree = Objects.requireNonNull(trees.get(segment));
-      return addNodes(segment, tree, List.of(tree.getRoot(rootIndex)), tier);
+      KdTree tree = trees.get(segment);
+      return tree != null && addNodes(segment, tree, List.of(tree.getRoot(rootIndex)), tier);
     }
 
     private boolean addNodes(

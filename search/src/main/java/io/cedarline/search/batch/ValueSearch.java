@@ -35,7 +35,7 @@ final class ValueSearch {
   private final PriorityQueue<Step> steps = new PriorityQueue<>();
 
   /** These run last, when the threshold rejects most of their documents by the first key. */
-  private final List<IOBooleanSupplier> smallSetScans = new ArrayList<>();
+  private final List<IOBooleanSupplier> untieredScans = new ArrayList<>();
 
   /** Work that finds no document with lower keys. {@code action} returns false on a timeout. */
   private record Step(Segment segment, long firstKey, long secondKey, IOBooleanSupplier action)
@@ -86,7 +86,7 @@ final class ValueSearch {
               && (!hits.isCompetitive(step.segment, step.firstKey, step.secondKey)
                   || step.action.get());
     }
-    for (IOBooleanSupplier scan : smallSetScans) {
+    for (IOBooleanSupplier scan : untieredScans) {
       if (!scan.get()) {
         return;
       }
@@ -109,14 +109,14 @@ final class ValueSearch {
     void addFirstStep(Segment segment) throws IOException {
       ValueTiers tiers = findLeadingTiers(segment);
       if (tiers == null) {
-        smallSetScans.add(() -> scanSet(segment, set));
+        untieredScans.add(() -> scanSet(segment, set));
         return;
       }
       KeyRange range = computeKeyRange(segment);
       long restKey = tiers.getMinKey(tiers.getTierCount());
       if (allowsExtraTiers()) {
         if (range.minKey > restKey) {
-          tiers = getCompleteTiers(segment);
+          tiers = Objects.requireNonNullElse(findCompleteTiers(segment), tiers);
         } else if (tiers.getTierCount() == 0 && addTieSteps(segment, restKey)) {
           return;
         }
@@ -140,16 +140,16 @@ final class ValueSearch {
       return leadingTiers.get(segment);
     }
 
-    private ValueTiers getCompleteTiers(Segment segment) throws IOException {
+    private @Nullable ValueTiers findCompleteTiers(Segment segment) throws IOException {
       if (completeTiers == null) {
         completeTiers = new ValueTiersKey(set.getKey(), order, true).getTiers(view, set.getSets());
       }
-      return Objects.requireNonNull(completeTiers.get(segment));
+      return completeTiers.get(segment);
     }
 
     /**
      * Visits the many documents with the lowest key, {@code tiedKey}, by the second sort key.
-     * Returns false if the sort does not allow that.
+     * Returns false if the sort does not allow that, or the ties do not fit in memory.
      */
     private boolean addTieSteps(Segment segment, long tiedKey) throws IOException {
       List<SortKeys.Key> keys = hits.getKeys();
@@ -161,6 +161,9 @@ final class ValueSearch {
         LeadingTies key = new LeadingTies(set.getKey(), firstOrder);
         SetFilter ties = new SetFilter(key, key.getSets(view, set.getSets()), view.getSegments());
         leadingTies = new OrderedSet(ties, secondOrder);
+      }
+      if (leadingTies.set.findSet(segment) == null) {
+        return false;
       }
       ValueTiers tiers = leadingTies.findLeadingTiers(segment);
       if (tiers == null) {

@@ -24,11 +24,15 @@ public record ValueBounds(
     public void addDocument(long[] values, int start, int end) {
       hasMissing |= start == end;
       for (int i = start; i < end; i++) {
-        minimum = Math.min(minimum, values[i]);
-        maximum = Math.max(maximum, values[i]);
-        minLowBits = Math.min(minLowBits, (int) values[i]);
-        maxLowBits = Math.max(maxLowBits, (int) values[i]);
+        addValue(values[i]);
       }
+    }
+
+    public void addValue(long value) {
+      minimum = Math.min(minimum, value);
+      maximum = Math.max(maximum, value);
+      minLowBits = Math.min(minLowBits, (int) value);
+      maxLowBits = Math.max(maxLowBits, (int) value);
     }
 
     public ValueBounds build() {

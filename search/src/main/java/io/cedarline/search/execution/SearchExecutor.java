@@ -1,6 +1,7 @@
 package io.cedarline.search.execution;
 
 import io.cedarline.common.runtime.MemoryAccount;
+import io.cedarline.common.runtime.NodeCounter;
 import io.cedarline.common.runtime.NodeCounters;
 import io.cedarline.search.batch.BatchSearcher;
 import io.cedarline.search.batch.ResidentIndexSearcher;
@@ -105,6 +106,9 @@ public final class SearchExecutor implements SegmentWarmer {
     QueryResult result =
         new SearchExecution(request, targets, view.getUnion(), context, evaluator, memory).search();
     batches.getFallbackCause().ifPresent(cause -> counters.add(cause, 1));
+    if (view.isDegraded()) {
+      counters.add(NodeCounter.SEARCH_MEMORY_SHORTAGES, 1);
+    }
     return result;
   }
 

@@ -32,7 +32,8 @@ final class CacheEntry {
   /** Written under this. */
   private volatile long sizeBytes;
 
-  private volatile long weighedBytes;
+  /** The initial value makes {@link #hasWeightChanged} true for a new entry. */
+  private volatile long weighedBytes = -OVERHEAD_BYTES;
 
   /** Returns null unless the last search had the segments of {@code group}. */
   @Nullable Accountable @Nullable [] findValues(SegmentGroup group) {
@@ -180,9 +181,9 @@ final class CacheEntry {
     return sizeBytes;
   }
 
-  int weigh(ResidentKey<?> key) {
+  long weigh(ResidentKey<?> key) {
     weighedBytes = measureHeldBytes();
-    return Math.clamp(OVERHEAD_BYTES + key.estimateBytes() + weighedBytes, 0, Integer.MAX_VALUE);
+    return OVERHEAD_BYTES + key.estimateBytes() + weighedBytes;
   }
 
   private long measureHeldBytes() {

@@ -11,10 +11,19 @@ sealed interface CodeArray {
 
   /** Copies the first {@code length} of {@code codes}, which are below {@code codeCount}. */
   static CodeArray copyOf(int[] codes, int length, int codeCount) {
+    return switch (getCodeBytes(codeCount)) {
+      case Byte.BYTES -> new Bytes(codes, length);
+      case Character.BYTES -> new Chars(codes, length);
+      default -> new Ints(codes, length);
+    };
+  }
+
+  /** Returns the size of each code in an array of codes below {@code codeCount}. */
+  static int getCodeBytes(int codeCount) {
     if (codeCount <= 1 << Byte.SIZE) {
-      return new Bytes(codes, length);
+      return Byte.BYTES;
     }
-    return codeCount <= 1 << Character.SIZE ? new Chars(codes, length) : new Ints(codes, length);
+    return codeCount <= 1 << Character.SIZE ? Character.BYTES : Integer.BYTES;
   }
 
   final class Bytes implements CodeArray {

@@ -16,6 +16,16 @@ final class ColumnPolicy {
   /** Use counts halve when an evicted column has been asked for this often. */
   private static final int AGING_USE_COUNT = 32;
 
+  /** A search scores text only with its column, while it can read any other from Lucene's files. */
+  private static final int TEXT_USE_WEIGHT = 16;
+
+  /** A column is evicted. */
+  static final class EvictedException extends NotResidentException {
+    EvictedException() {
+      super("columns that are used more take the memory");
+    }
+  }
+
   private record ColumnId(UUID indexUuid, ColumnKey key) {}
 
   private final MemoryBudget budget;
@@ -33,14 +43,16 @@ final class ColumnPolicy {
   }
 
   ColumnUsage getUsage(UUID indexUuid, ColumnKey key) {
-    return usages.computeIfAbsent(new ColumnId(indexUuid, key), _ -> new ColumnUsage(budget));
+    return usages.computeIfAbsent(
+        new ColumnId(indexUuid, key),
+        _ -> new ColumnUsage(budget, key.kind() == SegmentColumns.Kind.TEXT ? TEXT_USE_WEIGHT : 1));
   }
 
   void removeIndex(UUID indexUuid) {
     usages.keySet().removeIf(id -> id.indexUuid.equals(indexUuid));
   }
 
-  /** Throws {@link NotResidentException} if {@code column} is evicted, and must stay so. */
+  /** Throws {@link EvictedException} if {@code column} is evicted, and must stay so. */
   void admitColumn(ColumnUsage column) {
     if (column.isEvicted()) {
       readmitColumn(column);
@@ -51,7 +63,7 @@ final class ColumnPolicy {
     long availableBytes = budget.getFreeBytes();
     for (ColumnUsage other : usages.values()) {
       availableBytes +=
-          2 * other.getUseCount() + 2 < column.getUseCount() ? other.getSizeBytes() : 0;
+          2 * other.getPriority() + 2 < column.getPriority() ? other.getSizeBytes() : 0;
     }
     if (availableBytes >= column.getRequiredBytes()) {
       column.setRequiredBytes(0);
@@ -60,7 +72,7 @@ final class ColumnPolicy {
     if (column.getUseCount() >= AGING_USE_COUNT) {
       usages.values().forEach(ColumnUsage::halveUseCount);
     }
-    throw new NotResidentException("columns that are used more take the memory");
+    throw new EvictedException();
   }
 
   /** Evicts the least used column, because {@code loading} lacks {@code byteCount} bytes. */
@@ -71,12 +83,25 @@ final class ColumnPolicy {
     ColumnUsage victim =
         usages.values().stream()
             .filter(other -> other.getSizeBytes() > 0 && !other.isEvicted())
-            .filter(other -> other.getUseCount() < loading.getUseCount())
-            .min(Comparator.comparingInt(ColumnUsage::getUseCount))
+            .filter(other -> other.getPriority() < loading.getPriority())
+            .min(Comparator.comparingInt(ColumnUsage::getPriority))
             .orElse(loading);
     long sizeBytes = victim.getSizeBytes() + (victim.equals(loading) ? byteCount : 0);
+    evictColumn(victim, sizeBytes);
+  }
+
+  /** If {@code lacksMemory}, evicts the columns that no search has used since the last call. */
+  synchronized void evictIdleColumns(boolean lacksMemory) {
+    for (ColumnUsage column : usages.values()) {
+      if (!column.clearRecentUse() && lacksMemory && column.getSizeBytes() > 0) {
+        evictColumn(column, column.getSizeBytes());
+      }
+    }
+  }
+
+  private void evictColumn(ColumnUsage column, long sizeBytes) {
     // The margin keeps a column that barely fits from being evicted again by the next merge.
-    victim.setRequiredBytes(1 + sizeBytes + sizeBytes / 4);
-    evictor.accept(victim);
+    column.setRequiredBytes(1 + sizeBytes + sizeBytes / 4);
+    evictor.accept(column);
   }
 }

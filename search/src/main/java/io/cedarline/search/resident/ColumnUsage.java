@@ -1,5 +1,6 @@
 package io.cedarline.search.resident;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** The memory and the recent use of one column in all segments of one index. Thread-safe. */
@@ -10,11 +11,14 @@ final class ColumnUsage {
   private final MemoryBudget budget;
   private final TermDictionaries dictionaries;
   private final AtomicInteger useCount = new AtomicInteger();
+  private final int useWeight;
+  private final AtomicBoolean hasRecentUse = new AtomicBoolean(true);
 
   /** Zero unless the column is evicted. */
   private volatile long requiredBytes;
 
-  ColumnUsage(MemoryBudget sharedBudget) {
+  ColumnUsage(MemoryBudget sharedBudget, int useWeight) {
+    this.useWeight = useWeight;
     budget = new MemoryBudget(sharedBudget);
     dictionaries = new TermDictionaries(budget);
   }
@@ -35,6 +39,19 @@ final class ColumnUsage {
     if (useCount.get() < MAX_USE_COUNT) {
       useCount.incrementAndGet();
     }
+    if (!hasRecentUse.get()) {
+      hasRecentUse.set(true);
+    }
+  }
+
+  /** Returns whether the column was used since the last call. */
+  boolean clearRecentUse() {
+    return hasRecentUse.getAndSet(false);
+  }
+
+  /** Columns with a lower priority are evicted first. */
+  int getPriority() {
+    return useWeight * getUseCount();
   }
 
   int getUseCount() {

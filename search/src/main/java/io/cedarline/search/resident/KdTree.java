@@ -34,11 +34,17 @@ public final class KdTree implements Accountable {
 
   /** Builds one root for each ascending range of {@code source} between two {@code offsets}. */
   KdTree(int[] source, int[] offsets, List<Dimension> dimensions, List<NumericColumn> columns) {
-    documents = source.clone();
-    Builder builder = new Builder(documents, dimensions, columns);
+    documents = new int[source.length];
+    Arrays.setAll(documents, index -> index);
+    Builder builder =
+        new Builder(
+            documents,
+            dimensions,
+            columns.stream().map(column -> column.readRows(source, source.length)).toList());
     for (int i = 1; i < offsets.length; i++) {
       roots.add(builder.buildNode(offsets[i - 1], offsets[i], 0));
     }
+    Arrays.setAll(documents, i -> source[documents[i]]);
     sizeBytes =
         (long) Integer.BYTES * documents.length
             + (builder.nodeCount + 1) * (BYTES_PER_NODE + (long) BYTES_PER_BOUNDS * columns.size());
@@ -57,27 +63,26 @@ public final class KdTree implements Accountable {
     return sizeBytes;
   }
 
+  /** Reorders indices into the list of documents that {@code columns} were read for. */
   private static final class Builder {
-    private final int[] documents;
-    private final List<NumericColumn> columns;
+    private final int[] indices;
+    private final List<NumericRows> columns;
     private final List<Axis> axes = new ArrayList<>();
-    private final int[] upperDocuments;
+    private final int[] upperIndices;
     private long nodeCount;
 
     /** A {@code shift} of 32 orders geo points by longitude. */
-    private record Axis(NumericColumn column, int shift) {
-      long readKey(int doc) {
-        int offset = column.getOffset(doc);
-        return offset == column.getOffset(doc + 1)
-            ? Long.MIN_VALUE
-            : column.getValues()[offset] << shift;
+    private record Axis(NumericRows column, int shift) {
+      long readKey(int index) {
+        int offset = column.getStart(index);
+        return offset == column.getEnd(index) ? Long.MIN_VALUE : column.values()[offset] << shift;
       }
     }
 
-    Builder(int[] documents, List<Dimension> dimensions, List<NumericColumn> columns) {
-      this.documents = documents;
+    Builder(int[] indices, List<Dimension> dimensions, List<NumericRows> columns) {
+      this.indices = indices;
       this.columns = columns;
-      upperDocuments = new int[documents.length];
+      upperIndices = new int[indices.length];
       for (int i = 0; i < columns.size(); i++) {
         axes.add(new Axis(columns.get(i), 0));
         if (dimensions.get(i).isGeo()) {
@@ -104,7 +109,7 @@ public final class KdTree implements Accountable {
       long[] sample = new long[SAMPLE_SIZE];
       Arrays.setAll(
           sample,
-          i -> axis.readKey(documents[start + (2 * i + 1) * ((end - start) / (2 * SAMPLE_SIZE))]));
+          i -> axis.readKey(indices[start + (2 * i + 1) * ((end - start) / (2 * SAMPLE_SIZE))]));
       Arrays.sort(sample);
       if (sample[0] == sample[SAMPLE_SIZE - 1]) {
         return end;
@@ -113,14 +118,14 @@ public final class KdTree implements Accountable {
       int middle = start;
       int upperCount = 0;
       for (int i = start; i < end; i++) {
-        int doc = documents[i];
-        int upperIncrement = axis.readKey(doc) > maxLowerKey ? 1 : 0;
-        documents[middle] = doc;
-        upperDocuments[upperCount] = doc;
+        int index = indices[i];
+        int upperIncrement = axis.readKey(index) > maxLowerKey ? 1 : 0;
+        indices[middle] = index;
+        upperIndices[upperCount] = index;
         middle += 1 - upperIncrement;
         upperCount += upperIncrement;
       }
-      System.arraycopy(upperDocuments, 0, documents, middle, upperCount);
+      System.arraycopy(upperIndices, 0, indices, middle, upperCount);
       return middle;
     }
 
@@ -132,13 +137,11 @@ public final class KdTree implements Accountable {
 
     private Node createLeaf(int start, int end) {
       List<ValueBounds> bounds = new ArrayList<>();
-      for (NumericColumn column : columns) {
+      for (NumericRows column : columns) {
         ValueBounds.Builder builder = new ValueBounds.Builder();
         for (int i = start; i < end; i++) {
           builder.addDocument(
-              column.getValues(),
-              column.getOffset(documents[i]),
-              column.getOffset(documents[i] + 1));
+              column.values(), column.getStart(indices[i]), column.getEnd(indices[i]));
         }
         bounds.add(builder.build());
       }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * FrequencyTiers}; any other has one root.
  */
 public record KdTreeKey(SetKey<?> set, List<KdTree.Dimension> dimensions)
-    implements ResidentKey<KdTree> {
+    implements OptionalKey<KdTree> {
   /** The tiers of a term with fewer documents in a segment prune enough without a tree. */
   private static final int MIN_POSTING_COUNT = 1 << 14;
 
@@ -24,26 +24,30 @@ public record KdTreeKey(SetKey<?> set, List<KdTree.Dimension> dimensions)
   }
 
   /**
-   * Returns the trees of {@code sets}, the data of {@link #set}, and builds those that are missing.
+   * Returns the trees of {@code sets}, the data of {@link #set}; none if they do not fit. {@code
+   * tiers} are those of a term's postings, and null for any other set.
    */
-  public PerSegment<KdTree> getTrees(ResidentView view, PerSegment<? extends DocumentSet> sets)
+  public PerSegment<KdTree> getTrees(
+      ResidentView view,
+      PerSegment<? extends DocumentSet> sets,
+      @Nullable PerSegment<FrequencyTiers> tiers)
       throws IOException {
-    PerSegment<FrequencyTiers> tiers =
-        set instanceof SetKey.TermPostings postings
-            ? view.getFrequencyTiers(postings.term(), view.getPostings(postings))
-            : null;
-    return view.getValues(
+    return view.getOptionalValues(
         this,
-        segment -> {
-          DocumentSet documents = sets.get(segment);
-          return documents == null || !hasTree(documents.getCount())
-              ? null
-              : view.loadWithin(
-                  documents.getCount(),
-                  () ->
-                      buildTree(
-                          view, segment, documents, tiers == null ? null : tiers.get(segment)));
-        });
+        sets,
+        (segment, documents) ->
+            hasTree(documents.getCount())
+                ? buildTree(
+                    view, segment, documents, tiers == null ? null : requireTiers(tiers, segment))
+                : null);
+  }
+
+  private Tiers requireTiers(PerSegment<FrequencyTiers> tiers, Segment segment) {
+    Tiers segmentTiers = tiers.get(segment);
+    if (segmentTiers == null) {
+      throw new NotResidentException("the tiers of " + set + " do not fit");
+    }
+    return segmentTiers;
   }
 
   private KdTree buildTree(
@@ -64,10 +68,20 @@ public record KdTreeKey(SetKey<?> set, List<KdTree.Dimension> dimensions)
 
   @Override
   public void preload(ResidentView view) throws IOException {
+    if (set instanceof SetKey.TermPostings term) {
+      PerSegment<Postings> postings = view.getPostings(term);
+      getTrees(view, postings, view.getFrequencyTiers(term.term(), postings));
+      return;
+    }
     PerSegment<? extends DocumentSet> sets = set.findSets(view);
     if (sets != null) {
-      getTrees(view, sets);
+      getTrees(view, sets, null);
     }
+  }
+
+  @Override
+  public long estimateValueBytes(int documentCount) {
+    return hasTree(documentCount) ? (Integer.BYTES + 1L + dimensions.size()) * documentCount : 0;
   }
 
   @Override

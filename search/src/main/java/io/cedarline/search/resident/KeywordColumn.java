@@ -28,17 +28,19 @@ public final class KeywordColumn {
       SortedSetDocValues source, int maxDoc, TermDictionary dictionary, LongConsumer reserver)
       throws IOException {
     boolean dense = DocValues.unwrapSingleton(source) != null && source.cost() == maxDoc;
-    reserver.accept((long) Integer.BYTES * (source.cost() + (dense ? 0 : maxDoc)));
     IntStream.Builder builder = IntStream.builder();
     dictionary.addAll(source.termsEnum(), builder);
     int[] codesByOrdinal = builder.build().toArray();
+    int codeCount = dictionary.getSize();
+    int codeBytes = CodeArray.getCodeBytes(codeCount);
+    reserver.accept(codeBytes * source.cost() + (dense ? 0 : (long) Integer.BYTES * maxDoc));
     int[] codes = new int[(int) source.cost()];
     int[] offsets = dense ? null : new int[maxDoc + 1];
     int valueCount = 0;
     for (int doc = source.nextDoc(); doc != NO_MORE_DOCS; doc = source.nextDoc()) {
       int end = Math.addExact(valueCount, source.docValueCount());
       if (end > codes.length) {
-        codes = Arrays.copyOf(codes, Offsets.grow(codes.length, end, Integer.BYTES, reserver));
+        codes = Arrays.copyOf(codes, Offsets.grow(codes.length, end, codeBytes, reserver));
       }
       while (valueCount < end) {
         codes[valueCount++] = codesByOrdinal[(int) source.nextOrd()];
@@ -48,16 +50,14 @@ public final class KeywordColumn {
       }
     }
     return new KeywordColumn(
-        dictionary,
-        CodeArray.copyOf(codes, valueCount, dictionary.getSize()),
-        Offsets.fillGaps(offsets));
+        dictionary, CodeArray.copyOf(codes, valueCount, codeCount), Offsets.fillGaps(offsets));
   }
 
   public TermDictionary getDictionary() {
     return dictionary;
   }
 
-  /** As {@link NumericColumn#getOffsets}. */
+  /** As {@link NumericRows#offsets}, with a row for each document. */
   public int @Nullable [] getOffsets() {
     return offsets;
   }

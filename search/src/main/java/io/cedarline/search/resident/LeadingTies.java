@@ -6,25 +6,19 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The documents of {@code set} that have its lowest key in their segment. */
-public record LeadingTies(SetKey<?> set, ValueOrder order) implements SetKey<DocumentSet> {
+public record LeadingTies(SetKey<?> set, ValueOrder order)
+    implements SetKey<DocumentSet>, OptionalKey<DocumentSet> {
   @Override
   public @Nullable PerSegment<DocumentSet> findSets(ResidentView view) throws IOException {
     PerSegment<? extends DocumentSet> sets = set.findSets(view);
     return sets == null ? null : getSets(view, sets);
   }
 
-  /** Returns the ties among {@code sets}, which belong to {@link #set}. */
+  /** Returns the ties among {@code sets}, which belong to {@link #set}; none if they do not fit. */
   public PerSegment<DocumentSet> getSets(ResidentView view, PerSegment<? extends DocumentSet> sets)
       throws IOException {
-    return view.getValues(
-        this,
-        segment -> {
-          DocumentSet members = sets.get(segment);
-          return members == null
-              ? null
-              : view.loadWithin(
-                  members.getCount(), () -> selectTies(view, segment, members.toArray()));
-        });
+    return view.getOptionalValues(
+        this, sets, (segment, members) -> selectTies(view, segment, members.toArray()));
   }
 
   private DocumentSet selectTies(ResidentView view, Segment segment, int[] documents)

@@ -22,18 +22,13 @@ public final class PositionMasks implements Accountable {
   private final int[] wordRanks;
 
   /** Identifies the masks of a term. A segment in which the field is long has none. */
-  public record Key(Term term) implements ResidentKey<PositionMasks> {
+  public record Key(Term term) implements OptionalKey<PositionMasks> {
     private static final int MAX_AVERAGE_LENGTH = 20;
 
-    /** Returns the masks of {@code postings}, those of {@link #term}, and loads any missing. */
+    /** Returns the masks of {@code postings}, those of {@link #term}, if they fit. */
     public PerSegment<PositionMasks> getMasks(ResidentView view, PerSegment<Postings> postings)
         throws IOException {
-      return view.getValues(
-          this,
-          segment -> {
-            Postings set = postings.get(segment);
-            return set == null ? null : loadMasks(segment, set);
-          });
+      return view.getOptionalValues(this, postings, this::loadMasks);
     }
 
     private @Nullable PositionMasks loadMasks(Segment segment, Postings set) throws IOException {

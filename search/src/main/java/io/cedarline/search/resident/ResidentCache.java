@@ -2,18 +2,16 @@ package io.cedarline.search.resident;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.Policy;
 import io.cedarline.search.index.ShardReader;
 import io.cedarline.search.index.UnionReader;
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReader;
-import org.apache.lucene.internal.hppc.BitMixer;
 import org.apache.lucene.util.Accountable;
 import org.apache.lucene.util.IORunnable;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +25,12 @@ public final class ResidentCache {
   /** A smaller entry is cached only when it misses for the second time. */
   private static final int MIN_FIRST_MISS_BYTES = 16_384;
 
-  private static final int BYTES_PER_MISSED_HASH = 16_384;
+  /** Building optional data costs about as much as this many searches that do without it. */
+  private static final int MIN_REUSES_TO_BUILD_UNDER_PRESSURE = 4;
+
+  /** A column that none of this many searches has used yields its memory to entries. */
+  static final int COLUMN_IDLE_SEARCH_COUNT = 16_384;
+
   private static final int MAX_GROUP_COUNT = 1024;
 
   /** A search loads the columns of a smaller segment in about a millisecond. */
@@ -46,34 +49,20 @@ public final class ResidentCache {
   /** Bounds what running searches have loaded, since the cache may not admit it. */
   private final MemoryBudget loadBudget;
 
-  private final Cache<EntryKey, CacheEntry> entries;
-  private final Policy.Eviction<EntryKey, CacheEntry> entryEviction;
+  private final EntryTable entries;
   private final Cache<List<ShardReader>, SegmentGroup> groups =
       Caffeine.newBuilder().maximumSize(MAX_GROUP_COUNT).executor(Runnable::run).build();
   private final Set<IndexReader.CacheKey> watchedReaders = ConcurrentHashMap.newKeySet();
 
-  /** Recent misses. Races between threads only change what is cached. */
-  private final int[] missedHashes;
-
   /** The size of the columns when the limit of the entries was last set. */
   private volatile long accountedColumnBytes;
-
-  private record EntryKey(UUID indexUuid, ResidentKey<?> key) {}
 
   public ResidentCache(long maxBytes) {
     cachedLimitBytes = maxBytes * 7 / 8;
     columnPolicy = new ColumnPolicy(maxBytes * 5 / 8, this::evictColumn);
-    registry = new SegmentRegistry(columnPolicy);
+    entries = new EntryTable(cachedLimitBytes);
+    registry = new SegmentRegistry(columnPolicy, entries::removeIndex);
     loadBudget = new MemoryBudget(maxBytes / 8);
-    missedHashes =
-        new int[Integer.highestOneBit(Math.clamp(maxBytes / BYTES_PER_MISSED_HASH, 1, 1 << 22))];
-    entries =
-        Caffeine.newBuilder()
-            .maximumWeight(computeEntryLimit(0))
-            .weigher((EntryKey key, CacheEntry entry) -> entry.weigh(key.key()))
-            .executor(Runnable::run)
-            .build();
-    entryEviction = entries.policy().eviction().orElseThrow();
   }
 
   private long computeEntryLimit(long columnBytes) {
@@ -82,6 +71,9 @@ public final class ResidentCache {
 
   /** Returns a view of {@code shards}, whose readers must stay open until the view is closed. */
   public ResidentView openView(UUID indexUuid, List<ShardReader> shards) throws IOException {
+    if (entries.recordSearch() % COLUMN_IDLE_SEARCH_COUNT == 0) {
+      columnPolicy.evictIdleColumns(!entries.hasFreeSpace(cachedLimitBytes / 16));
+    }
     updateEntryLimit();
     SegmentGroup group = groups.getIfPresent(shards);
     if (group == null) {
@@ -96,7 +88,7 @@ public final class ResidentCache {
     long columnBytes = columnPolicy.getSizeBytes();
     if (Math.abs(columnBytes - accountedColumnBytes) > cachedLimitBytes / 128) {
       accountedColumnBytes = columnBytes;
-      entryEviction.setMaximum(computeEntryLimit(columnBytes));
+      entries.setLimit(computeEntryLimit(columnBytes));
     }
   }
 
@@ -157,12 +149,11 @@ public final class ResidentCache {
         MIN_PRELOADED_VALUE_BYTES * registry.countDocuments(indexUuid) / segment.maxDoc();
     SegmentGroup group = createGroup(indexUuid, List.of(new ShardReader(segment, null)));
     try (ResidentView view = new ResidentView(this, indexUuid, group, loadBudget, true)) {
-      for (Map.Entry<EntryKey, CacheEntry> entry : entries.asMap().entrySet()) {
-        if (entry.getValue().getSizeBytes() >= minEntryBytes
-            && entry.getKey().indexUuid.equals(indexUuid)) {
-          entry.getValue().removeClosedSegments(registry::isOpen);
+      for (EntryTable.Slot slot : entries.listSlots()) {
+        if (slot.entry.getSizeBytes() >= minEntryBytes && slot.key.indexUuid().equals(indexUuid)) {
+          slot.entry.removeClosedSegments(registry::isOpen);
           pacer.run();
-          tryPreload(() -> entry.getKey().key.preload(view));
+          tryPreload(() -> slot.key.dataKey().preload(view));
         }
       }
     }
@@ -181,15 +172,12 @@ public final class ResidentCache {
   @Nullable Accountable preloadValue(
       UUID indexUuid, Segment segment, ResidentKey<?> key, SegmentLoader<?> loader)
       throws IOException {
-    EntryKey entryKey = new EntryKey(indexUuid, key);
-    CacheEntry entry = entries.policy().getIfPresentQuietly(entryKey);
-    if (entry == null) {
+    EntryTable.Slot slot = entries.findSlot(new EntryTable.Key(indexUuid, key));
+    if (slot == null) {
       return loader.load(segment);
     }
-    Accountable value = entry.preloadValue(segment, loader);
-    if (entry.hasWeightChanged()) {
-      entries.asMap().replace(entryKey, entry, entry);
-    }
+    Accountable value = slot.entry.preloadValue(segment, loader);
+    entries.updateSize(slot);
     return value;
   }
 
@@ -199,49 +187,71 @@ public final class ResidentCache {
 
   /** Returns the bytes held for columns and for cached entries. */
   public long getSizeBytes() {
-    return columnPolicy.getSizeBytes() + entryEviction.weightedSize().orElseThrow();
+    return columnPolicy.getSizeBytes() + entries.getSizeBytes();
   }
 
   /** Returns one value for each segment of {@code group}. */
   <V extends Accountable> @Nullable Accountable[] getValues(
       UUID indexUuid, SegmentGroup group, ResidentKey<V> key, SegmentLoader<V> loader)
       throws IOException {
-    EntryKey entryKey = new EntryKey(indexUuid, key);
-    CacheEntry cached = entries.getIfPresent(entryKey);
-    if (cached == null && !recordMiss(entryKey)) {
-      return loadFirstTime(entryKey, group, loader);
+    EntryTable.Key entryKey = new EntryTable.Key(indexUuid, key);
+    EntryTable.Slot slot = entries.findSlot(entryKey);
+    if (slot != null) {
+      entries.recordHit(slot);
+      return readSlot(slot, group, loader);
     }
-    CacheEntry entry = cached != null ? cached : entries.get(entryKey, _ -> new CacheEntry());
-    @Nullable Accountable[] values = entry.findValues(group);
+    long history = entries.recordMiss(entryKey);
+    if (UseHistory.countReuses(history) > 0
+        && (entries.hasFreeSpace(0) || entries.isWorthEvicting(history, 0))) {
+      return readSlot(entries.addIfAbsent(entryKey, new CacheEntry(), history), group, loader);
+    }
+    CacheEntry entry = new CacheEntry();
+    @Nullable Accountable[] values = entry.updateValues(group, registry::isRetained, loader);
+    // Most rare terms are never searched again, and the collector would copy their entries.
+    if (entry.getSizeBytes() >= MIN_FIRST_MISS_BYTES
+        && entries.hasFreeSpace(entry.getSizeBytes())) {
+      entries.updateSize(entries.addIfAbsent(entryKey, entry, history));
+    }
+    return values;
+  }
+
+  /**
+   * As {@link #getValues}, but throws {@link NotResidentException} instead of loading values that
+   * would not be kept. {@code sizeEstimator} returns their total bytes.
+   */
+  <V extends Accountable> @Nullable Accountable[] getOptionalValues(
+      UUID indexUuid,
+      SegmentGroup group,
+      OptionalKey<V> key,
+      LongSupplier sizeEstimator,
+      SegmentLoader<V> loader)
+      throws IOException {
+    EntryTable.Key entryKey = new EntryTable.Key(indexUuid, key);
+    EntryTable.Slot slot = entries.findSlot(entryKey);
+    if (slot != null) {
+      entries.recordHit(slot);
+      return readSlot(slot, group, loader);
+    }
+    long history = entries.recordMiss(entryKey);
+    long byteCount = sizeEstimator.getAsLong();
+    if (entries.hasFreeSpace(byteCount)
+        || (UseHistory.countReuses(history) >= MIN_REUSES_TO_BUILD_UNDER_PRESSURE
+            && entries.isWorthEvicting(history, byteCount))) {
+      return readSlot(entries.addIfAbsent(entryKey, new CacheEntry(), history), group, loader);
+    }
+    throw new NotResidentException("entries that are used more take the memory");
+  }
+
+  private @Nullable Accountable[] readSlot(
+      EntryTable.Slot slot, SegmentGroup group, SegmentLoader<?> loader) throws IOException {
+    @Nullable Accountable[] values = slot.entry.findValues(group);
     if (values != null) {
       return values;
     }
     try {
-      return entry.updateValues(group, registry::isRetained, loader);
+      return slot.entry.updateValues(group, registry::isRetained, loader);
     } finally {
-      if (entry.hasWeightChanged()) {
-        entries.put(entryKey, entry);
-      }
+      entries.updateSize(slot);
     }
-  }
-
-  /** Returns whether {@code key} has probably missed before. */
-  private boolean recordMiss(EntryKey key) {
-    int hash = key.hashCode();
-    int slot = BitMixer.mix32(hash) & (missedHashes.length - 1);
-    boolean hasMissed = missedHashes[slot] == hash;
-    missedHashes[slot] = hash;
-    return hasMissed;
-  }
-
-  /** Most rare terms are never searched again, and the collector would copy their entries. */
-  private @Nullable Accountable[] loadFirstTime(
-      EntryKey key, SegmentGroup group, SegmentLoader<?> loader) throws IOException {
-    CacheEntry entry = new CacheEntry();
-    @Nullable Accountable[] values = entry.updateValues(group, registry::isRetained, loader);
-    if (entry.getSizeBytes() >= MIN_FIRST_MISS_BYTES) {
-      entries.asMap().putIfAbsent(key, entry);
-    }
-    return values;
   }
 }

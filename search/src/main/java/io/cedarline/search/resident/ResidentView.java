@@ -14,12 +14,12 @@ import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.util.Accountable;
-import org.apache.lucene.util.IOSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The resident data of the shards of one search. Each method loads what is missing, or throws
- * {@link NotResidentException}. The searching thread owns an instance.
+ * The resident data of the shards of one search. Each method loads what is missing. Unless it says
+ * otherwise, it throws {@link NotResidentException} if that does not fit. The searching thread owns
+ * an instance.
  */
 public final class ResidentView implements AutoCloseable {
   /** The most that building any structure allocates for one document of a set. */
@@ -33,8 +33,9 @@ public final class ResidentView implements AutoCloseable {
   private final SegmentGroup group;
   private final List<ColumnKey> countedColumns = new ArrayList<>();
   private long reservedBytes;
+  private boolean isDegraded;
 
-  private record FrequencyTiersKey(Term term) implements ResidentKey<FrequencyTiers> {
+  private record FrequencyTiersKey(Term term) implements OptionalKey<FrequencyTiers> {
     @Override
     public void preload(ResidentView view) throws IOException {
       view.getFrequencyTiers(term, view.getPostings(new SetKey.TermPostings(term)));
@@ -83,17 +84,17 @@ public final class ResidentView implements AutoCloseable {
     return group.getStatistics(field);
   }
 
+  /** Returns columns that read Lucene's files if the field does not fit in memory. */
   public PerSegment<NumericColumn> getNumbers(String field) throws IOException {
-    return new PerSegment<>(getColumns(Kind.NUMBERS, field));
+    try {
+      return new PerSegment<>(getColumns(Kind.NUMBERS, field));
+    } catch (NotResidentException _) {
+      return DocValuesColumn.openAll(segments, field);
+    }
   }
 
   public PerSegment<TextColumn> getText(String field) throws IOException {
     return new PerSegment<>(getColumns(Kind.TEXT, field));
-  }
-
-  /** Returns the numbers of the segment at {@code segmentIndex}, or null if they do not fit. */
-  public @Nullable NumericColumn findNumbers(int segmentIndex, String field) throws IOException {
-    return (NumericColumn) findColumn(segmentIndex, Kind.NUMBERS, field);
   }
 
   public PerSegment<KeywordColumn> getKeywords(String field) throws IOException {
@@ -108,28 +109,22 @@ public final class ResidentView implements AutoCloseable {
         .toList();
   }
 
-  private @Nullable Object findColumn(int segmentIndex, Kind kind, String field)
-      throws IOException {
-    Segment segment = segments.get(segmentIndex);
-    ColumnKey key = new ColumnKey(kind, field);
-    if (!countedColumns.contains(key)) {
-      countedColumns.add(key);
-      segment.columns().getUsage(key).recordUse();
-    }
-    try {
-      return segment.columns().getColumn(segment.reader(), key);
-    } catch (NotResidentException _) {
-      return null;
-    }
-  }
-
   private Object[] getColumns(Kind kind, String field) throws IOException {
     ColumnKey key = new ColumnKey(kind, field);
     if (isPreloading) {
       Segment segment = segments.getFirst();
       return new Object[] {segment.columns().preload(segment.reader(), key)};
     }
-    return group.getColumns(key);
+    boolean isFirstUse = !countedColumns.contains(key);
+    if (isFirstUse) {
+      countedColumns.add(key);
+    }
+    try {
+      return group.getColumns(key, isFirstUse);
+    } catch (ColumnPolicy.EvictedException e) {
+      isDegraded = true;
+      throw e;
+    }
   }
 
   public PerSegment<DocumentSet> getDocuments(SetKey.TermDocuments key) throws IOException {
@@ -159,23 +154,67 @@ public final class ResidentView implements AutoCloseable {
                       (TextColumn) getColumns(Kind.TEXT, key.term().field())[segment.index()];
                   return loadWithin(
                       term.getDocumentFrequency(),
-                      () -> Postings.load(term, segment.maxDoc(), column));
+                      segment,
+                      _ -> Postings.load(term, segment.maxDoc(), column));
                 }));
   }
 
-  /** Returns the tiers of the {@code postings} of {@code term}; a small set has none. */
+  /**
+   * Returns the tiers of the {@code postings} of {@code term}. A small set has none, and no set has
+   * any if they do not fit.
+   */
   public PerSegment<FrequencyTiers> getFrequencyTiers(Term term, PerSegment<Postings> postings)
       throws IOException {
-    return getValues(
+    return getOptionalValues(
         new FrequencyTiersKey(term),
+        postings,
+        (segment, set) ->
+            set.getCount() < Tiers.MIN_DOCUMENT_COUNT
+                ? null
+                : FrequencyTiers.build(
+                    set, (TextColumn) getColumns(Kind.TEXT, term.field())[segment.index()]));
+  }
+
+  /** Returns what {@code builder} derives from {@code sets}, or no value if that does not fit. */
+  <S extends DocumentSet, V extends Accountable> PerSegment<V> getOptionalValues(
+      OptionalKey<V> key, PerSegment<S> sets, OptionalKey.Builder<S, V> builder)
+      throws IOException {
+    SegmentLoader<V> loader =
         segment -> {
-          Postings set = postings.get(segment);
-          if (set == null || set.getCount() < Tiers.MIN_DOCUMENT_COUNT) {
-            return null;
-          }
-          TextColumn column = (TextColumn) getColumns(Kind.TEXT, term.field())[segment.index()];
-          return loadWithin(set.getCount(), () -> FrequencyTiers.build(set, column));
-        });
+          S set = sets.get(segment);
+          return set == null
+              ? null
+              : loadWithin(set.getCount(), segment, _ -> builder.build(segment, set));
+        };
+    if (isPreloading) {
+      return getValues(key, loader);
+    }
+    try {
+      return new PerSegment<>(
+          cache.getOptionalValues(
+              indexUuid,
+              group,
+              key,
+              () -> estimateValueBytes(key, sets),
+              segment -> reserve(loader.load(segment))));
+    } catch (NotResidentException _) {
+      isDegraded = true;
+      return new PerSegment<>(new Object[segments.size()]);
+    }
+  }
+
+  private long estimateValueBytes(OptionalKey<?> key, PerSegment<? extends DocumentSet> sets) {
+    long byteCount = 0;
+    for (Segment segment : segments) {
+      DocumentSet set = sets.get(segment);
+      byteCount += set == null ? 0 : key.estimateValueBytes(set.getCount());
+    }
+    return byteCount;
+  }
+
+  /** Returns whether the search has done without a column or optional data for lack of memory. */
+  public boolean isDegraded() {
+    return isDegraded;
   }
 
   /** Returns the cached values of {@code key}, and loads those that are missing. */
@@ -253,11 +292,12 @@ public final class ResidentView implements AutoCloseable {
     }
   }
 
-  <V> V loadWithin(int documentCount, IOSupplier<V> loader) throws IOException {
+  private <V extends Accountable> @Nullable V loadWithin(
+      int documentCount, Segment segment, SegmentLoader<V> loader) throws IOException {
     long temporaryBytes = (long) MAX_LOAD_BYTES_PER_DOCUMENT * documentCount;
     loadBudget.reserve(temporaryBytes);
     try {
-      return loader.get();
+      return loader.load(segment);
     } finally {
       loadBudget.release(temporaryBytes);
     }

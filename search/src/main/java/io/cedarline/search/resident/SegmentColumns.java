@@ -29,6 +29,7 @@ public final class SegmentColumns {
   private final ColumnPolicy policy;
   private final Map<ColumnKey, Slot> slots = new ConcurrentHashMap<>();
   private final Map<ColumnKey, ReentrantLock> loadLocks = new ConcurrentHashMap<>();
+  private final Map<String, NumericSummary> summaries = new ConcurrentHashMap<>();
 
   /** The kinds of per-segment data. */
   enum Kind {
@@ -97,6 +98,10 @@ public final class SegmentColumns {
     return policy.getUsage(indexUuid, key);
   }
 
+  NumericSummary getSummary(String field) {
+    return summaries.computeIfAbsent(field, NumericSummary::new);
+  }
+
   /** Loads a column if it fits without evicting another. */
   Object preload(LeafReader reader, ColumnKey key) throws IOException {
     Slot loaded = slots.get(key);
@@ -122,7 +127,7 @@ public final class SegmentColumns {
       Slot slot = slots.get(key);
       while (slot == null) {
         if (usage.isEvicted()) {
-          throw new NotResidentException("the column of [" + key.field() + "] is evicted");
+          throw new ColumnPolicy.EvictedException();
         }
         slot = tryLoadSlot(reader, key, usage, mayEvict);
       }
@@ -165,7 +170,7 @@ public final class SegmentColumns {
   private static Object loadColumn(LeafReader reader, Kind kind, String field, Slot slot)
       throws IOException {
     return switch (kind) {
-      case NUMBERS -> NumericColumn.load(reader, field, slot::reserve);
+      case NUMBERS -> ArrayColumn.load(reader, field, slot::reserve);
       case TEXT -> TextColumn.load(reader, field, slot::reserve);
       case KEYWORDS -> loadKeywords(reader, field, slot);
       case TERM_FILTER -> TermFilter.load(Terms.getTerms(reader, field), slot::reserve);

@@ -56,12 +56,17 @@ final class SegmentGroup {
     return union;
   }
 
-  /** Returns the column of each segment, of which there must be one or more. */
-  Object[] getColumns(ColumnKey key) throws IOException {
+  /**
+   * Returns the column of each segment, of which there must be one or more. A search counts as one
+   * use, in the call with {@code isFirstUse}.
+   */
+  Object[] getColumns(ColumnKey key, boolean isFirstUse) throws IOException {
     Columns columns = columnsByKey.get(key);
     ColumnUsage usage =
         columns != null ? columns.usage : segments.getFirst().columns().getUsage(key);
-    usage.recordUse();
+    if (isFirstUse) {
+      usage.recordUse();
+    }
     if (columns == null) {
       columns = new Columns(usage, new Object[segments.size()]);
       // Searches that need the same column first each load the segments that no other is loading.

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReader;
 
@@ -24,6 +25,7 @@ final class SegmentRegistry {
       SegmentColumns columns, int maxDoc, Set<IndexReader.CacheKey> openCores) {}
 
   private final ColumnPolicy policy;
+  private final Consumer<UUID> indexCloseListener;
   private final Map<IndexReader.CacheKey, SegmentColumns> byCore = new ConcurrentHashMap<>();
   private final Map<Long, SegmentColumns> byId = new ConcurrentHashMap<>();
   private final Set<Long> retainedIds = ConcurrentHashMap.newKeySet();
@@ -33,7 +35,9 @@ final class SegmentRegistry {
 
   private long lastSegmentId;
 
-  SegmentRegistry(ColumnPolicy policy) {
+  /** {@code indexCloseListener} gets each index whose last segment has closed. */
+  SegmentRegistry(ColumnPolicy policy, Consumer<UUID> indexCloseListener) {
+    this.indexCloseListener = indexCloseListener;
     this.policy = policy;
   }
 
@@ -84,6 +88,7 @@ final class SegmentRegistry {
     if (segments.isEmpty()) {
       byIndex.remove(indexUuid);
       policy.removeIndex(indexUuid);
+      indexCloseListener.accept(indexUuid);
     }
   }
 

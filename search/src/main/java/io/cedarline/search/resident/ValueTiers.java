@@ -79,9 +79,14 @@ public final class ValueTiers extends Tiers {
     return sample;
   }
 
+  /** Returns roughly how many of a set's documents its leading tiers hold. */
+  static int countLeadingDocuments(int documentCount) {
+    return Math.min(documentCount / MIN_SET_TO_TIERED_RATIO, MAX_TIERED_COUNT);
+  }
+
   private static long estimateRestKey(long[] keys) {
     long[] sample = sortSample(keys);
-    int tieredCount = Math.min(keys.length / MIN_SET_TO_TIERED_RATIO, MAX_TIERED_COUNT);
+    int tieredCount = countLeadingDocuments(keys.length);
     return sample[(int) ((long) tieredCount * sample.length / keys.length)];
   }
 

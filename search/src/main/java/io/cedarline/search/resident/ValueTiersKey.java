@@ -4,19 +4,26 @@ import java.io.IOException;
 
 /** Identifies the leading or the complete {@link ValueTiers} of a set. */
 public record ValueTiersKey(SetKey<?> set, DocumentOrder order, boolean isComplete)
-    implements ResidentKey<ValueTiers> {
-  /** Returns the tiers of {@code sets}, which belong to {@link #set}; a small set has none. */
+    implements OptionalKey<ValueTiers> {
+  /**
+   * Returns the tiers of {@code sets}, which belong to {@link #set}. A small set has none, and no
+   * set has any if they do not fit.
+   */
   public PerSegment<ValueTiers> getTiers(ResidentView view, PerSegment<? extends DocumentSet> sets)
       throws IOException {
-    return view.getValues(
+    return view.getOptionalValues(
         this,
-        segment -> {
-          DocumentSet members = sets.get(segment);
-          return members == null || members.getCount() < Tiers.MIN_DOCUMENT_COUNT
-              ? null
-              : view.loadWithin(
-                  members.getCount(), () -> buildTiers(view, segment, members.toArray()));
-        });
+        sets,
+        (segment, members) ->
+            members.getCount() < Tiers.MIN_DOCUMENT_COUNT
+                ? null
+                : buildTiers(view, segment, members.toArray()));
+  }
+
+  @Override
+  public long estimateValueBytes(int documentCount) {
+    return (long) Integer.BYTES
+        * (isComplete ? documentCount : ValueTiers.countLeadingDocuments(documentCount));
   }
 
   private ValueTiers buildTiers(ResidentView view, Segment segment, int[] documents)

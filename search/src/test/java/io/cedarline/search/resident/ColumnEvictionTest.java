@@ -57,10 +57,8 @@ class ColumnEvictionTest {
   private boolean tryReadColumn(int field) throws IOException {
     try (ResidentView view = cache.openView(new UUID(0, 1), List.copyOf(shards))) {
       NumericColumn column = view.getNumbers("field" + field).get(view.getSegments().getLast());
-      assertThat(column.getValues()[0]).isEqualTo(field);
-      return true;
-    } catch (NotResidentException _) {
-      return false;
+      assertThat(column.readRows(new int[] {0}, 1).values()[0]).isEqualTo(field);
+      return column instanceof ArrayColumn;
     }
   }
 
