@@ -1,6 +1,7 @@
 package io.cedarline.search.aggregation;
 
 import io.cedarline.search.resident.KeywordColumn;
+import io.cedarline.search.resident.KeywordRows;
 import io.cedarline.search.resident.NotResidentException;
 import io.cedarline.search.resident.PerSegment;
 import io.cedarline.search.resident.ResidentView;
@@ -69,19 +70,23 @@ final class ResidentKeywords {
   ValueSource.Values openCodes(LeafReaderContext leaf) {
     KeywordColumn column = getColumn(leaf);
     return new ValueSource.Values() {
+      private final int[] document = new int[1];
+      private KeywordRows codes = column.readRows(document, 0);
       private int position;
       private int valueCount;
 
       @Override
       public int advance(int doc) {
-        position = column.getOffset(doc);
-        valueCount = column.getOffset(doc + 1) - position;
+        document[0] = doc;
+        codes = column.readRows(document, 1);
+        position = codes.getStart(0);
+        valueCount = codes.getEnd(0) - position;
         return valueCount == 0 && missingTerm != null ? 1 : valueCount;
       }
 
       @Override
       public long nextCode() {
-        return valueCount == 0 ? missingCode : column.getCode(position++);
+        return valueCount == 0 ? missingCode : codes.getCode(position++);
       }
 
       @Override

@@ -80,7 +80,7 @@ final class TermsAggregator implements Aggregator {
     if (keywords == null
         || buckets.hasChildren()
         || (aggregation.values().missing() != null
-            && keywords.getColumn(leaf).getOffsets() != null)) {
+            && !keywords.getColumn(leaf).hasOneValuePerDocument())) {
       return general;
     }
     return Leaf.withBatches(
@@ -90,7 +90,10 @@ final class TermsAggregator implements Aggregator {
             general.collectBatch(rows);
           } else {
             int[] counts = getKeywordCounts(rows.getSoleOwner(), keywords.getCodeCount());
-            keywords.getColumn(leaf).countCodes(rows.documents, rows.count, counts);
+            keywords
+                .getColumn(leaf)
+                .readRows(rows.documents, rows.count)
+                .countCodes(rows.count, counts);
           }
         });
   }

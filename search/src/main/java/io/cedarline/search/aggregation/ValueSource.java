@@ -6,10 +6,12 @@ import io.cedarline.search.mapping.FieldType;
 import io.cedarline.search.mapping.NumberFieldType;
 import io.cedarline.search.mapping.NumericFieldType;
 import io.cedarline.search.resident.KeywordColumn;
+import io.cedarline.search.resident.KeywordRows;
 import io.cedarline.search.resident.NumericColumn;
 import io.cedarline.search.resident.NumericRows;
 import io.cedarline.search.resident.PerSegment;
 import io.cedarline.search.resident.ResidentView;
+import io.cedarline.search.resident.RowLayout;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Objects;
@@ -134,10 +136,12 @@ final class ValueSource {
     ResidentKeywords resident = findKeywords();
     if (resident != null) {
       KeywordColumn column = resident.getColumn(leaf);
-      IOConsumer<ValueRun> reader = _ -> consumer.accept(readCodes(column));
       return Aggregator.Leaf.withBatches(
           fallback,
-          rows -> collectRuns(rows, rows.documents, column.getOffsets(), fallback, reader));
+          rows -> {
+            KeywordRows codes = column.readRows(rows.documents, rows.count);
+            collectRuns(rows, codes, fallback, _ -> consumer.accept(readCodes(codes)));
+          });
     }
     BatchSearcher searcher = context.getBatchSearcher();
     if (searcher == null || !(field instanceof NumericFieldType type)) {
@@ -153,27 +157,23 @@ final class ValueSource {
         fallback,
         rows -> {
           NumericRows numbers = column.readRows(rows.documents, rows.count);
-          IOConsumer<ValueRun> reader = _ -> consumer.accept(readNumbers(numbers.values(), type));
-          collectRuns(rows, numbers.rows(), numbers.offsets(), fallback, reader);
+          collectRuns(
+              rows, numbers, fallback, _ -> consumer.accept(readNumbers(numbers.values(), type)));
         });
   }
 
   private void collectRuns(
-      Rows rows,
-      int[] columnRows,
-      int @Nullable [] offsets,
-      Aggregator.Leaf fallback,
-      IOConsumer<ValueRun> consumer)
+      Rows rows, RowLayout layout, Aggregator.Leaf fallback, IOConsumer<ValueRun> consumer)
       throws IOException {
-    if (offsets != null && options.missing() != null) {
+    if (layout.offsets() != null && options.missing() != null) {
       fallback.collectBatch(rows);
     } else {
-      run.divideBatch(rows, columnRows, offsets, consumer);
+      run.divideBatch(rows, layout.rows(), layout.offsets(), consumer);
     }
   }
 
-  private ValueRun readCodes(KeywordColumn column) {
-    column.replaceWithCodes(run.positions, run.count);
+  private ValueRun readCodes(KeywordRows codes) {
+    codes.replaceWithCodes(run.positions, run.count);
     for (int i = 0; i < run.count; i++) {
       run.codes[i] = run.positions[i];
     }

@@ -269,7 +269,8 @@ public final class BatchSearcher {
   public Optional<BatchMatcher> planMatcher(Query query) throws IOException {
     AndFilter filter;
     try {
-      filter = getConjunction(query);
+      // The candidates are given, so the query needs no small cover of its own.
+      filter = filters.planConjunction(query);
       scorers.requireValidScores();
     } catch (UnsupportedSearchException | NotResidentException e) {
       recordFallback(e);
@@ -292,6 +293,7 @@ public final class BatchSearcher {
         && AndFilter.countDocuments(cover) * MIN_LUCENE_CLAUSE_COVER_RATIO < view.getMaxDoc();
   }
 
+  /** Returns the filter of a query that leads a scan. */
   private AndFilter getConjunction(Query query) throws IOException {
     AndFilter filter = conjunctions.get(query);
     if (filter == null) {

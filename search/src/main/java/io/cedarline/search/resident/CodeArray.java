@@ -14,8 +14,13 @@ sealed interface CodeArray {
     return switch (getCodeBytes(codeCount)) {
       case Byte.BYTES -> new Bytes(codes, length);
       case Character.BYTES -> new Chars(codes, length);
-      default -> new Ints(codes, length);
+      default -> wrap(Arrays.copyOf(codes, length));
     };
+  }
+
+  /** Does not copy {@code codes}. */
+  static CodeArray wrap(int[] codes) {
+    return new Ints(codes);
   }
 
   /** Returns the size of each code in an array of codes below {@code codeCount}. */
@@ -75,8 +80,8 @@ sealed interface CodeArray {
   final class Ints implements CodeArray {
     private final int[] codes;
 
-    private Ints(int[] source, int length) {
-      codes = Arrays.copyOf(source, length);
+    private Ints(int[] codes) {
+      this.codes = codes;
     }
 
     @Override

@@ -16,9 +16,6 @@ final class ColumnPolicy {
   /** Use counts halve when an evicted column has been asked for this often. */
   private static final int AGING_USE_COUNT = 32;
 
-  /** A search scores text only with its column, while it can read any other from Lucene's files. */
-  private static final int TEXT_USE_WEIGHT = 16;
-
   /** A column is evicted. */
   static final class EvictedException extends NotResidentException {
     EvictedException() {
@@ -44,8 +41,7 @@ final class ColumnPolicy {
 
   ColumnUsage getUsage(UUID indexUuid, ColumnKey key) {
     return usages.computeIfAbsent(
-        new ColumnId(indexUuid, key),
-        _ -> new ColumnUsage(budget, key.kind() == SegmentColumns.Kind.TEXT ? TEXT_USE_WEIGHT : 1));
+        new ColumnId(indexUuid, key), _ -> new ColumnUsage(budget, key.kind().useWeight));
   }
 
   void removeIndex(UUID indexUuid) {

@@ -10,7 +10,7 @@ public final class PerSegment<V> {
     this.values = values;
   }
 
-  // Only this package creates an instance, from the values of a key or column of type V.
+  // Only ResidentView creates an instance, from the values of a key or column of type V.
   @SuppressWarnings("unchecked")
   public @Nullable V get(Segment segment) {
     return (V) values[segment.index()];

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Function;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.Term;
@@ -89,7 +90,8 @@ public final class ResidentView implements AutoCloseable {
     try {
       return new PerSegment<>(getColumns(Kind.NUMBERS, field));
     } catch (NotResidentException _) {
-      return DocValuesColumn.openAll(segments, field);
+      RowBuffer buffer = new RowBuffer();
+      return mapSegments(segment -> new DocValuesNumericColumn(segment, field, buffer));
     }
   }
 
@@ -97,8 +99,22 @@ public final class ResidentView implements AutoCloseable {
     return new PerSegment<>(getColumns(Kind.TEXT, field));
   }
 
+  /** Returns columns that read Lucene's files if only the field's terms fit in memory. */
   public PerSegment<KeywordColumn> getKeywords(String field) throws IOException {
-    return new PerSegment<>(getColumns(Kind.KEYWORDS, field));
+    try {
+      return new PerSegment<>(getColumns(Kind.KEYWORDS, field));
+    } catch (ColumnPolicy.EvictedException _) {
+      Object[] ordinals = getColumns(Kind.ORDINAL_CODES, field);
+      RowBuffer buffer = new RowBuffer();
+      return mapSegments(
+          segment ->
+              new DocValuesKeywordColumn(
+                  segment, field, (OrdinalCodes) ordinals[segment.index()], buffer));
+    }
+  }
+
+  private <V> PerSegment<V> mapSegments(Function<Segment, V> mapper) {
+    return new PerSegment<>(segments.stream().map(mapper).toArray());
   }
 
   /** Returns dictionaries that together hold every indexed term of the field, among others. */

@@ -33,12 +33,22 @@ public final class SegmentColumns {
 
   /** The kinds of per-segment data. */
   enum Kind {
-    NUMBERS,
-    TEXT,
-    KEYWORDS,
-    TERM_FILTER,
+    NUMBERS(1),
+    /** The only kind without which a search runs on Lucene's scorers. */
+    TEXT(16),
+    KEYWORDS(4),
+    /** Stands in for keywords that are evicted. */
+    ORDINAL_CODES(16),
+    TERM_FILTER(4),
     /** A dictionary that holds every indexed term of the field, among others. */
-    VOCABULARY
+    VOCABULARY(4);
+
+    /** Roughly the time that each byte saves in one use, relative to the other kinds. */
+    final int useWeight;
+
+    Kind(int useWeight) {
+      this.useWeight = useWeight;
+    }
   }
 
   /** Identifies a column. */
@@ -170,9 +180,10 @@ public final class SegmentColumns {
   private static Object loadColumn(LeafReader reader, Kind kind, String field, Slot slot)
       throws IOException {
     return switch (kind) {
-      case NUMBERS -> ArrayColumn.load(reader, field, slot::reserve);
+      case NUMBERS -> ArrayNumericColumn.load(reader, field, slot::reserve);
       case TEXT -> TextColumn.load(reader, field, slot::reserve);
       case KEYWORDS -> loadKeywords(reader, field, slot);
+      case ORDINAL_CODES -> loadOrdinalCodes(reader, field, slot);
       case TERM_FILTER -> TermFilter.load(Terms.getTerms(reader, field), slot::reserve);
       case VOCABULARY -> loadVocabulary(reader, field, slot);
     };
@@ -181,11 +192,24 @@ public final class SegmentColumns {
   private static KeywordColumn loadKeywords(LeafReader reader, String field, Slot slot)
       throws IOException {
     SortedSetDocValues source = DocValues.getSortedSet(reader, field);
+    return ArrayKeywordColumn.load(
+        source, reader.maxDoc(), acquireKeywordDictionary(source, field, slot), slot::reserve);
+  }
+
+  private static OrdinalCodes loadOrdinalCodes(LeafReader reader, String field, Slot slot)
+      throws IOException {
+    SortedSetDocValues source = DocValues.getSortedSet(reader, field);
+    TermDictionary dictionary = acquireKeywordDictionary(source, field, slot);
+    slot.reserve(Integer.BYTES * source.getValueCount());
+    return OrdinalCodes.load(source, reader.maxDoc(), dictionary);
+  }
+
+  private static TermDictionary acquireKeywordDictionary(
+      SortedSetDocValues source, String field, Slot slot) {
     if (source.getValueCount() > MAX_KEYWORD_COUNT) {
       throw new NotResidentException("field [" + field + "] has too many values");
     }
-    TermDictionary dictionary = slot.acquireDictionary(source.getValueCount());
-    return KeywordColumn.load(source, reader.maxDoc(), dictionary, slot::reserve);
+    return slot.acquireDictionary(source.getValueCount());
   }
 
   private static TermDictionary loadVocabulary(LeafReader reader, String field, Slot slot)

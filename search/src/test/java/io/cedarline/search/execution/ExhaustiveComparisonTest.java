@@ -44,7 +44,8 @@ class ExhaustiveComparisonTest {
         seed,
         (random, catalog) -> new SkewedRequests(random, catalog).createRequest(),
         FALLBACK_LIMIT,
-        1 << 20);
+        1 << 20,
+        true);
   }
 
   @ParameterizedTest
@@ -54,7 +55,8 @@ class ExhaustiveComparisonTest {
         seed,
         (random, catalog) -> new SkewedRequests(random, catalog).createRankedRequest(),
         FALLBACK_LIMIT,
-        1 << 20);
+        1 << 20,
+        true);
   }
 
   @ParameterizedTest
@@ -64,23 +66,26 @@ class ExhaustiveComparisonTest {
         seed,
         (random, catalog) -> new NavigationRequests(random, catalog).createRequest(),
         1,
-        640 << 10);
+        640 << 10,
+        false);
   }
 
   /**
    * Fewer than {@code fallbackLimit} searches may be left to Lucene as unsupported. One seed in six
-   * has only {@code scarceBytes} for resident data, which must be too few.
+   * has only {@code scarceBytes} for resident data, which must be too few. Only searches that
+   * {@code scoreText} may then be left to Lucene.
    */
   private void compareRequests(
       int seed,
       BiFunction<Random, SkewedCatalog, ObjectNode> generator,
       int fallbackLimit,
-      int scarceBytes) {
+      int scarceBytes,
+      boolean scoreText) {
     Random random = new Random(seed);
     SkewedCatalog catalog = new SkewedCatalog(random);
     // The largest corpus has segments that span several evaluation windows.
     int idCount = List.of(300, 6000, 90_000).get(seed % 3);
-    // With little memory, entries are evicted and some searches fall back to Lucene.
+    // With little memory, entries and columns are evicted.
     boolean lacksMemory = seed % 6 == 4;
     int nonEmptyCount = 0;
     try (TestShards shards =
@@ -114,7 +119,9 @@ class ExhaustiveComparisonTest {
         }
       }
       assertThat(shards.getCount(NodeCounter.SEARCH_QUERY_FALLBACKS)).isLessThan(fallbackLimit);
-      assertThat(shards.getCount(NodeCounter.SEARCH_MEMORY_FALLBACKS) > 0).isEqualTo(lacksMemory);
+      assertThat(shards.getCount(NodeCounter.SEARCH_MEMORY_SHORTAGES) > 0).isEqualTo(lacksMemory);
+      assertThat(shards.getCount(NodeCounter.SEARCH_MEMORY_FALLBACKS) > 0)
+          .isEqualTo(lacksMemory && scoreText);
     }
     assertThat(nonEmptyCount).isGreaterThan(ROUND_COUNT * REQUESTS_PER_ROUND / 3);
   }

@@ -58,7 +58,7 @@ class ColumnEvictionTest {
     try (ResidentView view = cache.openView(new UUID(0, 1), List.copyOf(shards))) {
       NumericColumn column = view.getNumbers("field" + field).get(view.getSegments().getLast());
       assertThat(column.readRows(new int[] {0}, 1).values()[0]).isEqualTo(field);
-      return column instanceof ArrayColumn;
+      return column instanceof ArrayNumericColumn;
     }
   }
 

@@ -54,11 +54,13 @@ class DocValuesColumnTest {
     try (DirectoryReader reader = createReader(expected)) {
       NumericColumn column = openColumn(reader, 0);
 
-      assertThat(column).isInstanceOf(DocValuesColumn.class);
+      assertThat(column).isInstanceOf(DocValuesNumericColumn.class);
       assertThat(column.getBounds()).isEqualTo(openColumn(reader, 1 << 20).getBounds());
       assertThat(column.getSample())
           .isEqualTo(
-              Arrays.stream(expected).flatMapToLong(values -> Arrays.stream(values).limit(1)).toArray());
+              Arrays.stream(expected)
+                  .flatMapToLong(values -> Arrays.stream(values).limit(1))
+                  .toArray());
       for (int count = 0; count < 100; count++) {
         int[] documents = random.ints(count + 1, 0, DOCUMENT_COUNT).toArray();
         Arrays.sort(documents, 0, count % 3 == 0 ? count / 2 : count);

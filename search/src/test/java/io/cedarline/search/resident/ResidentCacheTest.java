@@ -61,7 +61,8 @@ class ResidentCacheTest {
     ResidentCache cache = new ResidentCache(120_000);
     try (DirectoryReader reader = createReader("a");
         ResidentView view = openView(cache, reader)) {
-      assertThat(view.getNumbers("price").get(view.getSegments().getFirst())).isInstanceOf(DocValuesColumn.class);
+      assertThat(view.getNumbers("price").get(view.getSegments().getFirst()))
+          .isInstanceOf(DocValuesNumericColumn.class);
       assertThatThrownBy(() -> view.getKeywords("tag")).isInstanceOf(NotResidentException.class);
       assertThat(cache.getSizeBytes()).isZero();
     }

@@ -3,8 +3,6 @@ package io.cedarline.search.resident;
 import io.cedarline.search.column.ValueBounds;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Arrays;
-import java.util.List;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.index.SortedNumericDocValues;
@@ -15,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Reads each batch of a column that is not resident from Lucene's files. The searching thread owns
  * an instance.
  */
-final class DocValuesColumn implements NumericColumn {
+final class DocValuesNumericColumn implements NumericColumn {
   private final Segment segment;
   private final String field;
   private final RowBuffer buffer;
@@ -24,44 +22,23 @@ final class DocValuesColumn implements NumericColumn {
   /** The same iterator, unless some document has several values. */
   private @Nullable NumericDocValues singleValues;
 
-  /** The rows that were read last, from any segment. */
-  private static final class RowBuffer {
-    long[] values = new long[1];
-    int[] offsets = new int[1];
-    int[] rows = new int[0];
-
-    void ensureCapacity(int rowCount) {
-      if (rowCount > rows.length) {
-        rows = new int[ArrayUtil.oversize(rowCount, Integer.BYTES)];
-        Arrays.setAll(rows, row -> row);
-        values = ArrayUtil.growNoCopy(values, rows.length);
-      }
-    }
-  }
-
-  private DocValuesColumn(Segment segment, String field, RowBuffer buffer) {
+  DocValuesNumericColumn(Segment segment, String field, RowBuffer buffer) {
     this.segment = segment;
     this.field = field;
     this.buffer = buffer;
   }
 
-  static PerSegment<NumericColumn> openAll(List<Segment> segments, String field) {
-    RowBuffer buffer = new RowBuffer();
-    Object[] columns = new Object[segments.size()];
-    Arrays.setAll(columns, i -> new DocValuesColumn(segments.get(i), field, buffer));
-    return new PerSegment<>(columns);
-  }
-
   @Override
   public NumericRows readRows(int[] documents, int count) {
-    buffer.ensureCapacity(count);
+    buffer.ensureRowCapacity(count);
+    buffer.numbers = ArrayUtil.growNoCopy(buffer.numbers, count);
     try {
       int singleCount = count == 0 ? 0 : readSingleValues(documents, count);
       if (singleCount == count) {
-        return new NumericRows(buffer.values, null, buffer.rows);
+        return new NumericRows(buffer.numbers, null, buffer.rows);
       }
       readValueLists(documents, singleCount, count);
-      return new NumericRows(buffer.values, buffer.offsets, buffer.rows);
+      return new NumericRows(buffer.numbers, buffer.offsets, buffer.rows);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -71,7 +48,7 @@ final class DocValuesColumn implements NumericColumn {
   private int readSingleValues(int[] documents, int count) throws IOException {
     rewindIterator(documents[0]);
     NumericDocValues source = singleValues;
-    long[] values = buffer.values;
+    long[] values = buffer.numbers;
     int row = 0;
     while (source != null
         && row < count
@@ -90,9 +67,9 @@ final class DocValuesColumn implements NumericColumn {
     for (int row = startRow; row < count; row++) {
       SortedNumericDocValues source = rewindIterator(documents[row]);
       int end = valueCount + (source.advanceExact(documents[row]) ? source.docValueCount() : 0);
-      buffer.values = ArrayUtil.grow(buffer.values, end);
+      buffer.numbers = ArrayUtil.grow(buffer.numbers, end);
       while (valueCount < end) {
-        buffer.values[valueCount++] = source.nextValue();
+        buffer.numbers[valueCount++] = source.nextValue();
       }
       buffer.offsets[row + 1] = end;
     }

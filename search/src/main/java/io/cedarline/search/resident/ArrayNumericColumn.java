@@ -13,13 +13,13 @@ import org.apache.lucene.index.SortedNumericDocValues;
 import org.jspecify.annotations.Nullable;
 
 /** The numeric doc values of one field of one segment, in flat arrays. Immutable. */
-final class ArrayColumn implements NumericColumn {
+final class ArrayNumericColumn implements NumericColumn {
   private final long[] values;
   private final int @Nullable [] offsets;
   private final long[] sample;
   private final ValueBounds bounds;
 
-  private ArrayColumn(long[] values, int @Nullable [] offsets, int valueCount) {
+  private ArrayNumericColumn(long[] values, int @Nullable [] offsets, int valueCount) {
     this.values = values;
     this.offsets = offsets;
     sample = new long[Math.min(SAMPLE_SIZE, valueCount)];
@@ -32,7 +32,7 @@ final class ArrayColumn implements NumericColumn {
     bounds = builder.build();
   }
 
-  static ArrayColumn load(LeafReader reader, String field, LongConsumer reserver)
+  static ArrayNumericColumn load(LeafReader reader, String field, LongConsumer reserver)
       throws IOException {
     int maxDoc = reader.maxDoc();
     SortedNumericDocValues source = DocValues.getSortedNumeric(reader, field);
@@ -56,7 +56,7 @@ final class ArrayColumn implements NumericColumn {
         offsets[doc + 1] = end;
       }
     }
-    return new ArrayColumn(values, Offsets.fillGaps(offsets), valueCount);
+    return new ArrayNumericColumn(values, Offsets.fillGaps(offsets), valueCount);
   }
 
   @Override
