@@ -167,3 +167,13 @@ removed one cannot revive a sole voter. It costs a wiped node one metadata read 
 
 With the old restoration, 14 of the 15 cases of `MembershipChangeLossTest` stalled; the other checks that a sole voter is not restored. One case still failed with the
 new one: it wiped the cluster's only seed, which then cannot find the cluster at all. That limit stays, and the two cases of that method now use three seeds.
+Three of the four cases of `DrainTest` fail without the two refusals.
+
+The simulator's operator never asks for a shrink. `experiments/simulate-shrink-and-wipe.patch` makes it drain to two nodes in every seed, wipe a disk within 250 ms,
+and cancel the drains later. Those runs leave out the other kinds of data loss, because a sole voter does not survive them, and four operations that the patch names.
+
+| Simulator | Seeds | Failures |
+|---|---|---|
+| That patch, old restoration | 1 to 200 | 8, all `PROGRESS_AFTER_HEALING` |
+| That patch, new restoration | 1 to 1,200 | 0 |
+| All actions, with drains and wipes in every seed and at shorter intervals | 1 to 3,000 | 0 |
