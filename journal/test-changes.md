@@ -281,3 +281,9 @@ eighths of it instead of three, so their limit in the test is still 75,000 bytes
 | Test | Change |
 |---|---|
 | `BenchIT.sharesTheLoadAndTheSearchesWithAnotherGenerator` | The generators' count must equal `cedarline_searches_total`, instead of cache hits plus misses, which [omit searches that bypass the cache](load-generators.md#a-wrong-test). The comparison is still exact. |
+
+## The search limit
+
+| Test | Change |
+|---|---|
+| `ConcurrencyLimitTest.searchesFromBeforeADecreaseCauseNoFurtherOne` | It asserted one halving per round trip, and [the limit no longer halves](search-admission.md). `lateSamplesOfABacklogLeaveTheConcurrencyThatTheNodesUse` asserts its purpose: samples that are ten intervals late never take the limit below what the nodes use. It also bounds the limit from above. |

@@ -9,7 +9,7 @@ import java.util.function.BooleanSupplier;
  */
 final class CancelledSearches {
   /** More than the queries that can wait or run on a node. */
-  private static final int CAPACITY = 2 * SearchQueue.CAPACITY;
+  private static final int CAPACITY = 2 * SearchQueue.MAX_CAPACITY;
 
   private final AtomicLongArray ids = new AtomicLongArray(CAPACITY);
   private volatile long addedCount;

@@ -3,10 +3,11 @@ package io.cedarline.cluster.search;
 import java.time.Duration;
 
 /**
- * How many searches of an index a coordinator runs at once. If most searches of several intervals
- * in a row waited in some node's queue, that queue is standing, and the limit falls by the searches
- * that it holds. Otherwise the limit grows. The queue after a burst or a collector pause is gone
- * sooner. The monitor of its {@link SearchAdmission} guards it.
+ * How many searches of an index a coordinator runs at once. By Little's law, the time that searches
+ * spent outside the nodes' queues gives the concurrency that the nodes used. While their queues are
+ * standing, the limit approaches that plus a short queue. This goal does not depend on the backlog,
+ * so neither a stall nor a late sample takes the limit below it. Otherwise the limit grows. The
+ * monitor of its {@link SearchAdmission} guards it.
  */
 final class ConcurrencyLimit {
   static final Duration INTERVAL = Duration.ofMillis(100);
@@ -14,100 +15,113 @@ final class ConcurrencyLimit {
   /** The queues of three replicas hold a burst of this size. */
   static final int MAX_LIMIT = 3 * SearchQueue.CAPACITY;
 
-  private static final int MIN_LIMIT = 2;
-
   /** A queue this long keeps the search threads busy between the bursts in which queries arrive. */
-  private static final long TARGET_QUEUE_NANOS = Duration.ofMillis(30).toNanos();
+  private static final long TARGET_QUEUE_NANOS = Duration.ofMillis(15).toNanos();
 
+  /**
+   * The queues also hold this multiple of the limit's square root. That is more, in proportion, for
+   * a small limit, so the limits of coordinators that share nodes converge.
+   */
+  private static final double FAIRNESS_FACTOR = 2;
+
+  /** The queue after a burst or a collector pause is gone sooner. */
   private static final int MIN_CONGESTED_INTERVAL_COUNT = 3;
+
+  /** The share of the distance to the goal that the limit moves in one interval. */
+  private static final double GAIN = 0.5;
+
   private static final double GROWTH_FACTOR = 1.1;
-  private static final double MIN_DECREASE_FACTOR = 0.5;
+
+  /** The throughput estimate rises with {@link #GAIN}, and falls with this to outlast a stall. */
+  private static final double THROUGHPUT_DECAY = 0.05;
 
   private double limit = MAX_LIMIT;
+  private double completionsPerNanosecond;
   private long intervalStartNanos;
   private int congestedIntervalCount;
+
+  // These describe the current interval.
   private int peakRunningCount;
+  private int completionCount;
   private int successCount;
   private int rejectionCount;
-  private int delayedCount;
-  private boolean hasOutdatedSamples;
-  private long decreaseNanos;
   private long totalQueueNanos;
   private long totalLatencyNanos;
 
   ConcurrencyLimit(long nowNanos) {
     intervalStartNanos = nowNanos;
-    decreaseNanos = nowNanos;
   }
 
   int getLimit() {
     return (int) limit;
   }
 
+  /** Returns how many searches end in {@code nanos}, at the recent throughput. */
+  double estimateCompletionCount(long nanos) {
+    return completionsPerNanosecond * nanos;
+  }
+
   /** {@code queueNanos} is the longest time that a query of the search waited for a thread. */
   void recordSuccess(long queueNanos, long startNanos, long nowNanos) {
-    if (acceptSample(startNanos)) {
-      successCount++;
-      delayedCount += queueNanos > TARGET_QUEUE_NANOS ? 1 : 0;
-      totalQueueNanos += queueNanos;
-      totalLatencyNanos += nowNanos - startNanos;
-    }
+    completionCount++;
+    successCount++;
+    totalQueueNanos += queueNanos;
+    totalLatencyNanos += nowNanos - startNanos;
   }
 
-  void recordRejection(long startNanos) {
-    if (acceptSample(startNanos)) {
-      rejectionCount++;
-    }
+  void recordRejection() {
+    completionCount++;
+    rejectionCount++;
   }
 
-  /** A search that started before the last decrease says nothing about the present limit. */
-  private boolean acceptSample(long startNanos) {
-    boolean isCurrent = startNanos - decreaseNanos >= 0;
-    hasOutdatedSamples |= !isCurrent;
-    return isCurrent;
+  /** Records a search that says nothing about the nodes' queues. */
+  void recordOtherCompletion(long startNanos, long nowNanos) {
+    completionCount++;
+    totalLatencyNanos += nowNanos - startNanos;
   }
 
   /** Adjusts the limit if the interval has ended. */
   void updateLimit(long nowNanos, int runningCount) {
     peakRunningCount = Math.max(peakRunningCount, runningCount);
-    double intervalCount = (double) (nowNanos - intervalStartNanos) / INTERVAL.toNanos();
+    long elapsedNanos = nowNanos - intervalStartNanos;
+    long intervalCount = elapsedNanos / INTERVAL.toNanos();
     if (intervalCount < 1) {
       return;
     }
-    double excessShare = computeExcessShare();
-    if (successCount + rejectionCount > 0) {
-      congestedIntervalCount = excessShare > 0 ? congestedIntervalCount + 1 : 0;
-    }
-    if (excessShare > 0 && congestedIntervalCount >= MIN_CONGESTED_INTERVAL_COUNT) {
-      double factor = Math.max(MIN_DECREASE_FACTOR, 1 - excessShare);
-      limit = Math.max(MIN_LIMIT, Math.min(limit, peakRunningCount) * factor);
-      decreaseNanos = nowNanos;
-    } else if (excessShare <= 0 && (successCount > 0 || !hasOutdatedSamples)) {
-      limit = limit * GROWTH_FACTOR + 1;
-    }
     // The intervals after the first had no search.
-    limit = Math.min(MAX_LIMIT, limit * Math.pow(GROWTH_FACTOR, Math.floor(intervalCount) - 1));
+    double idleGrowthFactor = Math.pow(GROWTH_FACTOR, (double) (intervalCount - 1));
+    limit = Math.min(MAX_LIMIT, computeNextLimit(elapsedNanos) * idleGrowthFactor);
+    if (completionCount > 0) {
+      double change = (double) completionCount / elapsedNanos - completionsPerNanosecond;
+      completionsPerNanosecond += change * (change > 0 ? GAIN : THROUGHPUT_DECAY);
+    }
     peakRunningCount = runningCount;
     intervalStartNanos = nowNanos;
+    completionCount = 0;
     successCount = 0;
     rejectionCount = 0;
-    delayedCount = 0;
-    hasOutdatedSamples = false;
     totalQueueNanos = 0;
     totalLatencyNanos = 0;
   }
 
-  /** By Little's law, a queue's share of the latency is its share of the running searches. */
-  private double computeExcessShare() {
-    if (successCount == 0) {
-      return Math.min(1, rejectionCount);
+  private double computeNextLimit(long elapsedNanos) {
+    double grownLimit = limit * GROWTH_FACTOR + 1;
+    if (successCount + rejectionCount == 0) {
+      return grownLimit;
     }
-    double excessNanos =
-        2 * delayedCount > successCount
-            ? (double) (totalQueueNanos - successCount * TARGET_QUEUE_NANOS)
-            : 0;
-    return Math.max(
-        excessNanos / Math.max(1, totalLatencyNanos),
-        (double) rejectionCount / (rejectionCount + successCount));
+    double usedLimit = Math.clamp(peakRunningCount, 1, limit);
+    double excessQueuedCount =
+        (double) (totalQueueNanos - successCount * TARGET_QUEUE_NANOS) / elapsedNanos
+            - FAIRNESS_FACTOR * Math.sqrt(usedLimit);
+    double goal = (double) totalLatencyNanos / elapsedNanos - excessQueuedCount;
+    boolean isCongested = excessQueuedCount > 0 || rejectionCount > 0;
+    congestedIntervalCount = isCongested ? congestedIntervalCount + 1 : 0;
+    boolean isReached = peakRunningCount >= getLimit();
+    if (!isReached && congestedIntervalCount < MIN_CONGESTED_INTERVAL_COUNT) {
+      return grownLimit;
+    }
+    double next = usedLimit + GAIN * (goal - usedLimit);
+    // Searches that hold their permits for many intervals are missing from the goal.
+    return isCongested ? next : goal > limit ? next : limit + Math.sqrt(limit);
   }
 }

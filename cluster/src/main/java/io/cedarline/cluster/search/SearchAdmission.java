@@ -17,14 +17,24 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sheds the searches of an index at their coordinator, before any node works on them. Searches
- * beyond the {@link ConcurrencyLimit} wait briefly, in order. Thread-safe; the monitor guards all
- * state, and no search starts under it.
+ * beyond the {@link ConcurrencyLimit} wait in order, and one that would wait too long is refused on
+ * arrival. Thread-safe; the monitor guards all state, and no search starts under it.
  */
 final class SearchAdmission {
-  /** New searches are refused at once while the oldest has waited this long. */
-  private static final Duration SHEDDING_DELAY = Duration.ofMillis(500);
+  /** The expected wait that a new queue may have, since the backlog of a stall soon drains. */
+  private static final Duration BURST_DELAY = Duration.ofSeconds(1);
 
-  private static final Duration MAX_DELAY = Duration.ofSeconds(1);
+  /** The same for a standing queue. */
+  private static final Duration STANDING_DELAY = Duration.ofMillis(500);
+
+  /** The allowed wait falls by the age of the queue, divided by this. */
+  private static final int QUEUE_AGE_DIVISOR = 10;
+
+  /** Until the oldest search has waited this long, the throughput is not yet known. */
+  private static final Duration MIN_SHEDDING_DELAY = ConcurrencyLimit.INTERVAL.multipliedBy(2);
+
+  /** Only if the throughput falls after its arrival does a search wait this long, and fail. */
+  private static final Duration MAX_DELAY = Duration.ofSeconds(2);
 
   private record Waiter(CompletableFuture<Empty> permit, long startNanos) {}
 
@@ -34,6 +44,7 @@ final class SearchAdmission {
   private final ConcurrencyLimit limit;
   private final Queue<Waiter> waiters = new ArrayDeque<>();
   private int runningCount;
+  private long queueStartNanos;
   private boolean tickScheduled;
 
   SearchAdmission(Clock clock, EventLoop loop, NodeCounters counters) {
@@ -63,7 +74,9 @@ final class SearchAdmission {
       runningCount++;
       return CompletableFuture.completedFuture(Empty.INSTANCE);
     }
-    if (hasWaited(SHEDDING_DELAY, now)) {
+    if (waiters.isEmpty()) {
+      queueStartNanos = now;
+    } else if (isQueueFull(now)) {
       return CompletableFuture.failedFuture(createRejection());
     }
     Waiter waiter = new Waiter(new CompletableFuture<>(), now);
@@ -72,13 +85,24 @@ final class SearchAdmission {
     return waiter.permit;
   }
 
+  private boolean isQueueFull(long nowNanos) {
+    long allowedNanos =
+        Math.max(
+            STANDING_DELAY.toNanos(),
+            BURST_DELAY.toNanos() - (nowNanos - queueStartNanos) / QUEUE_AGE_DIVISOR);
+    boolean isLong = waiters.size() >= limit.estimateCompletionCount(allowedNanos);
+    return hasWaited(isLong ? MIN_SHEDDING_DELAY : BURST_DELAY, nowNanos);
+  }
+
   private synchronized void releasePermit(
       long startNanos, ResultCache.@Nullable Result result, @Nullable Throwable failure) {
     long now = clock.getNanoTime();
     if (result != null && result.queueNanos() != ResultCache.Result.NO_QUERY) {
       limit.recordSuccess(result.queueNanos(), startNanos, now);
     } else if (failure != null && Failures.hasType(failure, ErrorType.REJECTED)) {
-      limit.recordRejection(startNanos);
+      limit.recordRejection();
+    } else {
+      limit.recordOtherCompletion(startNanos, now);
     }
     limit.updateLimit(now, runningCount--);
     serveWaiters(now);
@@ -106,9 +130,9 @@ final class SearchAdmission {
     counters.add(NodeCounter.SEARCHES_SHED, 1);
     return new CedarlineException(
         ErrorType.REJECTED,
-        "the search queue is full: the nodes of the index are saturated, and searches wait for over"
-            + " "
-            + SHEDDING_DELAY.toMillis()
+        "the search queue is full: the nodes of the index are saturated, and the search would wait"
+            + " for over "
+            + STANDING_DELAY.toMillis()
             + " ms");
   }
 

@@ -20,8 +20,11 @@ import io.cedarline.shard.DocumentRead;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
@@ -56,6 +59,12 @@ final class SearchClient {
   private static final int MAX_VERY_LATE_HEDGE_COUNT = 4;
 
   /**
+   * The searches that may have outstanding hedges because a responsive node is slow. Fast replicas
+   * answer those at once; if all replicas are slow, more hedges would only lengthen their queues.
+   */
+  private static final int MAX_HEDGED_SEARCH_COUNT = 4;
+
+  /**
    * A node that is unresponsive for this long does no work, so a hedge of any request adds none.
    */
   private static final long FAILED_TICK_COUNT = Duration.ofMillis(300).dividedBy(TICK);
@@ -70,6 +79,12 @@ final class SearchClient {
   private final RetryBudget retryBudget = new RetryBudget();
   private final AtomicBoolean tickScheduled = new AtomicBoolean();
   private volatile long lateDelayNanos = MIN_LATE_DELAY.toNanos();
+
+  /**
+   * When each search that counts in {@link #MAX_HEDGED_SEARCH_COUNT} was hedged. Owned by the
+   * search loop.
+   */
+  private final Map<Long, Long> hedgeNanosBySearchId = new HashMap<>();
 
   SearchClient(Transport transport, SearchServer localServer, NodeRuntime runtime, EventLoop loop) {
     this.transport = transport;
@@ -165,6 +180,9 @@ final class SearchClient {
     lateDelayNanos =
         MIN_LATE_DELAY.toNanos() + LATE_DELAY_PER_MEDIAN * delays[(delays.length - 1) / 2];
     long lateTickCount = 1 + Math.min(lateDelayNanos, MAX_LATE_DELAY.toNanos()) / TICK.toNanos();
+    if (!hedgeNanosBySearchId.isEmpty()) {
+      removeAnsweredHedges(known);
+    }
     for (SearchPeer peer : known) {
       peer.agePing(lateTickCount);
       for (PendingCall call : peer.listCalls()) {
@@ -204,8 +222,9 @@ final class SearchClient {
         || !(peer.isUnresponsive() || (!call.isForwarded() && peer.hasReportedOn(call)))) {
       return false;
     }
-    if (peer.isUnresponsive() || peer.isRepeatedlyLate(nowNanos)) {
-
+    if (peer.isUnresponsive()
+        || (peer.isRepeatedlyLate(nowNanos)
+            && tryAddHedgedSearch(call.context.searchId(), nowNanos))) {
       return retryBudget.tryAcquireRetries(call.queryCount);
     }
     // Only the search loop acquires permits.
@@ -217,6 +236,27 @@ final class SearchClient {
     veryLateHedgePermits.acquireUninterruptibly();
     call.response.whenComplete((_, _) -> veryLateHedgePermits.release());
     return true;
+  }
+
+  private boolean tryAddHedgedSearch(long searchId, long nowNanos) {
+    if (hedgeNanosBySearchId.size() < MAX_HEDGED_SEARCH_COUNT) {
+      hedgeNanosBySearchId.putIfAbsent(searchId, nowNanos);
+    }
+    return hedgeNanosBySearchId.containsKey(searchId);
+  }
+
+  /** Keeps the searches that await a call from after their hedge. */
+  private void removeAnsweredHedges(List<SearchPeer> known) {
+    Set<Long> awaitingIds = new HashSet<>();
+    for (SearchPeer peer : known) {
+      for (PendingCall call : peer.listCalls()) {
+        Long hedgeNanos = hedgeNanosBySearchId.get(call.context.searchId());
+        if (hedgeNanos != null && call.startNanos - hedgeNanos >= 0) {
+          awaitingIds.add(call.context.searchId());
+        }
+      }
+    }
+    hedgeNanosBySearchId.keySet().retainAll(awaitingIds);
   }
 
   NodeCounters getCounters() {

@@ -31,8 +31,16 @@ final class SearchPeer {
   /** Concurrent searches seldom share a bin of a table this large. */
   private static final int INITIAL_CALL_CAPACITY = 256;
 
-  /** The state at {@code sampleNanos}; {@code decreaseNanos} is when the share last halved. */
-  private record Load(double share, long meanDelayNanos, long sampleNanos, long decreaseNanos) {
+  /**
+   * The state at {@code sampleNanos}; {@code decreaseNanos} is the end of the last late round trip,
+   * and {@code decreaseDelayNanos} its delay, or 0 after a timely response.
+   */
+  private record Load(
+      double share,
+      long meanDelayNanos,
+      long sampleNanos,
+      long decreaseNanos,
+      long decreaseDelayNanos) {
     double computeShare(long nowNanos) {
       return share + (nowNanos - sampleNanos) * GROWTH_PER_IDLE_NANOSECOND;
     }
@@ -42,11 +50,18 @@ final class SearchPeer {
       double current = Math.min(MAX_SHARE, Math.max(share, computeShare(startNanos)));
       if (!late) {
         return new Load(
-            Math.min(MAX_SHARE, current * GROWTH_PER_RESPONSE), mean, nowNanos, decreaseNanos);
+            Math.min(MAX_SHARE, current * GROWTH_PER_RESPONSE), mean, nowNanos, decreaseNanos, 0);
       }
+      // A node that is clearing the backlog of a stall can carry its load.
+      boolean isRecovering = 4 * delayNanos < 3 * decreaseDelayNanos;
       return startNanos - decreaseNanos >= 0
-          ? new Load(Math.max(MIN_SHARE, current / 2), mean, nowNanos, nowNanos)
-          : new Load(current, mean, nowNanos, decreaseNanos);
+          ? new Load(
+              isRecovering ? current : Math.max(MIN_SHARE, current / 2),
+              mean,
+              nowNanos,
+              nowNanos,
+              delayNanos)
+          : new Load(current, mean, nowNanos, decreaseNanos, decreaseDelayNanos);
     }
   }
 
@@ -63,7 +78,7 @@ final class SearchPeer {
 
   SearchPeer(NodeId node, long nowNanos) {
     this.node = node;
-    load = new AtomicReference<>(new Load(MAX_SHARE, 0, nowNanos, nowNanos));
+    load = new AtomicReference<>(new Load(MAX_SHARE, 0, nowNanos, nowNanos, 0));
     pingNanos = nowNanos;
     answeredPingNanos = nowNanos;
   }

@@ -17,7 +17,14 @@ import org.jspecify.annotations.Nullable;
  * starts one, so that overload sheds whole searches. Thread-safe without locks.
  */
 final class SearchQueue {
+  /** The capacity on a small heap. */
   static final int CAPACITY = 1000;
+
+  /** About a second of a busy node's queries, so that a shorter stall refuses none. */
+  static final int MAX_CAPACITY = 8 * CAPACITY;
+
+  /** The capacity bounds the heap of requests up to this size. */
+  static final int QUEUED_REQUEST_BYTES = 16 << 10;
 
   /** How long a batched query may wait for a running thread, before another is woken. */
   static final Duration BATCH_THREAD_DELAY = Duration.ofMillis(3);
@@ -27,13 +34,13 @@ final class SearchQueue {
 
   private record Item(Runnable task, long admittedNanos) {}
 
-  /** A queue of at most {@link #CAPACITY} items. {@code size} is never below their number. */
-  private static final class Backlog {
+  /** A queue of at most {@code capacity} items. {@code size} is never below their number. */
+  private final class Backlog {
     private final Queue<Item> items = new ConcurrentLinkedQueue<>();
     private final AtomicInteger size = new AtomicInteger();
 
     boolean tryReserveSlot() {
-      return size.getAndUpdate(count -> Math.min(count + 1, CAPACITY)) < CAPACITY;
+      return size.getAndUpdate(count -> Math.min(count + 1, capacity)) < capacity;
     }
 
     @Nullable Item pollItem() {
@@ -48,11 +55,16 @@ final class SearchQueue {
   private final Executor executor;
   private final Executor batchExecutor;
   private final Clock clock;
+  private final int capacity;
   private final Backlog queries = new Backlog();
   private final Backlog continuations = new Backlog();
 
-  /** {@code batchExecutor} uses the same threads, but wakes fewer of them. */
-  SearchQueue(Executor executor, Executor batchExecutor, Clock clock) {
+  /**
+   * {@code batchExecutor} uses the same threads, but wakes fewer of them. Beyond {@link #CAPACITY},
+   * queued requests take at most {@code heapBytes}.
+   */
+  SearchQueue(Executor executor, Executor batchExecutor, Clock clock, long heapBytes) {
+    capacity = Math.clamp(heapBytes / QUEUED_REQUEST_BYTES, CAPACITY, MAX_CAPACITY);
     this.batchExecutor = batchExecutor;
     this.executor = executor;
     this.clock = clock;
@@ -85,7 +97,7 @@ final class SearchQueue {
 
   private <T> CompletableFuture<T> submit(Backlog backlog, Executor threads, Supplier<T> task) {
     if (!backlog.tryReserveSlot()) {
-      return reject(CAPACITY + " requests wait");
+      return reject(capacity + " requests wait");
     }
     CompletableFuture<T> result =
         CompletableFuture.supplyAsync(

@@ -22,9 +22,6 @@ import org.apache.lucene.index.QueryTimeout;
 
 /** Admits the queries and fetches of all coordinators, this node's included. Thread-safe. */
 final class SearchServer {
-  /** The capacity of the queue bounds the heap of requests up to this size. */
-  private static final int QUEUED_REQUEST_BYTES = 16 << 10;
-
   private final MemoryPool pool;
   private final StoredReplies replies;
   private final SearchQueue queue;
@@ -96,7 +93,8 @@ final class SearchServer {
   /** A search of many indices arrives, and is parsed, once for each. */
   private <T> CompletableFuture<T> holdRequest(
       long byteCount, Supplier<CompletableFuture<T>> handler) {
-    MemoryAccount memory = pool.openAccount("queueing the search", QUEUED_REQUEST_BYTES);
+    MemoryAccount memory =
+        pool.openAccount("queueing the search", SearchQueue.QUEUED_REQUEST_BYTES);
     memory.reserve(byteCount);
     return completedFuture(handler)
         .thenCompose(Supplier::get)

@@ -97,7 +97,8 @@ public final class SearchService {
                 threads,
                 runtime.getProcessorCount(),
                 check -> loop.schedule(SearchQueue.BATCH_THREAD_DELAY, check)),
-            clock);
+            clock,
+            memoryBytes / 16);
 
     pool = new MemoryPool("search memory", memoryBytes);
     leases = new ViewLeases(clock, loop);

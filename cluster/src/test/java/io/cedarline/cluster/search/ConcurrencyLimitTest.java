@@ -27,9 +27,19 @@ class ConcurrencyLimitTest {
     assertThat(limit.getLimit()).isLessThan(10);
   }
 
+  /** Nodes complete 300 searches in each interval, which spend 20 ms outside their queues. */
   @Test
-  void searchesFromBeforeADecreaseCauseNoFurtherOne() {
-    runIntervals(10, 10 * INTERVAL_NANOS);
-    assertThat(limit.getLimit()).isEqualTo(ConcurrencyLimit.MAX_LIMIT / 2);
+  void lateSamplesOfABacklogLeaveTheConcurrencyThatTheNodesUse() {
+    long serviceNanos = INTERVAL_NANOS / 5;
+    for (int interval = 0; interval < 20; interval++) {
+      nowNanos += INTERVAL_NANOS;
+      for (int i = 0; i < 300; i++) {
+        limit.recordSuccess(
+            10 * INTERVAL_NANOS - serviceNanos, nowNanos - 10 * INTERVAL_NANOS, nowNanos);
+      }
+      limit.updateLimit(nowNanos, ConcurrencyLimit.MAX_LIMIT);
+      assertThat(limit.getLimit()).isGreaterThan(60);
+    }
+    assertThat(limit.getLimit()).isLessThan(150);
   }
 }

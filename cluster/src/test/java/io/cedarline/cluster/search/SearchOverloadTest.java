@@ -1,6 +1,7 @@
 package io.cedarline.cluster.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.cedarline.common.runtime.NodeCounter;
 import io.cedarline.common.runtime.WorkerPool;
@@ -12,12 +13,14 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Saturates simulated nodes, in virtual time. */
@@ -30,6 +33,8 @@ class SearchOverloadTest {
   private static final int CAPACITY = 300;
 
   private SearchCluster cluster;
+  private Window currentWindow;
+  private Supplier<String> bodies = () -> "{'size':0}";
 
   @BeforeEach
   void startCluster(@TempDir Path directory) {
@@ -43,7 +48,13 @@ class SearchOverloadTest {
   }
 
   private CompletableFuture<SearchResponse> startSearch(int nodeIndex) {
-    return cluster.startSearch(cluster.nodes.get(nodeIndex), "{'size':0}", UNCACHED);
+    return cluster.startSearch(cluster.nodes.get(nodeIndex), bodies.get(), UNCACHED);
+  }
+
+  /** Equal queries that avoid a node all go to the same other row. */
+  private void varyQueries() {
+    Random random = new Random(1);
+    bodies = () -> "{'size':0,'query':{'term':{'rank':" + random.nextInt(1_000) + "}}}";
   }
 
   private List<CompletableFuture<SearchResponse>> offerLoad(int rate, int seconds) {
@@ -79,6 +90,78 @@ class SearchOverloadTest {
     assertThat(countSuccesses(searches)).isGreaterThan(9 * CAPACITY);
     assertThat(offerLoad(CAPACITY / 4, 2))
         .allMatch(search -> cluster.scheduler.awaitResult(search).tookMillis() < 100);
+  }
+
+  /** The searches that ended in one second of virtual time. */
+  private record Window(int[] successCountsByCoordinator, AtomicInteger lateRefusalCount) {
+    int countSuccesses() {
+      return IntStream.of(successCountsByCoordinator).sum();
+    }
+  }
+
+  private Window offerOneSecond(int rate, Random random, int coordinatorCount) {
+    currentWindow = new Window(new int[coordinatorCount], new AtomicInteger());
+    for (int i = 0; i < rate; i++) {
+      int nodeIndex = random.nextInt(coordinatorCount);
+      long startNanos = cluster.scheduler.getNanoTime();
+      startSearch(nodeIndex)
+          .whenComplete(
+              (_, failure) -> {
+                if (failure == null) {
+                  currentWindow.successCountsByCoordinator[nodeIndex]++;
+                } else if (cluster.scheduler.getNanoTime() - startNanos > SERVICE_TIME.toNanos()) {
+                  currentWindow.lateRefusalCount.incrementAndGet();
+                }
+              });
+      cluster.scheduler.runFor(Duration.ofSeconds(1).dividedBy(rate));
+    }
+    return currentWindow;
+  }
+
+  private void setServiceTime(Duration serviceTime) {
+    cluster.nodes.forEach(node -> node.runtime.setServiceTime(WorkerPool.SEARCH, serviceTime));
+  }
+
+  @Test
+  void standingOverloadIsShedSteadilyEvenlyAndOnArrival() {
+    varyQueries();
+    setServiceTime(SERVICE_TIME.dividedBy(5));
+    int capacity = 5 * CAPACITY;
+    int nodeCount = cluster.nodes.size();
+    Random random = new Random(1);
+    // Half of the coordinators have the nodes to themselves at first.
+    List<Window> windows =
+        IntStream.range(0, 12)
+            .mapToObj(i -> offerOneSecond(3 * capacity, random, i < 2 ? nodeCount / 2 : nodeCount))
+            .toList()
+            .subList(8, 12);
+
+    for (Window window : windows) {
+      assertThat(window.countSuccesses()).isCloseTo(capacity, withinPercentage(10));
+      assertThat(IntStream.of(window.successCountsByCoordinator))
+          .allMatch(count -> count > 0.7 * capacity / nodeCount);
+      assertThat(window.lateRefusalCount).hasValue(0);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 800", "6, 800", "6, 400"})
+  void stallsAtHalfOfSaturationShedNothing(int stalledNodeCount, int stallMillis) {
+    varyQueries();
+    Duration serviceTime = SERVICE_TIME.dividedBy(5);
+    List<CompletableFuture<SearchResponse>> searches = new ArrayList<>();
+    for (int round = 0; round < 2; round++) {
+      setServiceTime(Duration.ofMillis(stallMillis));
+      cluster
+          .nodes
+          .subList(0, stalledNodeCount)
+          .forEach(node -> node.service.runOnSearchThread(() -> "stalled"));
+      setServiceTime(serviceTime);
+      searches.addAll(offerLoad(5 * CAPACITY / 2, 3));
+    }
+    cluster.scheduler.runFor(Duration.ofSeconds(1));
+
+    assertThat(countSuccesses(searches)).isEqualTo(searches.size());
   }
 
   @Test

@@ -21,7 +21,8 @@ class SearchQueueTest {
     SimulatedScheduler scheduler = new SimulatedScheduler(1);
     List<Runnable> tasks = new ArrayList<>();
     SearchQueue queue =
-        new SearchQueue(tasks::add, tasks::add, new SimulatedRuntime(scheduler, "n0").getClock());
+        new SearchQueue(
+            tasks::add, tasks::add, new SimulatedRuntime(scheduler, "n0").getClock(), 0);
     CompletableFuture<String> waiting = queue.submitQuery(() -> "waiting");
     scheduler.runFor(Duration.ofMillis(1100));
 
@@ -41,7 +42,8 @@ class SearchQueueTest {
         new SearchQueue(
             tasks::add,
             tasks::add,
-            new SimulatedRuntime(new SimulatedScheduler(1), "n0").getClock());
+            new SimulatedRuntime(new SimulatedScheduler(1), "n0").getClock(),
+            0);
     AtomicInteger runCount = new AtomicInteger();
     Supplier<Integer> task = runCount::incrementAndGet;
     for (int round = 1; round <= 20; round++) {
