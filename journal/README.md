@@ -22,6 +22,7 @@ One entry for each design decision, with its options, measurements and failures.
 | [edit-batching](edit-batching.md) | Batching edits at the production rate |
 | [expiry-and-repair](expiry-and-repair.md) | Expiry candidates come from the search index; the leader repairs itself |
 | [failover](failover.md) | Failover at the client |
+| [feature-levels](feature-levels.md) | Upgrading one node at a time |
 | [feed-delivery](feed-delivery.md) | Feed delivery |
 | [feed-hazards](feed-hazards.md) | Hazards of the feed under default settings |
 | [feed-lag](feed-lag.md) | Counting a consumer's lag |

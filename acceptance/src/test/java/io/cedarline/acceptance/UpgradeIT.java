@@ -1,5 +1,6 @@
 package io.cedarline.acceptance;
 
+import static io.cedarline.acceptance.fixture.ApiAssertions.assertError;
 import static io.cedarline.acceptance.fixture.ApiAssertions.assertStatus;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -110,6 +111,21 @@ class UpgradeIT {
     assertThat(sendRequest("GET", "/_cat/shards/items?format=json", "")).hasSize(6);
     assertEvents(
         FeedReader.ofPullConsumer(cluster, "uncommitted", "{}"), readExpectedEvents("all"));
+  }
+
+  @Test
+  void startsAtTheFirstFeatureLevelAndRefusesAnUnsupportedOne() throws Exception {
+    String path = "/_cluster/feature_level";
+    JsonNode levels = sendRequest("GET", path, "");
+
+    assertThat(levels.get("level").asInt()).isOne();
+    assertThat(levels.findValuesAsText("release"))
+        .hasSize(3)
+        .containsOnly(sendRequest("GET", "/", "").at("/version/build_hash").asText());
+    assertThat(sendRequest("PUT", path + "?level=1", "").get("level").asInt()).isOne();
+    assertError(
+        cluster.getClient().send("PUT", path + "?level=99", ""), 409, "feature_level_exception");
+    assertError(cluster.getClient().send("PUT", path, ""), 400, "illegal_argument_exception");
   }
 
   @Test

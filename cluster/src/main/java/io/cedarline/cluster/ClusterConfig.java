@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The configuration of a node. Nothing in it forms a cluster; see {@code ClusterNode.bootstrap}.
  *
+ * @param releaseVersion the version of this build, for operators
  * @param address the transport address that other nodes use, as {@code host:port}
  * @param httpAddress the address that clients use, as {@code host:port}
  * @param zone the failure domain; nodes of one zone form one row
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  *     which it answers 429
  */
 public record ClusterConfig(
+    String releaseVersion,
     String address,
     String httpAddress,
     @Nullable String zone,
@@ -35,6 +37,10 @@ public record ClusterConfig(
 
   public ClusterConfig {
     seeds = Collections.unmodifiableSortedMap(new TreeMap<>(seeds));
+  }
+
+  public Path getMetadataDirectory() {
+    return dataDirectory.resolve("metadata");
   }
 
   /** Returns what searches may hold: twice the share of writes, and at least 32 MiB. */

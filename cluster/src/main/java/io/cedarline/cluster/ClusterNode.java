@@ -25,6 +25,7 @@ import io.cedarline.cluster.metadata.LocalState;
 import io.cedarline.cluster.metadata.MetadataClient;
 import io.cedarline.cluster.metadata.MetadataGroup;
 import io.cedarline.cluster.metadata.NodeReport;
+import io.cedarline.cluster.metadata.RaiseFeatureLevel;
 import io.cedarline.cluster.metadata.RoutedMetadataClient;
 import io.cedarline.cluster.placement.PlacementConfirmer;
 import io.cedarline.cluster.placement.PlacementService;
@@ -35,6 +36,7 @@ import io.cedarline.cluster.routing.ShardRouter;
 import io.cedarline.cluster.search.SearchService;
 import io.cedarline.cluster.segments.SegmentService;
 import io.cedarline.cluster.state.NodeInfo;
+import io.cedarline.cluster.state.Release;
 import io.cedarline.cluster.task.TaskController;
 import io.cedarline.cluster.task.TaskService;
 import io.cedarline.common.id.NodeId;
@@ -109,18 +111,20 @@ public final class ClusterNode {
             config.address(),
             config.httpAddress(),
             config.zone(),
-            replication.getIncarnation());
+            replication.getIncarnation(),
+            new Release(config.releaseVersion(), runtime.getFeatureLevel().getSupported()));
 
     // Requests wait for these small writes and validations, so they avoid the long background jobs.
     Executor shortJobs = runtime.getExecutor(WorkerPool.READ);
-    Path metadataDirectory = config.dataDirectory().resolve("metadata");
-    localState = new LocalState(ports.disk(), metadataDirectory, controlLoop, shortJobs);
+    Path metadataDirectory = config.getMetadataDirectory();
+    localState = new LocalState(runtime, ports.disk(), metadataDirectory, controlLoop, shortJobs);
     leaders = new LeaderDirectory(transport, timers, localState::get);
     LeaderEndpoint endpoint = new LeaderEndpoint(transport, replication);
     CommandTypes commandTypes = new CommandTypes();
     RoutedMetadataClient client =
         new RoutedMetadataClient(info.id(), runtime, timers, localState, leaders, commandTypes);
     metadata = client;
+    metadata.registerCommand(RaiseFeatureLevel.class);
     formation = new ClusterFormation(transport, localState, config.seeds());
     metadataGroup =
         new MetadataGroup(

@@ -5,6 +5,6 @@ import picocli.CommandLine.Command;
 /** Groups the {@code cluster} subcommands. */
 @Command(
     name = "cluster",
-    description = "Starts or forms a cluster.",
-    subcommands = {ClusterUpCommand.class, BootstrapCommand.class})
+    description = "Starts, forms or upgrades a cluster.",
+    subcommands = {ClusterUpCommand.class, BootstrapCommand.class, FeatureLevelCommand.class})
 public final class ClusterCommand {}

@@ -3,11 +3,8 @@ package io.cedarline.cli.cluster;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.cli.support.ConnectionOptions;
 import io.cedarline.client.http.ApiClient;
-import io.cedarline.common.text.TextTable;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -41,13 +38,17 @@ public final class StatusCommand implements Callable<Integer> {
         health.path("unassigned_shards"));
     health.path("problems").forEach(problem -> output.println("  " + problem.asText()));
 
-    printTable(
-        readTable(client, "nodes"), "name http_address state cluster_manager shards leaders");
-    printTable(readTable(client, "indices"), "index health pri rep docs.count");
+    JsonTables.printTable(
+        output,
+        readTable(client, "nodes"),
+        "name http_address state cluster_manager shards leaders");
+    JsonTables.printTable(output, readTable(client, "indices"), "index health pri rep docs.count");
     if (listsShards) {
-      printTable(readTable(client, "shards"), "index shard range prirep state docs node");
+      JsonTables.printTable(
+          output, readTable(client, "shards"), "index shard range prirep state docs node");
     }
-    printTable(
+    JsonTables.printTable(
+        output,
         client.get("/_feed?local=true").requireSuccess().path("consumers"),
         "name index state lag_events lag_millis retained_bytes last_error");
     return status.equals("red") ? 1 : 0;
@@ -55,17 +56,5 @@ public final class StatusCommand implements Callable<Integer> {
 
   private static JsonNode readTable(ApiClient client, String name) throws IOException {
     return client.get("/_cat/" + name + "?format=json").requireSuccess();
-  }
-
-  private void printTable(JsonNode rows, String columnNames) {
-    if (rows.isEmpty()) {
-      return;
-    }
-    List<String> columns = List.of(columnNames.split(" "));
-    List<List<String>> lines = new ArrayList<>(List.of(columns));
-    for (JsonNode row : rows) {
-      lines.add(columns.stream().map(column -> row.path(column).asText("-")).toList());
-    }
-    command.commandLine().getOut().printf("%n%s", TextTable.format(lines));
   }
 }

@@ -10,6 +10,8 @@ import io.cedarline.cluster.transport.TransportTls;
 import io.cedarline.common.codec.BinaryReader;
 import io.cedarline.common.codec.Codec;
 import io.cedarline.common.id.NodeId;
+import io.cedarline.common.runtime.FeatureLevel;
+import io.cedarline.common.runtime.LevelRange;
 import io.cedarline.common.security.TlsIdentity;
 import io.cedarline.common.transport.Lane;
 import io.cedarline.common.transport.Rpc;
@@ -79,7 +81,8 @@ class MutualTlsTest {
     TransportTls tls = identity == null ? null : new TransportTls(identity);
     transports.add(
         new NettyTransport(
-            new TransportConfig("test", node, tls, 1, 64 << 20, Duration.ofMinutes(1))));
+            new TransportConfig("test", node, tls, 1, 64 << 20, Duration.ofMinutes(1)),
+            new FeatureLevel(LevelRange.SUPPORTED)));
     return transports.getLast();
   }
 

@@ -215,8 +215,11 @@ public final class ClusterFormation {
     String diskIds = nodes.stream().map(node -> node.incarnation().diskId()).toList().toString();
     UUID clusterUuid = UUID.nameUUIDFromBytes(diskIds.getBytes(UTF_8));
     List<InitialMember> members = nodes.stream().map(InitialMember::of).toList();
+    int featureLevel =
+        nodes.stream().mapToInt(node -> node.release().levels().newest()).min().orElseThrow();
     ClusterState initialState =
         state.toBuilder()
+            .setFeatureLevel(featureLevel)
             .putRoute(ShardRoute.createInitial(ShardId.METADATA, members))
             .build(clusterUuid, 0);
     LOG.info("bootstrapping cluster [{}] with metadata voters {}", clusterUuid, voters);

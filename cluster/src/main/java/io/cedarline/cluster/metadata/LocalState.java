@@ -1,5 +1,6 @@
 package io.cedarline.cluster.metadata;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.cluster.state.ClusterState;
 import io.cedarline.cluster.state.StateDelta;
 import io.cedarline.common.codec.Codec;
@@ -7,6 +8,9 @@ import io.cedarline.common.codec.CorruptDataException;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.runtime.EventLoop;
+import io.cedarline.common.runtime.FeatureLevel;
+import io.cedarline.common.runtime.NodeRuntime;
+import io.cedarline.common.runtime.UnsupportedLevelException;
 import io.cedarline.storage.disk.AtomicFile;
 import io.cedarline.storage.disk.Disk;
 import io.cedarline.storage.disk.DiskFullException;
@@ -26,13 +30,16 @@ import org.slf4j.LoggerFactory;
  * without a metadata majority keeps every route. The control loop owns the mutable fields.
  *
  * <p>The file {@code cluster-state} is an {@link AtomicFile} of one complete {@link StateDelta}, as
- * JSON.
+ * JSON. Every later format must keep its field {@code featureLevel}, which older releases read.
  */
 public final class LocalState {
   static final ErrorType CLUSTER_MISMATCH = new ErrorType(409, "cluster_uuid_mismatch_exception");
 
   private static final Logger LOG = LoggerFactory.getLogger(LocalState.class);
+  private static final String FILE_NAME = "cluster-state";
+  private static final int MAX_FORMAT_VERSION = 255;
 
+  private final NodeRuntime runtime;
   private final AtomicFile<StateDelta> file;
   private final EventLoop loop;
   private final Executor diskExecutor;
@@ -45,19 +52,44 @@ public final class LocalState {
   private boolean started;
 
   /** Reads the file, so it blocks. */
-  public LocalState(Disk disk, Path directory, EventLoop loop, Executor diskExecutor) {
+  public LocalState(
+      NodeRuntime runtime, Disk disk, Path directory, EventLoop loop, Executor diskExecutor) {
+    this.runtime = runtime;
     this.loop = loop;
     this.diskExecutor = diskExecutor;
     disk.createDirectories(directory);
     file =
         new AtomicFile<>(
             disk,
-            directory.resolve("cluster-state"),
+            directory.resolve(FILE_NAME),
             StateDelta.OLDEST_FORMAT_VERSION,
             StateDelta.FORMAT_VERSION,
             Codec.ofJson(StateDelta.class));
     latestState = readFile();
     visibleState = latestState;
+  }
+
+  /**
+   * Records the level of the stored state in {@code featureLevel}, and writes nothing. Call it
+   * before any other file of the node is opened.
+   *
+   * @throws UnsupportedLevelException also if the file has the format of a later release
+   */
+  public static void loadFeatureLevel(Disk disk, Path directory, FeatureLevel featureLevel) {
+    AtomicFile<JsonNode> file =
+        new AtomicFile<>(
+            disk,
+            directory.resolve(FILE_NAME),
+            StateDelta.OLDEST_FORMAT_VERSION,
+            MAX_FORMAT_VERSION,
+            Codec.ofJson(JsonNode.class));
+    try {
+      if (file.exists()) {
+        featureLevel.recordCommitted(file.read().path("featureLevel").asInt(FeatureLevel.FIRST));
+      }
+    } catch (CorruptDataException _) {
+      // The constructor reports the damage, and the level arrives with the state of a seed.
+    }
   }
 
   private ClusterState readFile() {
@@ -110,6 +142,9 @@ public final class LocalState {
             waiters.add(result);
           } catch (CedarlineException e) {
             result.completeExceptionally(e);
+          } catch (UnsupportedLevelException e) {
+            runtime.reportFatalError("cannot join the cluster: " + e.getMessage(), e);
+            return;
           }
           writeLatestState();
         });
@@ -120,6 +155,7 @@ public final class LocalState {
     checkSameCluster(latestState, delta.clusterUuid());
     boolean newer = !latestState.isFormed() || delta.version() > latestState.version();
     if (newer && delta.canApplyTo(latestState)) {
+      runtime.getFeatureLevel().recordCommitted(delta.featureLevel());
       latestState = delta.applyTo(latestState);
     }
   }

@@ -103,7 +103,9 @@ final class NodeMonitor {
       }
     }
     for (NodeReport report : getCurrentReports().values()) {
-      state = report.updateRoutes(registerNode(state, report.node()));
+      if (report.node().release().levels().contains(base.featureLevel())) {
+        state = report.updateRoutes(registerNode(state, report.node()));
+      }
     }
     return state;
   }

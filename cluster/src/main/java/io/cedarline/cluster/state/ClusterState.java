@@ -5,6 +5,7 @@ import static java.util.Collections.unmodifiableNavigableMap;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.id.ShardId;
+import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.feed.ConsumerConfig;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +20,7 @@ import java.util.function.Predicate;
  * One version of the cluster's metadata. Immutable. {@link ClusterStateBuilder} derives the next.
  *
  * @param version 0 until the metadata group has committed its first state
+ * @param featureLevel selects the formats that nodes write and send; it never falls
  * @param routes the shards of all indices, whose ranges cover each index exactly once, and {@link
  *     ShardId#METADATA}; also those of a deleted index whose fence is pending
  * @param credentials the users and API keys, by name
@@ -30,6 +32,7 @@ import java.util.function.Predicate;
 public record ClusterState(
     UUID clusterUuid,
     long version,
+    int featureLevel,
     NavigableMap<NodeId, NodeMetadata> nodes,
     NavigableMap<String, IndexMetadata> indices,
     NavigableMap<ShardId, ShardRoute> routes,
@@ -47,6 +50,7 @@ public record ClusterState(
       new ClusterState(
           new UUID(0, 0),
           0,
+          FeatureLevel.FIRST,
           new TreeMap<>(),
           new TreeMap<>(),
           new TreeMap<>(),

@@ -29,9 +29,11 @@ public final class ClusterStateBuilder {
   private final NavigableMap<UUID, Long> fenceVersions;
   private final NavigableMap<UUID, PendingFence> pendingFences;
   private final NavigableMap<String, WriteHistory> writeHistories;
+  private int featureLevel;
 
   ClusterStateBuilder(ClusterState base) {
     this.base = base;
+    featureLevel = base.featureLevel();
     nodes = new TreeMap<>(base.nodes());
     indices = new TreeMap<>(base.indices());
     routes = new TreeMap<>(base.routes());
@@ -43,6 +45,11 @@ public final class ClusterStateBuilder {
     fenceVersions = new TreeMap<>(base.fenceVersions());
     pendingFences = new TreeMap<>(base.pendingFences());
     writeHistories = new TreeMap<>(base.writeHistories());
+  }
+
+  public ClusterStateBuilder setFeatureLevel(int level) {
+    featureLevel = level;
+    return this;
   }
 
   public ClusterStateBuilder putNode(NodeMetadata node) {
@@ -192,6 +199,7 @@ public final class ClusterStateBuilder {
     return new ClusterState(
         clusterUuid,
         version,
+        featureLevel,
         nodes,
         indices,
         routes,

@@ -2,6 +2,7 @@ package io.cedarline.cluster.state;
 
 import io.cedarline.common.id.NodeId;
 import io.cedarline.replication.DiskIncarnation;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,4 +16,11 @@ public record NodeInfo(
     String address,
     String httpAddress,
     @Nullable String zone,
-    DiskIncarnation incarnation) {}
+    DiskIncarnation incarnation,
+    Release release) {
+
+  /** Versions 1 and 2 of the cluster state's format have no {@code release}. */
+  public NodeInfo {
+    release = Objects.requireNonNullElse(release, Release.UNREPORTED);
+  }
+}

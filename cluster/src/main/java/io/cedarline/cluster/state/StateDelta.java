@@ -2,6 +2,7 @@ package io.cedarline.cluster.state;
 
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.id.ShardId;
+import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.feed.ConsumerConfig;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +22,7 @@ public record StateDelta(
     UUID clusterUuid,
     long baseVersion,
     long version,
+    int featureLevel,
     Changes<NodeId, NodeMetadata> nodes,
     Changes<String, IndexMetadata> indices,
     Changes<ShardId, ShardRoute> routes,
@@ -35,10 +37,11 @@ public record StateDelta(
   /** The versions of the files and log entries that hold a delta. */
   public static final int OLDEST_FORMAT_VERSION = 1;
 
-  public static final int FORMAT_VERSION = 2;
+  public static final int FORMAT_VERSION = 3;
 
-  /** Format version 1 has no fences and no write histories. */
+  /** Format version 1 has no fences and no write histories, and 2 has no feature level. */
   public StateDelta {
+    featureLevel = Math.max(featureLevel, FeatureLevel.FIRST);
     fenceVersions = Objects.requireNonNullElseGet(fenceVersions, Changes::createEmpty);
     pendingFences = Objects.requireNonNullElseGet(pendingFences, Changes::createEmpty);
     writeHistories = Objects.requireNonNullElseGet(writeHistories, Changes::createEmpty);
@@ -85,6 +88,7 @@ public record StateDelta(
         after.clusterUuid(),
         base.version(),
         after.version(),
+        after.featureLevel(),
         Changes.between(base.nodes(), after.nodes()),
         Changes.between(base.indices(), after.indices()),
         Changes.between(base.routes(), after.routes()),
@@ -113,6 +117,7 @@ public record StateDelta(
     return new ClusterState(
         clusterUuid,
         version,
+        featureLevel,
         nodes.applyTo(base.nodes()),
         indices.applyTo(base.indices()),
         routes.applyTo(base.routes()),

@@ -14,11 +14,8 @@ import io.cedarline.common.transport.Lane;
  * @param target who the sender expects to reach; another node may have taken over the address
  */
 record Hello(VersionRange versions, String clusterName, NodeId sender, NodeId target, Lane lane) {
-  private static final int PROTOCOL_VERSION = 8;
-
-  /** Message bodies have codecs for one version only. */
-  static final VersionRange SUPPORTED_VERSIONS =
-      new VersionRange(PROTOCOL_VERSION, PROTOCOL_VERSION);
+  /** The version of the first feature level; see {@link ProtocolVersions}. */
+  static final int PROTOCOL_VERSION = 8;
 
   static Hello read(BinaryReader input) {
     int newestVersion = input.readByte();

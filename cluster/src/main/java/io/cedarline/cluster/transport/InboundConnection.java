@@ -29,11 +29,13 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
   private static final Logger logger = LoggerFactory.getLogger(InboundConnection.class);
 
   private final TransportConfig config;
+  private final ProtocolVersions versions;
   private final HandlerRegistry handlers;
   private final RefusalLog refusalLog;
   private final Function<Lane, EventLoopGroup> threadsByLane;
   private final Channel channel;
   private @Nullable NodeId sender;
+  private int negotiatedVersion;
   private boolean keepAliveScheduled;
   private boolean batchesResponses;
 
@@ -42,11 +44,13 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
 
   InboundConnection(
       TransportConfig config,
+      ProtocolVersions versions,
       HandlerRegistry handlers,
       RefusalLog refusalLog,
       Function<Lane, EventLoopGroup> threadsByLane,
       Channel channel) {
     this.config = config;
+    this.versions = versions;
     this.handlers = handlers;
     this.refusalLog = refusalLog;
     this.threadsByLane = threadsByLane;
@@ -85,12 +89,9 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
               .formatted(config.localNode(), config.clusterName()));
       return;
     }
-    OptionalInt version = Hello.SUPPORTED_VERSIONS.findCommonVersion(hello.versions());
+    OptionalInt version = versions.getAccepted().findCommonVersion(hello.versions());
     if (version.isEmpty()) {
-      String reason =
-          "node [%s] supports %s of the transport protocol, but node [%s] supports %s; run the same release on all nodes"
-              .formatted(
-                  hello.sender(), hello.versions(), config.localNode(), Hello.SUPPORTED_VERSIONS);
+      String reason = versions.describeMismatch(hello);
       refusalLog.logRefusal("refused a connection: " + reason);
       refuse(reason);
       return;
@@ -110,6 +111,7 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
 
   private void accept(Hello hello, int version) {
     sender = hello.sender();
+    negotiatedVersion = version;
     batchesResponses = hello.lane() == Lane.SEARCH;
     channel.writeAndFlush(Frame.encode(Frame.Kind.ACCEPT, 0, output -> output.writeByte(version)));
   }
@@ -120,7 +122,19 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
         .addListener(ChannelFutureListener.CLOSE);
   }
 
+  /** Returns whether it closed the connection, because the feature level has passed its version. */
+  private boolean closeIfObsolete() {
+    if (versions.isAccepted(negotiatedVersion)) {
+      return false;
+    }
+    channel.close();
+    return true;
+  }
+
   private void handleCall(NodeId caller, Frame frame) {
+    if (closeIfObsolete()) {
+      return;
+    }
     String rpcName = frame.body().readString();
     boolean expectsResponse = frame.kind() == Frame.Kind.REQUEST;
     long requestId = frame.requestId();
@@ -142,6 +156,9 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
 
   private void writeResponse(
       long requestId, String rpcName, CompletableFuture<Consumer<BinaryWriter>> response) {
+    if (closeIfObsolete()) {
+      return;
+    }
     response
         .thenApply(encoder -> Frame.encode(Frame.Kind.RESPONSE, requestId, encoder))
         .exceptionally(failure -> encodeFailure(requestId, rpcName, failure))

@@ -1,6 +1,7 @@
 package io.cedarline.cluster.transport;
 
 import io.cedarline.common.id.NodeId;
+import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.transport.Lane;
 import io.cedarline.common.transport.Rpc;
 import io.cedarline.common.transport.Transport;
@@ -26,6 +27,7 @@ import java.util.EnumMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -48,6 +50,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
   }
 
   private final TransportConfig config;
+  private final ProtocolVersions versions;
   private final EventLoopGroup replicationThreads;
   private final EventLoopGroup controlThreads;
   private final EventLoopGroup generalThreads;
@@ -56,8 +59,9 @@ public final class NettyTransport implements Transport, AutoCloseable {
   private final Map<NodeId, Peer> peers = new ConcurrentHashMap<>();
   private final AtomicLong lastRequestId = new AtomicLong();
 
-  public NettyTransport(TransportConfig config) {
+  public NettyTransport(TransportConfig config, FeatureLevel featureLevel) {
     this.config = config;
+    versions = new ProtocolVersions(featureLevel);
     replicationThreads = createThreads("transport-replication", (config.threadCount() + 1) / 2);
     controlThreads = createThreads("transport-control", 1);
     generalThreads = createThreads("transport", config.threadCount());
@@ -108,7 +112,8 @@ public final class NettyTransport implements Transport, AutoCloseable {
         .addLast(
             new FlushConsolidationHandler(MAX_WRITES_PER_FLUSH, true),
             new FrameDecoder(),
-            new InboundConnection(config, handlers, refusalLog, this::getThreads, channel));
+            new InboundConnection(
+                config, versions, handlers, refusalLog, this::getThreads, channel));
     if (config.tls() != null) {
       config.tls().secureInbound(channel);
     }
@@ -128,16 +133,26 @@ public final class NettyTransport implements Transport, AutoCloseable {
     }
     Map<Lane, OutboundConnection> connections = new EnumMap<>(Lane.class);
     for (Lane lane : Lane.values()) {
-      Hello hello =
-          new Hello(Hello.SUPPORTED_VERSIONS, config.clusterName(), config.localNode(), node, lane);
       connections.put(
           lane,
-          new OutboundConnection(config, refusalLog, hello, newAddress, pickLoop(node, lane)));
+          new OutboundConnection(
+              config, versions, refusalLog, node, lane, newAddress, pickLoop(node, lane)));
     }
     peers.put(node, new Peer(newAddress, connections));
     if (previous != null) {
       previous.close();
     }
+  }
+
+  @Override
+  public OptionalInt findNegotiatedLevel(NodeId target) {
+    Peer peer = peers.get(target);
+    return peer == null
+        ? OptionalInt.empty()
+        : peer.connections().values().stream()
+            .flatMapToInt(connection -> connection.getNegotiatedVersion().stream())
+            .map(ProtocolVersions::convertToLevel)
+            .min();
   }
 
   /** Round-robin assignment would put one lane of every peer on the same thread. */

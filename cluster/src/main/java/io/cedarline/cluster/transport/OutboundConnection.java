@@ -2,6 +2,8 @@ package io.cedarline.cluster.transport;
 
 import io.cedarline.common.codec.CorruptDataException;
 import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.id.NodeId;
+import io.cedarline.common.transport.Lane;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -19,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -48,14 +51,17 @@ final class OutboundConnection {
   private record Entry(ByteBuf frame, @Nullable OutboundCall<?> call) {}
 
   private final TransportConfig config;
+  private final ProtocolVersions versions;
   private final RefusalLog refusalLog;
-  private final Hello hello;
+  private final NodeId peer;
+  private final Lane lane;
   private final HostAndPort address;
   private final EventLoop loop;
 
   private final Queue<Entry> submitted = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean drainScheduled = new AtomicBoolean();
   private final AtomicLong backlogBytes = new AtomicLong();
+  private volatile OptionalInt negotiatedVersion = OptionalInt.empty();
 
   private final Queue<Entry> unwritten = new ArrayDeque<>();
   private final Map<Long, OutboundCall<?>> calls = new HashMap<>();
@@ -66,13 +72,17 @@ final class OutboundConnection {
 
   OutboundConnection(
       TransportConfig config,
+      ProtocolVersions versions,
       RefusalLog refusalLog,
-      Hello hello,
+      NodeId peer,
+      Lane lane,
       HostAndPort address,
       EventLoop loop) {
     this.config = config;
+    this.versions = versions;
     this.refusalLog = refusalLog;
-    this.hello = hello;
+    this.peer = peer;
+    this.lane = lane;
     this.address = address;
     this.loop = loop;
   }
@@ -104,6 +114,11 @@ final class OutboundConnection {
     }
   }
 
+  /** Any thread. Returns the protocol version of the open connection, if there is one. */
+  OptionalInt getNegotiatedVersion() {
+    return negotiatedVersion;
+  }
+
   void close() {
     loop.execute(
         () -> {
@@ -114,7 +129,7 @@ final class OutboundConnection {
 
   private void refuse(@Nullable OutboundCall<?> call, String reason) {
     if (call != null) {
-      call.failWithoutResponse("node [" + hello.target() + "] at [" + address + "]: " + reason);
+      call.failWithoutResponse("node [" + peer + "] at [" + address + "]: " + reason);
     }
   }
 
@@ -153,6 +168,7 @@ final class OutboundConnection {
   private void disconnect(String reason) {
     Session ended = session;
     session = null;
+    negotiatedVersion = OptionalInt.empty();
     if (ended != null) {
       ended.release();
     }
@@ -217,6 +233,9 @@ final class OutboundConnection {
       connecting.addListener(
           result -> {
             if (result.isSuccess()) {
+              Hello hello =
+                  new Hello(
+                      versions.getAccepted(), config.clusterName(), config.localNode(), peer, lane);
               connecting.channel().writeAndFlush(Frame.encode(Frame.Kind.HELLO, 0, hello::write));
             } else {
               fail("cannot connect: " + result.cause().getMessage());
@@ -227,6 +246,10 @@ final class OutboundConnection {
     void writeUnwritten() {
       Channel target = channel;
       if (!accepted || target == null) {
+        return;
+      }
+      if (!versions.isAccepted(negotiatedVersion.orElseThrow())) {
+        handleRefusal("closed: the node does not support the cluster's feature level");
         return;
       }
       while (!unwritten.isEmpty() && target.isWritable()) {
@@ -277,7 +300,7 @@ final class OutboundConnection {
             "frame of kind " + frame.kind() + " before the handshake ended");
       }
       switch (frame.kind()) {
-        case ACCEPT -> handleAcceptance(context.channel());
+        case ACCEPT -> handleAcceptance(context.channel(), frame.body().readByte());
         case REFUSE -> handleRefusal("refused: " + frame.body().readString());
         case RESPONSE -> {
           OutboundCall<?> call = calls.remove(frame.requestId());
@@ -298,20 +321,20 @@ final class OutboundConnection {
       }
     }
 
-    private void handleAcceptance(Channel acceptedChannel) {
-      String mismatch = config.findPeerMismatch(acceptedChannel, hello.target());
+    private void handleAcceptance(Channel acceptedChannel, int version) {
+      String mismatch = config.findPeerMismatch(acceptedChannel, peer);
       if (mismatch != null) {
         handleRefusal("failed: " + mismatch);
         return;
       }
       accepted = true;
+      negotiatedVersion = OptionalInt.of(version);
       lastFailure = "";
       writeUnwritten();
     }
 
     private void handleRefusal(String reason) {
-      refusalLog.logRefusal(
-          "connection to node [%s] at [%s] %s".formatted(hello.target(), address, reason));
+      refusalLog.logRefusal("connection to node [%s] at [%s] %s".formatted(peer, address, reason));
       fail(reason);
     }
 

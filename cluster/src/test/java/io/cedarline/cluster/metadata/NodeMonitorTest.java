@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cedarline.cluster.state.ClusterState;
 import io.cedarline.cluster.state.NodeInfo;
+import io.cedarline.cluster.state.Release;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.simulation.SimulatedRuntime;
 import io.cedarline.common.simulation.SimulatedScheduler;
@@ -25,7 +26,10 @@ class NodeMonitorTest {
     DiskIncarnation incarnation =
         new DiskIncarnation(new UUID(0, diskNumber), new UUID(0, 0), new UUID(0, 0));
     monitor.recordReport(
-        new NodeReport(new NodeInfo(NODE, address, "", null, incarnation), List.of(), List.of()));
+        new NodeReport(
+            new NodeInfo(NODE, address, "", null, incarnation, Release.UNREPORTED),
+            List.of(),
+            List.of()));
   }
 
   private void runTicks(int count, Duration gap) {

@@ -9,6 +9,7 @@ import io.cedarline.cluster.state.ClusterState;
 import io.cedarline.cluster.state.ClusterStateBuilder;
 import io.cedarline.cluster.state.NodeInfo;
 import io.cedarline.cluster.state.NodeMetadata;
+import io.cedarline.cluster.state.Release;
 import io.cedarline.cluster.state.ShardRoute;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.replication.DiskIncarnation;
@@ -30,7 +31,13 @@ class InitialPlacementTest {
     ClusterState state = ClusterState.EMPTY;
     for (int i = 0; i < nodeCount; i++) {
       NodeInfo info =
-          new NodeInfo(new NodeId("n" + i), "", "", null, new DiskIncarnation(INDEX, INDEX, INDEX));
+          new NodeInfo(
+              new NodeId("n" + i),
+              "",
+              "",
+              null,
+              new DiskIncarnation(INDEX, INDEX, INDEX),
+              Release.UNREPORTED);
       state =
           state.toBuilder()
               .putNode(

@@ -8,6 +8,7 @@ import io.cedarline.cluster.state.IndexNames;
 import io.cedarline.cluster.state.InitialMember;
 import io.cedarline.cluster.state.NodeInfo;
 import io.cedarline.cluster.state.NodeMetadata;
+import io.cedarline.cluster.state.Release;
 import io.cedarline.cluster.state.ShardRoute;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.NodeId;
@@ -171,7 +172,7 @@ final class SearchCluster implements AutoCloseable {
     DiskIncarnation disk = new DiskIncarnation(new UUID(0, 0), new UUID(0, 0), new UUID(0, 0));
     NavigableMap<NodeId, NodeMetadata> members = new TreeMap<>();
     for (int i = 0; i < nodes.size(); i++) {
-      NodeInfo info = new NodeInfo(nodes.get(i).id, "", "", null, disk);
+      NodeInfo info = new NodeInfo(nodes.get(i).id, "", "", null, disk, Release.UNREPORTED);
       members.put(info.id(), new NodeMetadata(info, i / rowSize, true, false));
     }
     NavigableMap<ShardId, ShardRoute> routes = new TreeMap<>();
@@ -185,6 +186,7 @@ final class SearchCluster implements AutoCloseable {
         new ClusterState(
             new UUID(1, 1),
             state.version() + 1,
+            state.featureLevel(),
             members,
             new TreeMap<>(
                 Map.of(DEFINITION.name(), IndexMetadata.create(createDefinition(generation), 0))),

@@ -96,6 +96,7 @@ public final class SimulatedCluster {
     String name = "n" + nodes.size();
     ClusterConfig config =
         new ClusterConfig(
+            "simulated",
             name + ":9300",
             name + ":9200",
             zone,

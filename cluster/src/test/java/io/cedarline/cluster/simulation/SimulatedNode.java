@@ -3,8 +3,10 @@ package io.cedarline.cluster.simulation;
 import io.cedarline.cluster.ClusterConfig;
 import io.cedarline.cluster.ClusterNode;
 import io.cedarline.cluster.NodePorts;
+import io.cedarline.cluster.metadata.LocalState;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.id.ShardId;
+import io.cedarline.common.runtime.LevelRange;
 import io.cedarline.common.simulation.SimulatedRuntime;
 import io.cedarline.search.index.InMemorySearchIndexStore;
 import io.cedarline.shard.DiskExportFiles;
@@ -36,6 +38,7 @@ public final class SimulatedNode {
   private final NodeId id;
   private final ClusterConfig config;
 
+  private LevelRange supportedLevels = LevelRange.SUPPORTED;
   private SimulatedDisk disk;
   private SimulatedDisk markerDisk;
   private InMemorySearchIndexStore searchIndices;
@@ -58,10 +61,18 @@ public final class SimulatedNode {
     return new SimulatedDisk(cluster.getScheduler().createRandom());
   }
 
+  /** Selects the release that later processes run. */
+  public void setSupportedLevels(LevelRange levels) {
+    supportedLevels = levels;
+  }
+
   /** Starts a process, always with the same configuration. It does not wait for its recovery. */
   public void start() {
     requireStopped();
-    runtime = new SimulatedRuntime(cluster.getScheduler(), id.name());
+    SimulatedRuntime newRuntime = new SimulatedRuntime(cluster.getScheduler(), id.name());
+    newRuntime.setSupportedLevels(supportedLevels);
+    LocalState.loadFeatureLevel(disk, config.getMetadataDirectory(), newRuntime.getFeatureLevel());
+    runtime = newRuntime;
     markerDisk.createDirectories(RUNTIME_DIRECTORY);
     RandomGenerator random = runtime.createRandom();
     storesOverloaded = new AtomicBoolean();

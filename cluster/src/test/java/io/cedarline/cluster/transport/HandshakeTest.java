@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarline.common.id.NodeId;
+import io.cedarline.common.runtime.FeatureLevel;
+import io.cedarline.common.runtime.LevelRange;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.io.ByteArrayOutputStream;
@@ -20,10 +22,12 @@ import org.junit.jupiter.api.Test;
 
 /** Connects as a node of an earlier or later release does. */
 class HandshakeTest {
-  private static final int NEWEST_VERSION = Hello.SUPPORTED_VERSIONS.newest();
+  private static final int NEWEST_VERSION = Hello.PROTOCOL_VERSION;
 
   private final NettyTransport server =
-      new NettyTransport(TransportConfig.of("test", new NodeId("server"), null, 1));
+      new NettyTransport(
+          TransportConfig.of("test", new NodeId("server"), null, 1),
+          new FeatureLevel(new LevelRange(1, 1)));
   private InetSocketAddress address;
 
   @BeforeEach

@@ -9,7 +9,9 @@ import io.cedarline.common.codec.Codec;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.NodeId;
+import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.runtime.Futures;
+import io.cedarline.common.runtime.LevelRange;
 import io.cedarline.common.transport.Lane;
 import io.cedarline.common.transport.Rpc;
 import io.cedarline.common.transport.TransportException;
@@ -63,7 +65,8 @@ class NettyTransportTest {
   private NettyTransport createTransport(String cluster, NodeId node, Duration keepAliveInterval) {
     transports.add(
         new NettyTransport(
-            new TransportConfig(cluster, node, null, 1, 8 << 20, keepAliveInterval)));
+            new TransportConfig(cluster, node, null, 1, 8 << 20, keepAliveInterval),
+            new FeatureLevel(LevelRange.SUPPORTED)));
     return transports.getLast();
   }
 

@@ -24,6 +24,8 @@ public interface NodeRuntime {
 
   BackgroundPacer getBackgroundPacer();
 
+  FeatureLevel getFeatureLevel();
+
   /** Stops the node, because its state can no longer be trusted. */
   void reportFatalError(String message, Throwable cause);
 }

@@ -59,6 +59,7 @@ public final class ThreadedRuntime implements NodeRuntime, AutoCloseable {
   private final int processorCount;
   private final BiConsumer<String, Throwable> fatalErrorHandler;
   private final NodeCounters counters = new NodeCounters();
+  private final FeatureLevel featureLevel = new FeatureLevel(LevelRange.SUPPORTED);
   private final SecureRandom seedSource = new SecureRandom();
   private final List<ExecutorService> services = new CopyOnWriteArrayList<>();
   private final Map<WorkerPool, Executor> pools = new EnumMap<>(WorkerPool.class);
@@ -140,6 +141,11 @@ public final class ThreadedRuntime implements NodeRuntime, AutoCloseable {
   @Override
   public BackgroundPacer getBackgroundPacer() {
     return backgroundPacer;
+  }
+
+  @Override
+  public FeatureLevel getFeatureLevel() {
+    return featureLevel;
   }
 
   @Override

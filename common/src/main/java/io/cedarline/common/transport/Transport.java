@@ -2,6 +2,7 @@ package io.cedarline.common.transport;
 
 import io.cedarline.common.id.NodeId;
 import java.time.Duration;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -22,6 +23,15 @@ public interface Transport {
 
   /** Records that {@code node} listens at {@code address}, given as {@code host:port}. */
   void setAddress(NodeId node, String address);
+
+  /**
+   * Returns the newest feature level that this node and {@code target} both support, as negotiated
+   * by their open connections, or empty if there is none. The next message may use a new
+   * connection, so only the committed level may select its format.
+   */
+  default OptionalInt findNegotiatedLevel(NodeId target) {
+    return OptionalInt.empty();
+  }
 
   <Q, R> void register(Rpc<Q, R> rpc, Handler<Q, R> handler);
 

@@ -3,6 +3,8 @@ package io.cedarline.common.simulation;
 import io.cedarline.common.runtime.BackgroundPacer;
 import io.cedarline.common.runtime.Clock;
 import io.cedarline.common.runtime.EventLoop;
+import io.cedarline.common.runtime.FeatureLevel;
+import io.cedarline.common.runtime.LevelRange;
 import io.cedarline.common.runtime.NodeCounters;
 import io.cedarline.common.runtime.NodeRuntime;
 import io.cedarline.common.runtime.WorkerPool;
@@ -38,6 +40,7 @@ public final class SimulatedRuntime implements NodeRuntime {
   private final NodeCounters counters = new NodeCounters();
   private final List<Runnable> deferredTasks = new ArrayList<>();
   private BiConsumer<String, Throwable> fatalErrorHandler;
+  private FeatureLevel featureLevel = new FeatureLevel(LevelRange.SUPPORTED);
   private long wallClockOffsetMillis;
   private long cpuNanos;
   private boolean paused;
@@ -76,6 +79,11 @@ public final class SimulatedRuntime implements NodeRuntime {
   /** Replaces the default handler, which fails the simulation. The process has already crashed. */
   public void setFatalErrorHandler(BiConsumer<String, Throwable> handler) {
     fatalErrorHandler = handler;
+  }
+
+  /** Makes this the process of another release. Call it before anything uses the runtime. */
+  public void setSupportedLevels(LevelRange levels) {
+    featureLevel = new FeatureLevel(levels);
   }
 
   /** Ends the process: none of its tasks runs again. */
@@ -176,6 +184,11 @@ public final class SimulatedRuntime implements NodeRuntime {
   @Override
   public BackgroundPacer getBackgroundPacer() {
     return new BackgroundPacer(getClock(), counters, getProcessorCount());
+  }
+
+  @Override
+  public FeatureLevel getFeatureLevel() {
+    return featureLevel;
   }
 
   @Override

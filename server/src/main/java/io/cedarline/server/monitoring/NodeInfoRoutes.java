@@ -123,7 +123,7 @@ public final class NodeInfoRoutes {
         .put("ip", host)
         .put("version", BuildInfo.API_VERSION)
         .put("build_type", BUILD_TYPE)
-        .put("build_hash", build.version());
+        .put("build_hash", node.info().release().version());
     ArrayNode roles = target.putArray("roles").add("data");
     ShardRoute metadataRoute = state.routes().get(ShardId.METADATA);
     if (metadataRoute != null && metadataRoute.getVoterNodes().contains(node.id())) {

@@ -3,6 +3,7 @@ package io.cedarline.server.node;
 import io.cedarline.cluster.ClusterConfig;
 import io.cedarline.cluster.ClusterNode;
 import io.cedarline.cluster.NodePorts;
+import io.cedarline.cluster.metadata.LocalState;
 import io.cedarline.cluster.placement.PlacementSettings;
 import io.cedarline.cluster.transport.HostAndPort;
 import io.cedarline.cluster.transport.NettyTransport;
@@ -12,6 +13,7 @@ import io.cedarline.common.codec.CorruptDataException;
 import io.cedarline.common.codec.UnsupportedVersionException;
 import io.cedarline.common.runtime.Futures;
 import io.cedarline.common.runtime.ThreadedRuntime;
+import io.cedarline.common.runtime.UnsupportedLevelException;
 import io.cedarline.common.runtime.WorkerPool;
 import io.cedarline.feed.push.HttpSinkClient;
 import io.cedarline.http.HttpServer;
@@ -20,6 +22,7 @@ import io.cedarline.http.Router;
 import io.cedarline.replication.ReplicationSettings;
 import io.cedarline.search.index.LuceneOptions;
 import io.cedarline.search.index.LuceneSearchIndexStore;
+import io.cedarline.server.monitoring.BuildInfo;
 import io.cedarline.server.security.ClusterCredentials;
 import io.cedarline.shard.ShardOptions;
 import io.cedarline.storage.disk.Disk;
@@ -61,6 +64,11 @@ public final class Node implements AutoCloseable {
       return recoverAndListen(config);
     } catch (CorruptDataException e) {
       throw new DamagedDataException(config.dataDirectory(), e);
+    } catch (UnsupportedLevelException e) {
+      throw new IOException(
+          "cannot use the data directory [%s], which is unchanged: %s"
+              .formatted(config.dataDirectory(), e.getMessage()),
+          e);
     } catch (UnsupportedVersionException e) {
       throw new IOException(
           "the data directory [%s] was written by another release: %s. It is not damaged; start the release that wrote it, or a later one."
@@ -80,18 +88,19 @@ public final class Node implements AutoCloseable {
             Math.ceilDiv(processorCount, 2));
     DataDirectoryOwner.claimDirectory(config.dataDirectory(), config.name());
     ThreadedRuntime runtime = new ThreadedRuntime(processorCount, Node::haltProcess);
+    ClusterConfig clusterConfig = createClusterConfig(config, runtime);
+    Disk disk = new FileSystemDisk();
+    LocalState.loadFeatureLevel(
+        disk, clusterConfig.getMetadataDirectory(), runtime.getFeatureLevel());
     TransportTls transportTls =
         config.security() == null ? null : new TransportTls(config.security().tls());
     NettyTransport transport =
         new NettyTransport(
             TransportConfig.of(
-                config.clusterName(),
-                config.name(),
-                transportTls,
-                Math.ceilDiv(processorCount, 4)));
+                config.clusterName(), config.name(), transportTls, Math.ceilDiv(processorCount, 4)),
+            runtime.getFeatureLevel());
     ClusterNode clusterNode =
-        new ClusterNode(
-            createClusterConfig(config, runtime), openPorts(config, runtime, transport));
+        new ClusterNode(clusterConfig, openPorts(config, runtime, disk, transport));
     ClusterCredentials credentials = new ClusterCredentials(clusterNode.getMetadata());
     Router router = Routes.createRouter(config, clusterNode, credentials, runtime.getClock());
     try {
@@ -119,6 +128,7 @@ public final class Node implements AutoCloseable {
 
   private static ClusterConfig createClusterConfig(NodeConfig config, ThreadedRuntime runtime) {
     return new ClusterConfig(
+        BuildInfo.load().version(),
         config.getPublishedTransportAddress().toString(),
         config.getPublishedHttpAddress().toString(),
         config.zone(),
@@ -133,8 +143,8 @@ public final class Node implements AutoCloseable {
   }
 
   private static NodePorts openPorts(
-      NodeConfig config, ThreadedRuntime runtime, NettyTransport transport) throws IOException {
-    Disk disk = new FileSystemDisk();
+      NodeConfig config, ThreadedRuntime runtime, Disk disk, NettyTransport transport)
+      throws IOException {
     Path directory = config.dataDirectory();
     // The log comes first, because its lock keeps a second process out of the whole directory.
     DurableLogStore logStore =

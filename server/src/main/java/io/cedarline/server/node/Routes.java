@@ -22,6 +22,7 @@ import io.cedarline.server.monitoring.NodeInfoRoutes;
 import io.cedarline.server.operations.AliasRoutes;
 import io.cedarline.server.operations.BackupRoutes;
 import io.cedarline.server.operations.BootstrapRoutes;
+import io.cedarline.server.operations.FeatureLevelRoutes;
 import io.cedarline.server.operations.FenceRoutes;
 import io.cedarline.server.operations.TaskRoutes;
 import io.cedarline.server.placement.NodeRoutes;
@@ -61,6 +62,7 @@ final class Routes {
     new BackupRoutes(node.getBackups(), node.getFences()).register(router);
     new ConsoleRoutes(node.getFeed().getRecentEvents()).register(router);
     new MetricsRoutes(node).register(router);
+    new FeatureLevelRoutes(node.getMetadata(), node.getPorts().transport()).register(router);
     new FenceRoutes(node.getMetadata()).register(router);
     new SecurityRoutes(
             node.getMetadata(),

@@ -1,0 +1,44 @@
+package io.cedarline.common.runtime;
+
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * One node's knowledge of its cluster's feature level, which selects the formats that the node
+ * writes and sends. Thread-safe.
+ */
+public final class FeatureLevel {
+  /** The level of a cluster that has never committed one. */
+  public static final int FIRST = 1;
+
+  private final LevelRange supported;
+  private final AtomicInteger committed;
+
+  public FeatureLevel(LevelRange supported) {
+    this.supported = supported;
+    committed = new AtomicInteger(supported.oldest());
+  }
+
+  public LevelRange getSupported() {
+    return supported;
+  }
+
+  /**
+   * Returns the highest level that this node knows to be committed, or its oldest supported level
+   * before it joins a cluster. Other nodes may know a higher one, so a decoder must not use it.
+   */
+  public int getCommitted() {
+    return committed.get();
+  }
+
+  /**
+   * Records that the cluster has committed {@code level}.
+   *
+   * @throws UnsupportedLevelException if this node must not take part in that cluster
+   */
+  public void recordCommitted(int level) {
+    if (!supported.contains(level)) {
+      throw new UnsupportedLevelException(level, supported);
+    }
+    committed.accumulateAndGet(level, Math::max);
+  }
+}
