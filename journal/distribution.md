@@ -37,3 +37,11 @@ rewritten in 10 to 23 ways, such as with CRLF or trailing blanks. Two were misre
 |---|---|---|
 | `data=` | The working directory became the data directory | An error that names the key. So is a quoted value, which was a valid relative path too. |
 | A blank after the password in its file | Part of the password, so a 401 | Dropped; no password may start or end with white space |
+
+## Licence texts
+
+The plugin's `download-licenses` goal fetches each POM's URL, so packaging would depend on several web sites. `bin/package`
+extracts the jars' own files instead. About half the jars have none, among them Netty and RocksDB, so `distribution/licenses`
+holds those texts, copied from the projects' repositories, Bouncy Castle's `LICENSE` class, and Debian for bzip2 and Apache 2.0.
+No POM names the compression libraries in RocksDB's native library; `strings` found them. Notice files that a project
+keeps only in its repository, as Netty does, are not included.

@@ -6,8 +6,11 @@ import io.cedarline.acceptance.fixture.PortBlock;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -65,19 +68,60 @@ class DistributionIT {
     }
   }
 
+  private static List<MatchResult> listDependencies() throws Exception {
+    return Pattern.compile(
+            "(?<description>\\(.+\\) .+) \\([^: ]+:(?<artifact>[^: ]+):(?<version>[^: ]+) - ")
+        .matcher(Files.readString(installation.resolve("THIRD-PARTY.txt")))
+        .results()
+        .toList();
+  }
+
   @Test
   void listsTheLicenceOfExactlyItsThirdPartyJars() throws Exception {
     List<String> listedJars =
-        Pattern.compile("\\(.+\\) .+ \\([^: ]+:([^: ]+):([^: ]+) - ")
-            .matcher(Files.readString(installation.resolve("THIRD-PARTY.txt")))
-            .results()
-            .map(match -> match.group(1) + "-" + match.group(2) + ".jar")
+        listDependencies().stream()
+            .map(match -> match.group("artifact") + "-" + match.group("version") + ".jar")
             .toList();
 
     assertThat(runScript("ls cedarline/lib").lines())
         .filteredOn(name -> !name.startsWith("cedarline-"))
         .isNotEmpty()
         .containsExactlyInAnyOrderElementsOf(listedJars);
+  }
+
+  @Test
+  void hasALicenceTextForEachThirdPartyJar() throws Exception {
+    Map<String, String> filesByLicence =
+        Map.of(
+            "(?i).*apache.*2.*",
+            "Apache-2.0.txt",
+            ".*Bouncy Castle.*",
+            "bouncy-castle.txt",
+            ".*BSD.*zstd-jni",
+            "zstd-jni.txt");
+    Path licences = installation.resolve("licenses");
+
+    assertThat(listDependencies())
+        .isNotEmpty()
+        .allSatisfy(
+            match -> {
+              Path extracted =
+                  licences.resolve(match.group("artifact") + "-" + match.group("version"));
+              List<Path> candidates =
+                  new ArrayList<>(
+                      List.of(
+                          extracted.resolve("META-INF/LICENSE"),
+                          extracted.resolve("META-INF/LICENSE.txt")));
+              filesByLicence.forEach(
+                  (pattern, file) -> {
+                    if (match.group("description").matches(pattern)) {
+                      candidates.add(licences.resolve(file));
+                    }
+                  });
+              assertThat(candidates).as(match.group()).anyMatch(Files::exists);
+            });
+    assertThat(runScript("cat cedarline/licenses/lucene-core-*/META-INF/NOTICE.txt"))
+        .contains("Apache Lucene");
   }
 
   @Test
