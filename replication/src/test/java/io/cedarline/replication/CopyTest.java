@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cedarline.common.id.ReplicaId;
+import io.cedarline.common.simulation.NetworkConditions;
 import io.cedarline.raft.LogEntry;
 import io.cedarline.raft.Membership;
 import io.cedarline.raft.RaftConfig;
@@ -265,5 +266,20 @@ class CopyTest extends ListClusterFixture {
 
     appendValues(SHARD, 1);
     List.of(n0, n1, n2).forEach(this::awaitAllValues);
+  }
+
+  /** With one request in flight, the 64 round trips alone take about 6.4 s. */
+  @Test
+  void copyDoesNotWaitARoundTripForEachChunk() {
+    cluster.transferLeadership(SHARD, n0);
+    n0.getFactory().setExportPaddingBytes(64 * MEBIBYTE);
+    cluster
+        .getNetwork()
+        .setConditions(new NetworkConditions(Duration.ofMillis(100), 0, 0, 0, Duration.ZERO));
+
+    CompletableFuture<Void> join = n3.getHost().joinGroup(SHARD, n0.getId());
+    cluster.runFor(Duration.ofSeconds(4));
+
+    assertThat(join).isCompleted();
   }
 }

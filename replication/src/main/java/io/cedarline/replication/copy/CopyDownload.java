@@ -5,6 +5,7 @@ import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.id.ShardId;
+import io.cedarline.common.runtime.Clock;
 import io.cedarline.common.runtime.EventLoop;
 import io.cedarline.common.runtime.Futures;
 import io.cedarline.common.runtime.WorkerPool;
@@ -16,20 +17,28 @@ import io.cedarline.replication.copy.CopyProtocol.ChunkRequest;
 import io.cedarline.replication.group.NodeContext;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
- * Pulls the files of one copy, with one request in flight. Its steps run one after another on the
- * background pool.
+ * Pulls the files of one copy, with a {@link RequestWindow} of chunks in flight. Its steps run one
+ * after another on the background pool, and write the chunks in order, so the size of a staged file
+ * is its resume offset.
  */
 final class CopyDownload {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
   private static final int MAX_ATTEMPT_COUNT = 4;
+
+  /** The response to a request for {@code length} bytes. A throttled source may send fewer. */
+  private record Chunk(int fileIndex, long offset, int length, byte[] bytes, Duration latency) {}
 
   private final NodeContext context;
   private final EventLoop timerLoop;
@@ -40,6 +49,17 @@ final class CopyDownload {
   private final Path groupDirectory;
   private final BooleanSupplier cancelled;
   private final CompletableFuture<StagedCopy> result = new CompletableFuture<>();
+  private final RequestWindow window = new RequestWindow();
+
+  /** In the order of the files and offsets. */
+  private final Deque<CompletableFuture<Chunk>> pendingChunks = new ArrayDeque<>();
+
+  /**
+   * The last file from which a chunk was requested, and the part of it that is still to request.
+   */
+  private int requestedFileIndex = -1;
+
+  private long unrequestedByteCount;
 
   CopyDownload(
       NodeContext context,
@@ -81,44 +101,84 @@ final class CopyDownload {
           "the copy of [%s] needs %d bytes, but %d are usable"
               .formatted(shardId, requiredBytes, usableBytes));
     }
-    startFile(copy, 0);
+    continueDownload(copy);
   }
 
-  /** Continues with the first file from {@code firstFileIndex} on that is incomplete. */
-  private void startFile(StagedCopy copy, int firstFileIndex) {
-    for (int fileIndex = firstFileIndex;
-        fileIndex < copy.getManifest().files().size();
-        fileIndex++) {
-      FileEntry entry = copy.getManifest().files().get(fileIndex);
-      long offset = copy.prepareFile(entry);
-      if (offset < entry.size()) {
-        downloadChunk(copy, fileIndex, offset);
+  private void continueDownload(StagedCopy copy) {
+    fillWindow(copy);
+    if (pendingChunks.isEmpty()) {
+      result.complete(copy);
+      return;
+    }
+    continueWith(
+        pendingChunks.remove(),
+        chunk -> {
+          writeChunk(copy, chunk);
+          continueDownload(copy);
+        });
+  }
+
+  private void fillWindow(StagedCopy copy) {
+    while (unrequestedByteCount > 0 || prepareNextFile(copy)) {
+      int length = (int) Math.min(unrequestedByteCount, CopyProtocol.CHUNK_BYTES);
+      if (!window.hasCapacity(length)) {
         return;
+      }
+      long offset =
+          copy.getManifest().files().get(requestedFileIndex).size() - unrequestedByteCount;
+      pendingChunks.add(requestChunk(copy, requestedFileIndex, offset, length));
+      unrequestedByteCount -= length;
+    }
+  }
+
+  /** Moves to the next file that is incomplete, and returns whether there is one. */
+  private boolean prepareNextFile(StagedCopy copy) {
+    List<FileEntry> files = copy.getManifest().files();
+    while (requestedFileIndex + 1 < files.size()) {
+      FileEntry entry = files.get(++requestedFileIndex);
+      unrequestedByteCount = entry.size() - copy.prepareFile(entry);
+      if (unrequestedByteCount > 0) {
+        return true;
       }
       verifyFile(copy, entry, /* resumed= */ true);
     }
-    result.complete(copy);
+    return false;
   }
 
-  private void downloadChunk(StagedCopy copy, int fileIndex, long offset) {
-    FileEntry entry = copy.getManifest().files().get(fileIndex);
+  /** Drops bytes beyond {@code length}, which belong to the next request. */
+  private CompletableFuture<Chunk> requestChunk(
+      StagedCopy copy, int fileIndex, long offset, int length) {
+    Clock clock = context.runtime().getClock();
+    long startNanos = clock.getNanoTime();
+    window.recordRequest(length);
     ChunkRequest request = new ChunkRequest(copy.getManifest().sessionId(), fileIndex, offset);
-    continueWith(
-        sendRequest(CopyProtocol.READ, request, 1),
-        chunk -> {
-          if (context.logStore().getUsableBytes() == 0) {
-            copy.deleteFiles();
-            throw new CedarlineException(
-                ErrorType.REJECTED, "the disk filled during the copy of [" + shardId + "]");
-          }
-          copy.writeChunk(entry, offset, chunk);
-          if (offset + chunk.length < entry.size()) {
-            downloadChunk(copy, fileIndex, offset + chunk.length);
-          } else {
-            verifyFile(copy, entry, /* resumed= */ false);
-            startFile(copy, fileIndex + 1);
-          }
-        });
+    return sendRequest(CopyProtocol.READ, request, 1)
+        .thenApply(
+            bytes ->
+                new Chunk(
+                    fileIndex,
+                    offset,
+                    length,
+                    bytes.length > length ? Arrays.copyOf(bytes, length) : bytes,
+                    Duration.ofNanos(clock.getNanoTime() - startNanos)));
+  }
+
+  private void writeChunk(StagedCopy copy, Chunk chunk) {
+    window.recordResponse(chunk.length, chunk.bytes.length, chunk.latency);
+    if (context.logStore().getUsableBytes() == 0) {
+      copy.deleteFiles();
+      throw new CedarlineException(
+          ErrorType.REJECTED, "the disk filled during the copy of [" + shardId + "]");
+    }
+    FileEntry entry = copy.getManifest().files().get(chunk.fileIndex);
+    copy.writeChunk(entry, chunk.offset, chunk.bytes);
+    long endOffset = chunk.offset + chunk.bytes.length;
+    if (chunk.bytes.length < chunk.length) {
+      pendingChunks.addFirst(
+          requestChunk(copy, chunk.fileIndex, endOffset, chunk.length - chunk.bytes.length));
+    } else if (endOffset == entry.size()) {
+      verifyFile(copy, entry, /* resumed= */ false);
+    }
   }
 
   private void verifyFile(StagedCopy copy, FileEntry entry, boolean resumed) {
