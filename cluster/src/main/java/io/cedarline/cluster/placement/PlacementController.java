@@ -157,14 +157,18 @@ final class PlacementController implements ClusterController {
         state, Math.max(settings.metadataVoterCount(), currentCount));
   }
 
-  /** The groups with the fewest current voters get the nodes' capacity for copies first. */
+  /**
+   * The metadata group gets the nodes' capacity for copies first, because every rebuild depends on
+   * it. The groups with the fewest current voters follow.
+   */
   private void planMemberships(PlacementPlan plan, Collection<LedGroup> groups) {
     MembershipPlanner planner = new MembershipPlanner(plan, history::isLost);
     groups.stream()
         .filter(group -> !pendingActions.containsKey(group.getShardId()))
         .sorted(
-            Comparator.comparingLong(
-                group -> group.getVoters().stream().filter(group.status()::isCurrent).count()))
+            Comparator.comparing((LedGroup group) -> !group.getShardId().equals(ShardId.METADATA))
+                .thenComparingLong(
+                    group -> group.getVoters().stream().filter(group.status()::isCurrent).count()))
         .forEach(planner::planNextStep);
   }
 

@@ -132,6 +132,28 @@ class PlacementTest {
   }
 
   @Test
+  void wipedNodeRegainsItsMetadataReplicaBeforeMostShards() {
+    PlacementFixture fixture = new PlacementFixture(1, 3, 4);
+    for (int i = 0; i < 12; i++) {
+      fixture.cluster.createIndex("other-" + i, 1);
+    }
+    SimulatedNode node = fixture.cluster.getNode(2);
+    node.kill();
+    node.wipeDisk();
+    node.start();
+
+    fixture
+        .cluster
+        .getScheduler()
+        .runUntil(
+            () ->
+                node.getProcess().getReplication().getStatuses().stream()
+                    .anyMatch(status -> status.shardId().equals(ShardId.METADATA)));
+
+    assertThat(PlacementFixture.getShardReplicas(node)).hasSizeLessThanOrEqualTo(3);
+  }
+
+  @Test
   void oldDiskWithRemovedIdentitiesIsRebuilt() {
     PlacementFixture fixture = new PlacementFixture(1, 3, 2);
     SimulatedNode node = fixture.cluster.getNode(2);
