@@ -5,9 +5,11 @@ import io.cedarline.cluster.state.ClusterState;
 import io.cedarline.cluster.state.ShardRoute;
 import io.cedarline.cluster.state.Task;
 import io.cedarline.common.id.HashRange;
+import io.cedarline.common.id.NodeId;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.shard.ShardStatus;
 import io.cedarline.shard.command.ShardCommand;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 
@@ -56,10 +58,14 @@ record ReshardRunner(CommandPacer pacer) implements TaskRunner {
                     .findLeaderStatus(shard)
                     .filter(ShardStatus::searchable)
                     .map(ShardStatus::documentCount));
-    routes.stream()
-        .map(ShardRoute::shardId)
-        .filter(shard -> pacer.isActive(shard) || !isSettled(shard, reports))
-        .forEach(budget::reserve);
+    for (ShardRoute route : routes) {
+      ShardId shard = route.shardId();
+      if (pacer.isActive(shard) || reports.findLeaderStatus(shard).isEmpty()) {
+        budget.reserve(shard);
+      } else if (!isSettled(shard, reports)) {
+        budget.reserveCleanup(shard, listCleaningNodes(route, reports));
+      }
+    }
     long activeCount = parents.stream().filter(pacer::isActive).count();
     for (ShardId shard : parents) {
       if (activeCount < MAX_CONCURRENT_SPLIT_COUNT
@@ -70,6 +76,17 @@ record ReshardRunner(CommandPacer pacer) implements TaskRunner {
         activeCount++;
       }
     }
+  }
+
+  /** A node that has not reported a child yet has all of the clean-up before it. */
+  private static List<NodeId> listCleaningNodes(ShardRoute route, GroupReports reports) {
+    List<NodeId> nodes = new ArrayList<>(route.getNodes());
+    for (GroupReports.Entry entry : reports.getReplicas(route.shardId())) {
+      if (entry.shard() != null && !entry.shard().cleanupPending()) {
+        nodes.remove(entry.replica().replicaId().node());
+      }
+    }
+    return nodes;
   }
 
   /** Returns whether the shard has a leader, and no reporting replica has cleanup left. */

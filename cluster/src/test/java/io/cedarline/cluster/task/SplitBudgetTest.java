@@ -13,6 +13,8 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SplitBudgetTest {
   private static final List<ShardId> SHARDS =
@@ -31,6 +33,24 @@ class SplitBudgetTest {
     SplitBudget budget = new SplitBudget(ROUTES, _ -> Optional.of(6_000_000L));
 
     assertThat(SHARDS.stream().map(budget::tryReserve)).containsExactly(true, false, true);
+  }
+
+  @Test
+  void idleNodeDoesNotWaitForANodeThatIsOneShardBehind() {
+    SplitBudget budget = new SplitBudget(ROUTES, _ -> Optional.of(6_000_000L));
+    budget.reserveCleanup(SHARDS.getFirst(), List.of(new NodeId("b")));
+
+    assertThat(budget.tryReserve(SHARDS.get(1))).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"b, c", "b, b"})
+  void splitWaitsWhileNoNodeIsIdleOrOneIsTwoShardsBehind(String firstNode, String secondNode) {
+    SplitBudget budget = new SplitBudget(ROUTES, _ -> Optional.of(6_000_000L));
+    budget.reserveCleanup(SHARDS.getFirst(), List.of(new NodeId(firstNode)));
+    budget.reserveCleanup(SHARDS.getLast(), List.of(new NodeId(secondNode)));
+
+    assertThat(budget.tryReserve(SHARDS.get(1))).isFalse();
   }
 
   @Test
