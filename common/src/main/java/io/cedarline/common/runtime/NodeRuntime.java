@@ -16,6 +16,11 @@ public interface NodeRuntime {
   /** Returns a shared pool. A task that throws is a fatal error of the node. */
   Executor getExecutor(WorkerPool pool);
 
+  /** Returns threads like those of {@code pool}, for paced work, that yield to all others. */
+  default Executor getLowPriorityExecutor(WorkerPool pool) {
+    return getExecutor(pool);
+  }
+
   /** Returns the number of processors that this node should size its parallelism for. */
   int getProcessorCount();
 

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -63,6 +64,7 @@ public final class ThreadedRuntime implements NodeRuntime, AutoCloseable {
   private final SecureRandom seedSource = new SecureRandom();
   private final List<ExecutorService> services = new CopyOnWriteArrayList<>();
   private final Map<WorkerPool, Executor> pools = new EnumMap<>(WorkerPool.class);
+  private final Map<WorkerPool, Executor> lowPriorityPools = new ConcurrentHashMap<>();
   private final BackgroundPacer backgroundPacer;
   private volatile boolean closed;
 
@@ -89,7 +91,7 @@ public final class ThreadedRuntime implements NodeRuntime, AutoCloseable {
   }
 
   private static ThreadFactory createThreadFactory(String name) {
-    long stackBytes = name.equals(WorkerPool.INDEXING.name()) ? INDEXING_STACK_BYTES : 0;
+    long stackBytes = name.startsWith(WorkerPool.INDEXING.name()) ? INDEXING_STACK_BYTES : 0;
     return Thread.ofPlatform().daemon().stackSize(stackBytes).name(name + "-", 0).factory();
   }
 
@@ -136,6 +138,22 @@ public final class ThreadedRuntime implements NodeRuntime, AutoCloseable {
   @Override
   public Executor getExecutor(WorkerPool pool) {
     return Objects.requireNonNull(pools.get(pool));
+  }
+
+  @Override
+  public Executor getLowPriorityExecutor(WorkerPool pool) {
+    return lowPriorityPools.computeIfAbsent(pool, this::createLowPriorityPool);
+  }
+
+  private Executor createLowPriorityPool(WorkerPool pool) {
+    Executor threads =
+        createPool(pool.name() + "-low", computeThreadCount(pool), new LinkedBlockingQueue<>());
+    return task ->
+        threads.execute(
+            () -> {
+              ThreadPriority.lowerCurrentThread();
+              task.run();
+            });
   }
 
   @Override

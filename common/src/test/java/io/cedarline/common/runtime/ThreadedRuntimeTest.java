@@ -1,14 +1,21 @@
 package io.cedarline.common.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 
 class ThreadedRuntimeTest {
   /** It recurses once for each character. */
@@ -39,6 +46,30 @@ class ThreadedRuntimeTest {
 
       assertThat(CompletableFuture.supplyAsync(() -> values, loop).join()).isEqualTo(expected);
     }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void lowPriorityThreadsLeaveThePriorityOfOthers() {
+    int originalNiceValue = readNiceValue();
+    assumeTrue(originalNiceValue < ThreadPriority.LOW_NICE_VALUE);
+    try (ThreadedRuntime runtime = new ThreadedRuntime(1, (_, _) -> {})) {
+      assertThat(
+              Stream.of(
+                      runtime.getLowPriorityExecutor(WorkerPool.INDEXING),
+                      runtime.getExecutor(WorkerPool.INDEXING))
+                  .map(
+                      pool ->
+                          CompletableFuture.supplyAsync(ThreadedRuntimeTest::readNiceValue, pool)
+                              .join()))
+          .containsExactly(ThreadPriority.LOW_NICE_VALUE, originalNiceValue);
+    }
+  }
+
+  /** It is the 17th field after the thread's name. */
+  private static int readNiceValue() {
+    String status = assertDoesNotThrow(() -> Files.readString(Path.of("/proc/thread-self/stat")));
+    return Integer.parseInt(status.substring(status.lastIndexOf(')')).split(" ", -1)[17]);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.cedarline.search.index;
 
+import io.cedarline.common.runtime.ThreadPriority;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -65,6 +66,7 @@ final class MergeLimiter {
             Semaphore permits = isLarge ? largeMergePermits : smallMergePermits;
             boolean acquired = acquireUnlessAborted(permits, merge);
             if (isLarge) {
+              ThreadPriority.lowerCurrentThread();
               CURRENT_PACING.set(new MergePacing(merge, pacer));
             }
             try {

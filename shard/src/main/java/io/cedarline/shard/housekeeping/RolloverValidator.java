@@ -47,9 +47,10 @@ public final class RolloverValidator implements Job {
     }
     return leadership
         .scope()
-        .supplyAsync(
-            WorkerPool.BACKGROUND,
-            () -> leadership.context().runPaced(() -> validatePages(state, pending)))
+        .resume(
+            CompletableFuture.supplyAsync(
+                () -> leadership.context().runPaced(() -> validatePages(state, pending)),
+                leadership.context().runtime().getLowPriorityExecutor(WorkerPool.BACKGROUND)))
         .thenCompose(leadership.scope()::awaitPause)
         .thenCompose(result -> logResult(pending.definition().generation(), result))
         .thenApply(_ -> STEP_DELAY);

@@ -80,7 +80,7 @@ public final class SliceInspector {
                   startsRound ? verifyChecksums() : CompletableFuture.completedFuture(null);
               return verified.thenApplyAsync(
                   _ -> context.runPaced(() -> createReport(current, request.listsKeys())),
-                  context.runtime().getExecutor(WorkerPool.BACKGROUND));
+                  context.runtime().getLowPriorityExecutor(WorkerPool.BACKGROUND));
             })
         .thenCompose(scope::awaitPause);
   }
@@ -94,7 +94,8 @@ public final class SliceInspector {
       verifiedRound = round;
       verification =
           CompletableFuture.runAsync(
-              views::verifyChecksums, context.runtime().getExecutor(WorkerPool.BACKGROUND));
+              views::verifyChecksums,
+              context.runtime().getLowPriorityExecutor(WorkerPool.BACKGROUND));
     }
     return verification;
   }

@@ -14,6 +14,7 @@ import io.cedarline.storage.document.StoreSnapshot;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -113,9 +114,14 @@ final class IndexWorker {
    * Runs {@code step} on the open index. The future completes on the loop, before the next step.
    */
   <T> CompletableFuture<T> compute(Function<Indexer, T> step) {
+    return compute(getExecutor(), step);
+  }
+
+  private <T> CompletableFuture<T> compute(Executor executor, Function<Indexer, T> step) {
     CompletableFuture<T> result = new CompletableFuture<>();
     MappingHistory history = context.getState().generations().history();
     runStep(
+        executor,
         () -> {
           Objects.requireNonNull(indexer).setMappingHistory(history);
           return step.apply(indexer);
@@ -137,6 +143,7 @@ final class IndexWorker {
   /** Runs {@code step}, and then stays idle for as long as the node's pacer asks. */
   void runPaced(Consumer<Indexer> step) {
     compute(
+            context.runtime().getLowPriorityExecutor(WorkerPool.INDEXING),
             openIndexer ->
                 context.runPaced(
                     () -> {
@@ -151,40 +158,43 @@ final class IndexWorker {
             });
   }
 
-  private void startPause(Duration duration) {
+  /** Starts no step for {@code duration}. */
+  void startPause(Duration duration) {
     paused = true;
     context.group().getLoop().schedule(duration, this::endPause);
   }
 
   private <T> void runStep(Supplier<T> step, Consumer<T> onSuccess) {
-    runStep(step, onSuccess, _ -> {});
+    runStep(getExecutor(), step, onSuccess, _ -> {});
   }
 
-  private <T> void runStep(Supplier<T> step, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
+  private Executor getExecutor() {
+    return context.runtime().getExecutor(WorkerPool.INDEXING);
+  }
+
+  private <T> void runStep(
+      Executor executor, Supplier<T> step, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
     busy = true;
-    context
-        .runtime()
-        .getExecutor(WorkerPool.INDEXING)
-        .execute(
-            () -> {
-              try {
-                T result = step.get();
-                Indexer.Progress newProgress = indexer == null ? null : indexer.getProgress();
-                runOnLoop(
-                    () -> {
-                      progress = newProgress;
-                      onSuccess.accept(result);
-                      becomeIdle();
-                    });
-              } catch (RuntimeException e) {
-                closeIndexer();
-                runOnLoop(
-                    () -> {
-                      onFailure.accept(e);
-                      handleFailure(e);
-                    });
-              }
-            });
+    executor.execute(
+        () -> {
+          try {
+            T result = step.get();
+            Indexer.Progress newProgress = indexer == null ? null : indexer.getProgress();
+            runOnLoop(
+                () -> {
+                  progress = newProgress;
+                  onSuccess.accept(result);
+                  becomeIdle();
+                });
+          } catch (RuntimeException e) {
+            closeIndexer();
+            runOnLoop(
+                () -> {
+                  onFailure.accept(e);
+                  handleFailure(e);
+                });
+          }
+        });
   }
 
   private void runOnLoop(Runnable task) {
@@ -235,7 +245,7 @@ final class IndexWorker {
     busy = closing;
     if (closing) {
       boolean commits = commitsOnClose && progress != null && progress.built();
-      context.runtime().getExecutor(WorkerPool.INDEXING).execute(() -> finishClose(commits));
+      getExecutor().execute(() -> finishClose(commits));
     } else {
       idleListener.run();
     }
