@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cedarline.common.index.IndexDefinition;
+import io.cedarline.search.index.InMemorySearchIndexStore;
 import io.cedarline.search.index.SearchIndexId;
 import io.cedarline.shard.command.ShardCommand;
 import io.cedarline.shard.event.Event;
@@ -56,6 +57,23 @@ class RolloverTest {
     assertThat(events.subList(1, events.size()))
         .extracting(Event::documentId)
         .containsExactlyInAnyOrderElementsOf(ids);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void newGenerationIsReadyOnlyAfterItsMergesOrTheirTimeout(boolean mergesEnd) {
+    List<String> ids = cluster.loadDocuments(10, "{'price':1}");
+    InMemorySearchIndexStore store = cluster.getSearchStore(cluster.nodes.getNode(0));
+    store.setMergeCount(1);
+    cluster.execute(ROOT, new ShardCommand.BeginRollover(cluster.define(2, "{}", NEW_MAPPINGS)));
+    cluster.nodes.runFor(Duration.ofSeconds(30));
+    assertThat(findSearchableIds(cluster.nodes.getNode(0), 2)).isEmpty();
+
+    store.setMergeCount(mergesEnd ? 0 : 1);
+    cluster.nodes.runFor(mergesEnd ? Duration.ofSeconds(1) : Duration.ofMinutes(10));
+
+    assertThat(findSearchableIds(cluster.nodes.getNode(0), 2)).isNotEmpty();
+    cluster.awaitSearchableIds(2, ids);
   }
 
   @Test

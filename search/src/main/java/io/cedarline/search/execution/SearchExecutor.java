@@ -17,6 +17,7 @@ import io.cedarline.search.resident.ResidentCache;
 import io.cedarline.search.resident.ResidentView;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Iterator;
 import java.util.List;
 import java.util.UUID;
 import org.apache.lucene.index.LeafReader;
@@ -116,6 +117,13 @@ public final class SearchExecutor implements SegmentWarmer {
   public void warmSegment(SearchIndexId index, LeafReader segment, IORunnable pacer)
       throws IOException {
     cache.preloadSegment(index.shardId().indexUuid(), segment, pacer);
+    cache.trackGeneration(index, segment);
+  }
+
+  @Override
+  public Iterator<IORunnable> planGenerationLoads(SearchIndexId index, List<LeafReader> segments)
+      throws IOException {
+    return cache.planGenerationLoads(index, segments);
   }
 
   /** Returns the bytes of heap that hold postings and columns. */

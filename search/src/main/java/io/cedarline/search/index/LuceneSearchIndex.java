@@ -15,10 +15,12 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.Lock;
+import java.util.function.Supplier;
 import org.apache.lucene.index.ConcurrentMergeScheduler;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
+import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.ReaderManager;
 import org.apache.lucene.index.SegmentInfos;
@@ -27,6 +29,7 @@ import org.apache.lucene.search.TaskExecutor;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.FSDirectory;
 import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link SearchIndex} on disk. The calling thread owns it, and shares large batches with helper
@@ -42,9 +45,10 @@ final class LuceneSearchIndex implements SearchIndex {
   private final IndexWriter writer;
   private final ReaderManager readers;
   private final TaskExecutor helpers;
-  private final IndexWriter.IndexReaderWarmer warmer;
+  private final Supplier<SegmentWarmer> warmer;
   private final Set<SegmentIdentity> warmedSegments = new HashSet<>();
   private CommitData lastCommit;
+  private @Nullable GenerationWarmUp generationWarmUp;
 
   /** The most threads that have added documents at once since the last flush. */
   private int bufferCount;
@@ -55,7 +59,7 @@ final class LuceneSearchIndex implements SearchIndex {
       Lock commitLock,
       IndexWriter writer,
       Executor helperPool,
-      IndexWriter.IndexReaderWarmer warmer,
+      Supplier<SegmentWarmer> warmer,
       CommitData lastCommit)
       throws IOException {
     this.id = id;
@@ -76,7 +80,7 @@ final class LuceneSearchIndex implements SearchIndex {
       MergeLimiter mergeLimiter,
       Semaphore freeCacheBytes,
       Lock commitLock,
-      IndexWriter.IndexReaderWarmer warmer)
+      Supplier<SegmentWarmer> warmer)
       throws IOException {
     Directory directory =
         mergeLimiter.throttle(new SmallSegmentDirectory(FSDirectory.open(path), freeCacheBytes));
@@ -171,18 +175,57 @@ final class LuceneSearchIndex implements SearchIndex {
 
   @Override
   public boolean warmNextSegment() {
-    writer.getConfig().setMergedSegmentWarmer(warmer);
+    endGenerationWarmUp();
+    writer.getConfig().setMergedSegmentWarmer(this::warmSegment);
     SearchReader reader = refresh();
     try {
       for (LeafReaderContext leaf : reader.getLuceneReader().leaves()) {
         if (warmedSegments.add(SegmentIdentity.of(leaf.reader()))) {
-          LuceneCalls.run(id, () -> warmer.warm(leaf.reader()));
+          LuceneCalls.run(id, () -> warmSegment(leaf.reader()));
           return true;
         }
       }
       return false;
     } finally {
       reader.release();
+    }
+  }
+
+  private void warmSegment(LeafReader segment) throws IOException {
+    warmer.get().warmSegment(id, segment, MergeLimiter::paceCurrentMerge);
+  }
+
+  @Override
+  public boolean continueGenerationWarmUp() {
+    if (generationWarmUp == null) {
+      generationWarmUp = startGenerationWarmUp();
+    }
+    boolean hasMoreLoads = LuceneCalls.call(id, generationWarmUp::runStep);
+    if (!hasMoreLoads) {
+      endGenerationWarmUp();
+    }
+    return hasMoreLoads;
+  }
+
+  private GenerationWarmUp startGenerationWarmUp() {
+    writer.getConfig().setMergedSegmentWarmer(this::warmSegment);
+    SearchReader reader = refresh();
+    List<LeafReader> segments =
+        reader.getLuceneReader().leaves().stream().map(LeafReaderContext::reader).toList();
+    try {
+      return new GenerationWarmUp(
+          reader, LuceneCalls.call(id, () -> warmer.get().planGenerationLoads(id, segments)));
+    } catch (RuntimeException e) {
+      reader.release();
+      throw e;
+    }
+  }
+
+  private void endGenerationWarmUp() {
+    GenerationWarmUp ended = generationWarmUp;
+    generationWarmUp = null;
+    if (ended != null) {
+      ended.reader().release();
     }
   }
 
@@ -266,6 +309,7 @@ final class LuceneSearchIndex implements SearchIndex {
 
   @Override
   public void close() {
-    LuceneCalls.run(id, () -> IOUtils.close(readers, writer, writer.getDirectory()));
+    LuceneCalls.run(
+        id, () -> IOUtils.close(this::endGenerationWarmUp, readers, writer, writer.getDirectory()));
   }
 }

@@ -112,7 +112,7 @@ public final class LuceneSearchIndexStore implements SearchIndexStore {
               mergeLimiter,
               freeCacheBytes,
               commitFilesLock.readLock(),
-              segment -> warmer.warmSegment(id, segment, MergeLimiter::paceCurrentMerge));
+              () -> warmer);
         });
   }
 

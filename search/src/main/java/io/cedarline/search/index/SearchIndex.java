@@ -38,6 +38,14 @@ public interface SearchIndex extends AutoCloseable {
     return false;
   }
 
+  /**
+   * Replaces {@link #warmNextSegment} for the generation that a rollover has built, all of whose
+   * segments are first searched at the same time. Returns whether further calls are needed.
+   */
+  default boolean continueGenerationWarmUp() {
+    return false;
+  }
+
   /** Returns a view of all changes so far, with one reference that the caller releases. */
   SearchReader refresh();
 

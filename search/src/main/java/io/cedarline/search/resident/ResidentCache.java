@@ -2,9 +2,12 @@ package io.cedarline.search.resident;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.cedarline.search.index.SearchIndexId;
 import io.cedarline.search.index.ShardReader;
 import io.cedarline.search.index.UnionReader;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -43,6 +46,11 @@ public final class ResidentCache {
   private static final int MIN_PRELOADED_VALUE_BYTES = 2048;
 
   private final long cachedLimitBytes;
+
+  /** What entries may additionally take while a rollover holds two generations of an index. */
+  private final long rolloverBytes;
+
+  private final OpenGenerations generations = new OpenGenerations(this::handleOverlapChange);
   private final ColumnPolicy columnPolicy;
   private final SegmentRegistry registry;
 
@@ -59,6 +67,7 @@ public final class ResidentCache {
 
   public ResidentCache(long maxBytes) {
     cachedLimitBytes = maxBytes * 7 / 8;
+    rolloverBytes = maxBytes * 3 / 8;
     columnPolicy = new ColumnPolicy(maxBytes * 5 / 8, this::evictColumn);
     entries = new EntryTable(cachedLimitBytes);
     registry = new SegmentRegistry(columnPolicy, entries::removeIndex);
@@ -66,7 +75,19 @@ public final class ResidentCache {
   }
 
   private long computeEntryLimit(long columnBytes) {
-    return Math.max(0, cachedLimitBytes - columnBytes);
+    return Math.max(0, cachedLimitBytes - columnBytes)
+        + (generations.hasOverlap() ? rolloverBytes : 0);
+  }
+
+  /** The values of a dropped generation go first, or the lower limit would evict whole entries. */
+  private void handleOverlapChange() {
+    if (!generations.hasOverlap()) {
+      for (EntryTable.Slot slot : entries.listSlots()) {
+        slot.entry.removeClosedSegments(registry::isOpen);
+        entries.updateSize(slot);
+      }
+    }
+    entries.setLimit(computeEntryLimit(accountedColumnBytes));
   }
 
   /** Returns a view of {@code shards}, whose readers must stay open until the view is closed. */
@@ -128,12 +149,7 @@ public final class ResidentCache {
         || columns.listUsedColumns(indexUuid).findAny().isPresent()) {
       return;
     }
-    List<SegmentColumns.ColumnKey> keys =
-        registry.listSegments().stream()
-            .flatMap(other -> other.listUsedColumns(indexUuid))
-            .distinct()
-            .toList();
-    for (SegmentColumns.ColumnKey key : keys) {
+    for (SegmentColumns.ColumnKey key : listUsedColumns(indexUuid)) {
       pacer.run();
       tryPreload(() -> columns.preload(segment, key));
     }
@@ -143,18 +159,64 @@ public final class ResidentCache {
     }
   }
 
+  private List<SegmentColumns.ColumnKey> listUsedColumns(UUID indexUuid) {
+    return registry.listSegments().stream()
+        .flatMap(segment -> segment.listUsedColumns(indexUuid))
+        .distinct()
+        .toList();
+  }
+
+  /** Notes the generation of {@code segment}, so that a rollover gets its additional memory. */
+  public void trackGeneration(SearchIndexId index, LeafReader segment) {
+    generations.addSegment(index, segment);
+  }
+
+  /**
+   * Returns the loads of every used column, and then of every cached entry, into {@code segments}.
+   */
+  public Iterator<IORunnable> planGenerationLoads(SearchIndexId index, List<LeafReader> segments)
+      throws IOException {
+    UUID indexUuid = index.shardId().indexUuid();
+    List<SegmentColumns.ColumnKey> columnKeys = listUsedColumns(indexUuid);
+    List<IORunnable> loads = new ArrayList<>();
+    List<SegmentGroup> largeSegments = new ArrayList<>();
+    for (LeafReader segment : segments) {
+      SegmentColumns columns = registry.getColumns(indexUuid, segment);
+      trackGeneration(index, segment);
+      columnKeys.forEach(key -> loads.add(() -> tryPreload(() -> columns.preload(segment, key))));
+      if (registry.isRetained(columns.getId())) {
+        largeSegments.add(createGroup(indexUuid, List.of(new ShardReader(segment, null))));
+      }
+    }
+    loads.add(this::updateEntryLimit);
+    entries.listSlots().stream()
+        .map(slot -> slot.key)
+        .filter(key -> key.indexUuid().equals(indexUuid))
+        .forEach(key -> loads.add(() -> preloadEntry(key, largeSegments)));
+    return loads.iterator();
+  }
+
+  /** Each of {@code groups} has one segment. An entry that was evicted meanwhile is skipped. */
+  private void preloadEntry(EntryTable.Key key, List<SegmentGroup> groups) throws IOException {
+    for (SegmentGroup group : groups) {
+      if (entries.findSlot(key) != null) {
+        try (ResidentView view = new ResidentView(this, key.indexUuid(), group, loadBudget, true)) {
+          tryPreload(() -> key.dataKey().preload(view));
+        }
+      }
+    }
+  }
+
   private void preloadEntries(UUID indexUuid, LeafReader segment, IORunnable pacer)
       throws IOException {
     long minEntryBytes =
         MIN_PRELOADED_VALUE_BYTES * registry.countDocuments(indexUuid) / segment.maxDoc();
     SegmentGroup group = createGroup(indexUuid, List.of(new ShardReader(segment, null)));
-    try (ResidentView view = new ResidentView(this, indexUuid, group, loadBudget, true)) {
-      for (EntryTable.Slot slot : entries.listSlots()) {
-        if (slot.entry.getSizeBytes() >= minEntryBytes && slot.key.indexUuid().equals(indexUuid)) {
-          slot.entry.removeClosedSegments(registry::isOpen);
-          pacer.run();
-          tryPreload(() -> slot.key.dataKey().preload(view));
-        }
+    for (EntryTable.Slot slot : entries.listSlots()) {
+      if (slot.entry.getSizeBytes() >= minEntryBytes && slot.key.indexUuid().equals(indexUuid)) {
+        slot.entry.removeClosedSegments(registry::isOpen);
+        pacer.run();
+        preloadEntry(slot.key, List.of(group));
       }
     }
   }

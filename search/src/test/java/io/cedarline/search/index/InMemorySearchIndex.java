@@ -79,7 +79,7 @@ final class InMemorySearchIndex implements SearchIndex {
 
   @Override
   public int countMerges() {
-    return 0;
+    return store.getMergeCount();
   }
 
   @Override

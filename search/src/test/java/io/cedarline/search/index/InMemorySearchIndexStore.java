@@ -27,9 +27,19 @@ public final class InMemorySearchIndexStore implements SearchIndexStore {
   private final ExportFiles files;
   private final NavigableMap<SearchIndexId, InMemoryCommit> commits = new TreeMap<>();
   private final SortedMap<SearchIndexId, InMemorySearchIndex> openIndices = new TreeMap<>();
+  private int mergeCount;
 
   public InMemorySearchIndexStore(ExportFiles files) {
     this.files = files;
+  }
+
+  /** Sets the number of merges that every index reports as running. */
+  public void setMergeCount(int mergeCount) {
+    this.mergeCount = mergeCount;
+  }
+
+  int getMergeCount() {
+    return mergeCount;
   }
 
   /** Drops everything uncommitted. The indices that were open refuse further calls. */

@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import io.cedarline.common.id.HashRange;
+import io.cedarline.common.id.ShardId;
+import io.cedarline.search.index.SearchIndexId;
 import io.cedarline.search.index.ShardReader;
 import java.io.IOException;
+import java.util.Iterator;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -20,10 +24,12 @@ import org.apache.lucene.index.IndexWriterConfig;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.store.ByteBuffersDirectory;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.IORunnable;
 import org.junit.jupiter.api.Test;
 
 class ResidentCacheTest {
   private static final UUID INDEX = new UUID(0, 1);
+  private static final int RARE_TERM_COUNT = 100;
   private static final int DOCUMENT_COUNT = 10_000;
 
   private static DirectoryReader createReader(String termPrefix) throws IOException {
@@ -143,6 +149,55 @@ class ResidentCacheTest {
 
       assertThat(preloadedBytes).isCloseTo(2 * oneSegmentBytes, withinPercentage(1));
       assertThat(cache.getSizeBytes()).isEqualTo(preloadedBytes);
+    }
+  }
+
+  private static DirectoryReader createRareTermReader() throws IOException {
+    try (IndexWriter writer =
+        new IndexWriter(new ByteBuffersDirectory(), new IndexWriterConfig())) {
+      for (int i = 0; i < 400 * RARE_TERM_COUNT; i++) {
+        writer.addDocument(
+            List.of(new TextField("title", "t" + i % RARE_TERM_COUNT, Field.Store.NO)));
+      }
+      return DirectoryReader.open(writer);
+    }
+  }
+
+  /** Returns the size of {@code cache} after every term was searched twice. */
+  private static long loadRareTerms(ResidentCache cache, DirectoryReader reader)
+      throws IOException {
+    for (int i = 0; i < 2 * RARE_TERM_COUNT; i++) {
+      try (ResidentView view = openView(cache, reader)) {
+        view.getPostings(new SetKey.TermPostings(new Term("title", "t" + i / 2)));
+      }
+    }
+    return cache.getSizeBytes();
+  }
+
+  @Test
+  void rolloverPreloadsSmallEntriesBeyondTheLimitUntilTheOldGenerationCloses() throws IOException {
+    ShardId shard = new ShardId(INDEX, HashRange.ALL);
+    try (DirectoryReader next = createRareTermReader()) {
+      long generationBytes = loadRareTerms(new ResidentCache(64 << 20), next);
+      long maxBytes = generationBytes * 7 / 4;
+      ResidentCache cache = new ResidentCache(maxBytes);
+      try (DirectoryReader old = createRareTermReader()) {
+        loadRareTerms(cache, old);
+        cache.trackGeneration(new SearchIndexId(shard, 1), old.leaves().getFirst().reader());
+
+        Iterator<IORunnable> loads =
+            cache.planGenerationLoads(
+                new SearchIndexId(shard, 2), List.of(next.leaves().getFirst().reader()));
+        while (loads.hasNext()) {
+          loads.next().run();
+        }
+
+        assertThat(cache.getSizeBytes())
+            .isCloseTo(2 * generationBytes, withinPercentage(10))
+            .isGreaterThan(maxBytes);
+      }
+      assertThat(cache.getSizeBytes()).isCloseTo(generationBytes, withinPercentage(1));
+      assertThat(cache.getSizeBytes()).isEqualTo(loadRareTerms(cache, next));
     }
   }
 

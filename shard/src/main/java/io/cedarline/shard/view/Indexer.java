@@ -186,6 +186,10 @@ final class Indexer implements AutoCloseable {
     warm = !index.warmNextSegment();
   }
 
+  void continueGenerationWarmUp() {
+    warm = !index.continueGenerationWarmUp();
+  }
+
   /** Opens a view that owns {@code snapshot}, which shows the store at {@code snapshotLogIndex}. */
   SharedView.Reference openView(
       StoreSnapshot snapshot,

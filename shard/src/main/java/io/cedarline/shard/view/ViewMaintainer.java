@@ -42,6 +42,12 @@ final class ViewMaintainer {
   /** A rollover indexes the entries that arrived during its build in steps of this many. */
   private static final int CATCH_UP_ENTRY_COUNT = 4096;
 
+  private static final Duration MERGE_POLL_INTERVAL = Duration.ofMillis(500);
+
+  /** Under heavy writes, the merges of a rollover's generation may never all have ended. */
+  private static final long MAX_MERGE_POLL_COUNT =
+      Duration.ofMinutes(10).dividedBy(MERGE_POLL_INTERVAL);
+
   /** Proof that the replica had applied everything that was committed before {@code nanoTime}. */
   record Confirmation(long nanoTime, Duration maxStaleness, Duration maxCacheAge) {
     static Confirmation of(long nanoTime, IndexSettings settings) {
@@ -90,6 +96,7 @@ final class ViewMaintainer {
   private long commitNanos;
   private long appliedByteCount;
   private long indexedByteCount;
+  private long remainingMergePollCount = MAX_MERGE_POLL_COUNT;
   private boolean reopenRequested;
   private boolean siblingFilterPrepared;
   private boolean viewStarted;
@@ -253,8 +260,10 @@ final class ViewMaintainer {
         && requests.isEmpty()
         && appliedIndex - progress.logIndex() > CATCH_UP_ENTRY_COUNT) {
       runPreparation(indexer -> indexer.catchUp(progress.logIndex() + CATCH_UP_ENTRY_COUNT));
-    } else if (!progress.warm()) {
-      runPreparation(Indexer::warmNextSegment);
+    } else if (!progress.warm() && !isPending()) {
+      worker.run(Indexer::warmNextSegment);
+    } else if (!progress.warm() && requests.isEmpty()) {
+      prepareSwitch();
     } else if (!siblingFilterPrepared) {
       prepareSiblingFilter();
     } else if (!requests.isEmpty()) {
@@ -273,6 +282,28 @@ final class ViewMaintainer {
           .run(indexer -> indexer.catchUp(appliedIndex))
           .thenRun(() -> indexedByteCount = byteCount);
     }
+  }
+
+  /**
+   * All replicas switch to a rollover's generation together, so it must be as cheap to search as
+   * the active one before its first view: merged, and then with the same resident data.
+   */
+  private void prepareSwitch() {
+    if (remainingMergePollCount == 0) {
+      worker.runPaced(Indexer::continueGenerationWarmUp);
+      return;
+    }
+    worker
+        .compute(Indexer::countMerges)
+        .thenAccept(
+            mergeCount -> {
+              if (mergeCount == 0) {
+                remainingMergePollCount = 0;
+              } else {
+                remainingMergePollCount--;
+                worker.startPause(MERGE_POLL_INTERVAL);
+              }
+            });
   }
 
   /** Once this child of a split has a view, the parent's serves only the sibling's half. */
