@@ -17,10 +17,14 @@ final class PhraseCounter {
   private final int[] offsets;
   private final int slop;
 
+  /** As from {@link Phrase#findNextRepeats}. */
+  private final int[] nextRepeats;
+
   /** For each element, the index of its current position. */
   private final int[] indexes;
 
-  PhraseCounter(int[] offsets, int slop) {
+  PhraseCounter(int[] offsets, int[] nextRepeats, int slop) {
+    this.nextRepeats = nextRepeats;
     this.offsets = offsets;
     this.slop = slop;
     indexes = new int[offsets.length];
@@ -41,6 +45,24 @@ final class PhraseCounter {
   /** Returns false if {@code element} has no further position. */
   private boolean advanceElement(int element) {
     return ++indexes[element] < positions[element].size();
+  }
+
+  /**
+   * Moves each later repeat of {@code element} past the occurrence of the one before it. Returns
+   * false if one has no further position.
+   */
+  private boolean separateRepeats(int element) {
+    int previous = element;
+    for (int repeat = nextRepeats[element];
+        repeat >= 0 && indexes[repeat] <= indexes[previous];
+        repeat = nextRepeats[repeat]) {
+      indexes[repeat] = indexes[previous];
+      if (!advanceElement(repeat)) {
+        return false;
+      }
+      previous = repeat;
+    }
+    return true;
   }
 
   private int countExactMatches() {
@@ -68,6 +90,9 @@ final class PhraseCounter {
   private float sumSloppyMatches() {
     float frequency = 0;
     boolean hasPositions = true;
+    for (int element = 0; element < offsets.length && hasPositions; element++) {
+      hasPositions = separateRepeats(element);
+    }
     while (hasPositions) {
       int lowest = 0;
       int secondStart = Integer.MAX_VALUE;
@@ -78,10 +103,13 @@ final class PhraseCounter {
         secondStart = Math.min(secondStart, Math.max(start, getStart(lowest)));
         lowest = start < getStart(lowest) ? element : lowest;
       }
-      int spread;
+      int spread = Integer.MAX_VALUE;
       do {
-        spread = highestStart - getStart(lowest);
-        hasPositions = advanceElement(lowest);
+        for (int repeat = nextRepeats[lowest]; repeat >= 0; repeat = nextRepeats[repeat]) {
+          highestStart = Math.max(highestStart, getStart(repeat));
+        }
+        spread = Math.min(spread, highestStart - getStart(lowest));
+        hasPositions = advanceElement(lowest) && separateRepeats(lowest);
       } while (hasPositions && getStart(lowest) <= secondStart);
       if (spread <= slop) {
         frequency += 1f / (1f + (float) spread);

@@ -31,7 +31,7 @@ final class PhraseFilter implements Filter {
     this.elements = elements;
     offsets = phrase.offsets().stream().mapToInt(Integer::intValue).toArray();
     isExact = phrase.slop() == 0;
-    counter = new PhraseCounter(offsets, phrase.slop());
+    counter = new PhraseCounter(offsets, phrase.findNextRepeats(), phrase.slop());
   }
 
   /** Returns a count that orders this filter after all others. */
