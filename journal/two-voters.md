@@ -177,3 +177,30 @@ and cancel the drains later. Those runs leave out the other kinds of data loss, 
 | That patch, old restoration | 1 to 200 | 8, all `PROGRESS_AFTER_HEALING` |
 | That patch, new restoration | 1 to 1,200 | 0 |
 | All actions, with drains and wipes in every seed and at shorter intervals | 1 to 3,000 | 0 |
+
+## A restored voter that was once the only one
+
+A review of the restoration found a loss of acknowledged writes, from one wiped disk and one killed process. The argument above equates the
+restored member with a disk from before its creation. After the copy, however, it equals a disk that was rolled back to the *source's commit
+index*, where the copy ended. That can be a time when the member was the only voter, which the rule for old disks excludes.
+
+| Step | State |
+|---|---|
+| A is the sole voter. B joins at index 37, and is promoted. Five writes commit on both. | Both logs end at 45. |
+| B is killed and restarts. A is wiped. | B's commit index is 37 again, because it is not durable. |
+| A is restored, and copies B. | A's log ends at 37, with A as the sole voter. |
+| B is cut off for five seconds. | A elects itself in term 3. Its log then replaces B's. |
+
+The first script had no partition, and passed: B won the election first. `formerSoleVoterKeepsTheWritesAboveTheCommitIndexOfItsPeer` has it, and
+fails without the change. The options were compared by argument.
+
+| Option | Outcome |
+|---|---|
+| A suspect sole voter waits for its learners | A learner without its copy cannot answer, so a reboot during any move of a sole replica would stall it. |
+| A suspect does not campaign if a peer has reported a longer log | The peer may be unreachable, as here. |
+| The peer confirms only a membership that it knows to be committed | Its commit index cannot rise without the lost voter, so the group stalls. |
+| Every copy includes the source's latest membership | A member could log its own uncommitted removal, and then neither campaign nor vote for a shorter log. |
+| **A copy whose committed membership has one voter extends to the next promotion** | Chosen. The restored voter then needs its peer's vote, also after a restart. The extra entries count as uncommitted, as if a leader had sent them. |
+
+By the code, one case remains. A sole voter sends the promotion, loses it in a power loss, acknowledges writes alone, and is wiped before the peer
+hears from it. Those writes had one copy, and the shard continues without them.

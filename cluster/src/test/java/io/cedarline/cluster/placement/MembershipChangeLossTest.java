@@ -122,6 +122,43 @@ class MembershipChangeLossTest {
     assertThat(cluster.findLeader(getShardId(fixture))).isEmpty();
   }
 
+  /** After its restart, the peer's commit index precedes its own promotion. */
+  @Test
+  void formerSoleVoterKeepsTheWritesAboveTheCommitIndexOfItsPeer() {
+    PlacementFixture fixture = new PlacementFixture(1, 4, 1, 0);
+    SimulatedCluster cluster = fixture.cluster;
+    ShardId shardId = getShardId(fixture);
+    SimulatedNode firstVoter = cluster.awaitLeader(shardId);
+    fixture.startDrain(firstVoter.getId());
+    cluster
+        .getScheduler()
+        .runUntil(() -> hasTwoVoters(findLatestMembership(firstVoter, shardId).orElseThrow()));
+    cluster.getNetwork().setDropFilter(packet -> packet.rpcName().startsWith("placement/"));
+    fixture.writeDocuments(5);
+    SimulatedNode secondVoter =
+        findLatestMembership(firstVoter, shardId).orElseThrow().voters().stream()
+            .map(voter -> cluster.getNode(voter.node()))
+            .filter(node -> !node.equals(firstVoter))
+            .findFirst()
+            .orElseThrow();
+
+    secondVoter.kill();
+    firstVoter.losePower();
+    firstVoter.wipeDisk();
+    secondVoter.start();
+    firstVoter.start();
+    cluster.awaitStartup();
+    cluster.getScheduler().runUntil(() -> findLatestMembership(firstVoter, shardId).isPresent());
+    cluster.getNetwork().isolate(secondVoter.getId());
+    cluster.runFor(Duration.ofSeconds(5));
+    cluster.getNetwork().heal();
+    cluster.getNetwork().setDropFilter(_ -> false);
+    cluster.awaitLeader(shardId);
+
+    fixture.checkFeedAndDocuments();
+    checkRecovery(fixture, 1, 3);
+  }
+
   private static PlacementFixture startShrink() {
     PlacementFixture fixture = new PlacementFixture(1, 3, 1, 1);
     fixture.startDrain(DRAINED_NODE, /* allowsShrink= */ true);

@@ -10,7 +10,7 @@ import java.util.List;
 /**
  * Describes one copy of a replica.
  *
- * @param lastPosition the last entry of the copied log, all of which is committed
+ * @param lastPosition the last entry of the copied log that is known to be committed
  */
 public record CopyManifest(long sessionId, LogPosition lastPosition, List<FileEntry> files) {
   /** The subdirectory of a copy that holds the state machine's files. */

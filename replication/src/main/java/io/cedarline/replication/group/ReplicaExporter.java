@@ -5,12 +5,14 @@ import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.runtime.Futures;
 import io.cedarline.raft.LogPosition;
+import io.cedarline.raft.Membership;
 import io.cedarline.raft.RaftNode;
 import io.cedarline.replication.StateMachine;
 import io.cedarline.replication.copy.CopyManifest;
 import io.cedarline.replication.copy.ReplicaExport;
 import io.cedarline.storage.log.GroupLog;
 import java.nio.file.Path;
+import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -52,7 +54,21 @@ record ReplicaExporter(Replica replica, RaftNode raft, GroupLog log, LogRetentio
     long lastIndex = raft.getApplicableIndex();
     LogPosition lastPosition = new LogPosition(log.getTerm(lastIndex), lastIndex);
     Runnable releaseLog = () -> replica.getLoop().execute(() -> retention.removeHold(lastIndex));
-    return log.export(lastIndex, directory)
+    return log.export(findLastExportedIndex(lastIndex), directory)
         .thenApply(_ -> new ReplicaExport(lastPosition, releaseLog));
+  }
+
+  /**
+   * Returns {@code commitIndex}, or the later index at which a sole voter got a second voter. With
+   * a log that ends before that entry, the restored first voter would elect itself, and overwrite
+   * the entries that both had committed.
+   */
+  private long findLastExportedIndex(long commitIndex) {
+    NavigableMap<Long, Membership> memberships = log.getMemberships();
+    return memberships.tailMap(memberships.floorKey(commitIndex)).entrySet().stream()
+        .filter(entry -> entry.getValue().voters().size() > 1)
+        .findFirst()
+        .map(entry -> Math.max(commitIndex, entry.getKey()))
+        .orElse(commitIndex);
   }
 }

@@ -86,10 +86,9 @@ public interface GroupLog {
   void trimPrefix(long newFirstIndex);
 
   /**
-   * Writes the entries that are retained now, up to and including the committed {@code lastIndex},
-   * as files directly in {@code directory}, in the background. Later trims do not affect it. The
-   * future fails with {@link io.cedarline.common.codec.CorruptDataException} if this log is
-   * damaged.
+   * Writes the entries that are retained now, up to and including {@code lastIndex}, as files
+   * directly in {@code directory}, in the background. Later trims do not affect it. The future
+   * fails with {@link io.cedarline.common.codec.CorruptDataException} if this log is damaged.
    */
   CompletableFuture<Void> export(long lastIndex, Path directory);
 }
