@@ -208,6 +208,20 @@ No invariant, timeout, fault or workload changed. [The seeds](verification.md#si
 | `ClusterSimulation.heal` | The replacement of a destroyed machine, above, is removed, because [the product avoids that stall](two-voters.md#an-index-that-appears-on-a-destroyed-machine). |
 | `NewShardStallTest.startWithTwoVoters` | Without documents, it waits for the final routes instead of the index. A wipe before them would no longer exercise the restoration of a voter. |
 
+## Review of shrinks and provisional routes
+
+A model that had written none of them reviewed the test changes from f435e38 to 5793df6, by reading. No test was removed.
+
+| Test | Verdict |
+|---|---|
+| `ClusterSimulation.heal`, `Machine.replace` | Stricter: the cluster must recover without a replacement machine. |
+| `NewShardStallTest.startWithTwoVoters` | As strict. The wipe still follows the first state that permits a replica, and new cases cover the earlier period. |
+| `ThirdVoterTest.clusterOfThreeCanBeDrainedToTwo` | As strict: the same wait and assertions. |
+| `FenceIT`, `PlacementIT` | The earlier steps and assertions remain, and each has more. |
+| `RefreshTest`, `TestDocuments`, `Clients`, `NameChanges` | Equal: they pass the empty credential check that the removed overloads passed. |
+| `PlacementFixture`, `PlacementTest` | Equal: a renamed method. |
+| The simulator's `Operator` | The same requests and invariants, but **less coverage**: no seed shrinks to two nodes, which the product still permits. Only scripted tests and `experiments/simulate-shrink-and-wipe.patch` do. |
+
 ## A store per replica
 
 These tests described [one store per node](store-per-replica.md), or a leader that keeps its role while it cannot apply.
