@@ -88,6 +88,7 @@ One entry for each design decision, with its options, measurements and failures.
 | [shared-segments](shared-segments.md) | Resident data belongs to segments, not to shards |
 | [sink-cursor-checks](sink-cursor-checks.md) | Which cursors and log ends a leader may trust |
 | [slow-nodes](slow-nodes.md) | Slow nodes, hedges and cancellation |
+| [slow-recovery](slow-recovery.md) | Recoveries of 100 seconds |
 | [speed-comparison](speed-comparison.md) | The comparison after the speed work |
 | [store-per-replica](store-per-replica.md) | A document store per replica |
 | [storefront-benchmark](storefront-benchmark.md) | Measuring the searches that shops send |

@@ -333,5 +333,5 @@ No node logged an error.
 
 | | |
 |---|---|
-| Slow recovery | Green came 95 to 105 s after the restart for three `WIPE_DISK` faults late in their runs (seeds 9081, 9087, 9088) and one `ROLLING_RESTART` (9081). The limit is 180 s, and the median from a fault's start was 23 s. Not investigated. |
+| Slow recovery | Green came 95 to 105 s after the restart for three `WIPE_DISK` faults late in their runs (seeds 9081, 9087, 9088) and one `ROLLING_RESTART` (9081). The limit is 180 s, and the median from a fault's start was 23 s. See [the causes](slow-recovery.md). |
 | A warning with a stack trace | The local runs logged "the handler of RPC [shard.repair.inspect] failed" 99 times, each with `StoreClosedException`, and not only around a SIGTERM. [Since fixed](expiry-and-repair.md#a-capture-that-closes-during-its-inspection). |
