@@ -42,3 +42,8 @@ now goes first.
 
 The simultaneous pair is the fairer comparison, and its gain is small. Each pair of copies still waits for its export, its
 installation and up to 2 s of reports and promotion, all of which compete for the saturated cores.
+
+## Trimming one checkpoint later
+
+A replica now trims only up to its previous checkpoint, at the cost of 30 s of log. A full disk ends that delay. Keeping the log for
+an absent follower on the leader alone would not do: in a rolling restart the next leader has already trimmed its own.

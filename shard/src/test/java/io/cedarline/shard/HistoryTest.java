@@ -8,10 +8,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.RangePositions;
+import io.cedarline.replication.testing.TestNode;
 import io.cedarline.shard.command.ShardCommand;
 import io.cedarline.shard.event.EventPage;
 import io.cedarline.shard.event.HistoryTrimmedException;
 import io.cedarline.shard.event.Origin;
+import io.cedarline.shard.host.ShardHost;
+import io.cedarline.storage.log.GroupLog;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -94,5 +97,22 @@ class HistoryTest {
     cluster.awaitSearchableIds(1, ids);
     assertThat(cluster.getSource(follower.getFactory().getReplicas().getFirst(), "d7"))
         .hasValue("{'price':1}");
+  }
+
+  @Test
+  void logKeepsWhatAStoppedReplicaLacksForOneCheckpointInterval() {
+    ShardCluster trimming = new ShardCluster(1, "{'feed.retention_bytes':'0b'}");
+    TestNode<ShardHost> leader = trimming.nodes.awaitLeader(ROOT);
+    // The next checkpoint then falls within the outage.
+    trimming.nodes.runFor(ShardCluster.CHECKPOINT_INTERVAL.dividedBy(2));
+    trimming.getFollowerNode(ROOT).kill();
+    GroupLog log = leader.getLogStore().getGroups().get(ROOT);
+    long firstMissedIndex = log.getLastIndex() + 1;
+    trimming.loadDocuments(50, "{'price':1}");
+
+    trimming.nodes.runFor(ShardCluster.CHECKPOINT_INTERVAL);
+    assertThat(log.getFirstIndex()).isLessThanOrEqualTo(firstMissedIndex);
+
+    trimming.waitUntil(() -> log.getFirstIndex() > firstMissedIndex);
   }
 }

@@ -74,6 +74,12 @@ final class ShardStateMachine implements StateMachine {
   /** The store holds the effects of the log up to here, even after a crash. */
   private volatile long flushedIndex;
 
+  /**
+   * The {@link #flushedIndex} before the last checkpoint. The log keeps the entries after it, so a
+   * peer that restarts within a checkpoint interval catches up without a copy.
+   */
+  private volatile long previousFlushedIndex;
+
   ShardStateMachine(
       HostServices services,
       ReplicatedGroup group,
@@ -127,6 +133,7 @@ final class ShardStateMachine implements StateMachine {
   /** Makes the entries applied so far durable, unless the disk is full. Any thread. Blocks. */
   void flushStore() {
     long appliedIndex = state.appliedIndex();
+    previousFlushedIndex = flushedIndex;
     try {
       context.store().flush();
       flushedIndex = appliedIndex;
@@ -141,7 +148,8 @@ final class ShardStateMachine implements StateMachine {
 
   private CompletableFuture<Duration> trimLog() {
     long belowFloor = state.history().floor().index() - 1;
-    long index = Math.min(belowFloor, Math.min(flushedIndex, views.getReleasedLogIndex()));
+    long storeIndex = context.isDiskFull() ? flushedIndex : previousFlushedIndex;
+    long index = Math.min(belowFloor, Math.min(storeIndex, views.getReleasedLogIndex()));
     if (index >= group.getFirstIndex()) {
       group.trimPrefix(index);
     }
