@@ -9,7 +9,7 @@ All new figures below are from a shared 32-core machine at a load of 40 to 90, i
 
 | Guess | Evidence against it |
 |---|---|
-| A timeout: staged files stay for 90 s, and sessions and backoffs last 60 s | The campaign's 17 wipes took from 22 to 114 s, and longer as the shards and writes grew. A reproduction's log shows copies without a pause. |
+| A timeout: staged files stay for 90 s, and sessions and backoffs last 60 s | The campaign's 18 wipes took from 22 to 114 s, and longer as the shards and writes grew. A reproduction's log shows copies without a pause. |
 | Chunks queue behind repairs in the background pool | The wait for a thread was 6% of a transfer on its target. With a separate pool for copies, a round trip still took 30 to 50 ms. |
 
 ## Causes
@@ -47,3 +47,4 @@ installation and up to 2 s of reports and promotion, all of which compete for th
 
 A replica now trims only up to its previous checkpoint, at the cost of 30 s of log. A full disk ends that delay. Keeping the log for
 an absent follower on the leader alone would not do: in a rolling restart the next leader has already trimmed its own.
+The same command then made 11 rolling restarts without a copy of those shards, though the machine was less busy and restarts were shorter.
