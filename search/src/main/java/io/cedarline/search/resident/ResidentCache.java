@@ -6,7 +6,6 @@ import io.cedarline.search.index.SearchIndexId;
 import io.cedarline.search.index.ShardReader;
 import io.cedarline.search.index.UnionReader;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
@@ -36,15 +35,6 @@ public final class ResidentCache {
 
   private static final int MAX_GROUP_COUNT = 1024;
 
-  /** A search loads the columns of a smaller segment in about a millisecond. */
-  private static final int MIN_DOCUMENTS_TO_PRELOAD_COLUMNS = 10_000;
-
-  /** The same for the postings and tiers of a common term. */
-  private static final int MIN_DOCUMENTS_TO_PRELOAD_ENTRIES = 50_000;
-
-  /** A search loads a smaller value in some ten microseconds. */
-  private static final int MIN_PRELOADED_VALUE_BYTES = 2048;
-
   private final long cachedLimitBytes;
 
   /** What entries may additionally take while a rollover holds two generations of an index. */
@@ -58,6 +48,7 @@ public final class ResidentCache {
   private final MemoryBudget loadBudget;
 
   private final EntryTable entries;
+  private final Preloader preloader;
   private final Cache<List<ShardReader>, SegmentGroup> groups =
       Caffeine.newBuilder().maximumSize(MAX_GROUP_COUNT).executor(Runnable::run).build();
   private final Set<IndexReader.CacheKey> watchedReaders = ConcurrentHashMap.newKeySet();
@@ -72,6 +63,7 @@ public final class ResidentCache {
     entries = new EntryTable(cachedLimitBytes);
     registry = new SegmentRegistry(columnPolicy, entries::removeIndex);
     loadBudget = new MemoryBudget(maxBytes / 8);
+    preloader = new Preloader(this, registry, entries, loadBudget);
   }
 
   private long computeEntryLimit(long columnBytes) {
@@ -105,7 +97,7 @@ public final class ResidentCache {
     return new ResidentView(this, indexUuid, group, loadBudget, false);
   }
 
-  private void updateEntryLimit() {
+  void updateEntryLimit() {
     long columnBytes = columnPolicy.getSizeBytes();
     if (Math.abs(columnBytes - accountedColumnBytes) > cachedLimitBytes / 128) {
       accountedColumnBytes = columnBytes;
@@ -113,7 +105,7 @@ public final class ResidentCache {
     }
   }
 
-  private SegmentGroup createGroup(UUID indexUuid, List<ShardReader> shards) throws IOException {
+  SegmentGroup createGroup(UUID indexUuid, List<ShardReader> shards) throws IOException {
     return new SegmentGroup(new UnionReader(shards), leaf -> registry.getColumns(indexUuid, leaf));
   }
 
@@ -137,98 +129,24 @@ public final class ResidentCache {
     groups.asMap().values().forEach(group -> group.forgetColumns(column));
   }
 
-  /**
-   * Loads what searches use in other segments of the index. Otherwise every search would wait for
-   * it once {@code segment} is published. If another reader has opened the same segment, its data
-   * now stays until both have closed.
-   */
+  /** See {@link Preloader#preloadSegment}. */
   public void preloadSegment(UUID indexUuid, LeafReader segment, IORunnable pacer)
       throws IOException {
-    SegmentColumns columns = registry.getColumns(indexUuid, segment);
-    if (segment.maxDoc() < MIN_DOCUMENTS_TO_PRELOAD_COLUMNS
-        || columns.listUsedColumns(indexUuid).findAny().isPresent()) {
-      return;
-    }
-    for (SegmentColumns.ColumnKey key : listUsedColumns(indexUuid)) {
-      pacer.run();
-      tryPreload(() -> columns.preload(segment, key));
-    }
-    updateEntryLimit();
-    if (segment.maxDoc() >= MIN_DOCUMENTS_TO_PRELOAD_ENTRIES) {
-      preloadEntries(indexUuid, segment, pacer);
-    }
+    preloader.preloadSegment(indexUuid, segment, pacer);
   }
 
-  private List<SegmentColumns.ColumnKey> listUsedColumns(UUID indexUuid) {
-    return registry.listSegments().stream()
-        .flatMap(segment -> segment.listUsedColumns(indexUuid))
-        .distinct()
-        .toList();
+  /** See {@link Preloader#planGenerationLoads}. */
+  public Iterator<IORunnable> planGenerationLoads(SearchIndexId index, List<LeafReader> segments)
+      throws IOException {
+    Iterator<IORunnable> loads =
+        preloader.planGenerationLoads(index.shardId().indexUuid(), segments);
+    segments.forEach(segment -> trackGeneration(index, segment));
+    return loads;
   }
 
   /** Notes the generation of {@code segment}, so that a rollover gets its additional memory. */
   public void trackGeneration(SearchIndexId index, LeafReader segment) {
     generations.addSegment(index, segment);
-  }
-
-  /**
-   * Returns the loads of every used column, and then of every cached entry, into {@code segments}.
-   */
-  public Iterator<IORunnable> planGenerationLoads(SearchIndexId index, List<LeafReader> segments)
-      throws IOException {
-    UUID indexUuid = index.shardId().indexUuid();
-    List<SegmentColumns.ColumnKey> columnKeys = listUsedColumns(indexUuid);
-    List<IORunnable> loads = new ArrayList<>();
-    List<SegmentGroup> largeSegments = new ArrayList<>();
-    for (LeafReader segment : segments) {
-      SegmentColumns columns = registry.getColumns(indexUuid, segment);
-      trackGeneration(index, segment);
-      columnKeys.forEach(key -> loads.add(() -> tryPreload(() -> columns.preload(segment, key))));
-      if (registry.isRetained(columns.getId())) {
-        largeSegments.add(createGroup(indexUuid, List.of(new ShardReader(segment, null))));
-      }
-    }
-    loads.add(this::updateEntryLimit);
-    entries.listSlots().stream()
-        .map(slot -> slot.key)
-        .filter(key -> key.indexUuid().equals(indexUuid))
-        .forEach(key -> loads.add(() -> preloadEntry(key, largeSegments)));
-    return loads.iterator();
-  }
-
-  /** Each of {@code groups} has one segment. An entry that was evicted meanwhile is skipped. */
-  private void preloadEntry(EntryTable.Key key, List<SegmentGroup> groups) throws IOException {
-    for (SegmentGroup group : groups) {
-      if (entries.findSlot(key) != null) {
-        try (ResidentView view = new ResidentView(this, key.indexUuid(), group, loadBudget, true)) {
-          tryPreload(() -> key.dataKey().preload(view));
-        }
-      }
-    }
-  }
-
-  private void preloadEntries(UUID indexUuid, LeafReader segment, IORunnable pacer)
-      throws IOException {
-    long minEntryBytes =
-        MIN_PRELOADED_VALUE_BYTES * registry.countDocuments(indexUuid) / segment.maxDoc();
-    SegmentGroup group = createGroup(indexUuid, List.of(new ShardReader(segment, null)));
-    for (EntryTable.Slot slot : entries.listSlots()) {
-      if (slot.entry.getSizeBytes() >= minEntryBytes && slot.key.indexUuid().equals(indexUuid)) {
-        slot.entry.removeClosedSegments(registry::isOpen);
-        pacer.run();
-        preloadEntry(slot.key, List.of(group));
-      }
-    }
-  }
-
-  private static void tryPreload(IORunnable load) throws IOException {
-    try {
-      load.run();
-    } catch (NotResidentException _) {
-      // The segments that this one replaces still hold their memory. A later search loads the data.
-    } catch (IllegalStateException _) {
-      // Lucene reports that the field has another type, as it may after a rollover.
-    }
   }
 
   @Nullable Accountable preloadValue(
