@@ -64,6 +64,7 @@ One entry for each design decision, with its options, measurements and failures.
 | [queue-storage](queue-storage.md) | Queue storage |
 | [raft-core](raft-core.md) | The Raft core |
 | [ranking](ranking.md) | Score functions with bounds |
+| [resident-memory-pressure](resident-memory-pressure.md) | Searching when resident memory is full |
 | [refresh-with-a-replica-down](refresh-with-a-replica-down.md) | Refresh while a replica is down |
 | [replica-identities-and-copies](replica-identities-and-copies.md) | Replica identities, copies and late splits |
 | [replication-messages](replication-messages.md) | Messages per replicated entry |

@@ -99,7 +99,7 @@ evaluation on 500 searches.
 
 Even the second run misses the goal of 8 on the mixes, with 5.8 for `ranked` and 4.3 for `text`. **The first is unexplained.**
 It used the same build, directly after loading, in a process that had served sweeps of two other indices. Recompilation and
-a full resident cache are guesses; no profile of it exists.
+a full resident cache are guesses; no profile of it exists. The [probable cause](resident-memory-pressure.md) was found later.
 
 ## Costs
 

@@ -301,3 +301,10 @@ eighths of it instead of three, so their limit in the test is still 75,000 bytes
 | Test | Change |
 |---|---|
 | `ConcurrencyLimitTest.searchesFromBeforeADecreaseCauseNoFurtherOne` | It asserted one halving per round trip, and [the limit no longer halves](search-admission.md). `lateSamplesOfABacklogLeaveTheConcurrencyThatTheNodesUse` asserts its purpose: samples that are ten intervals late never take the limit below what the nodes use. It also bounds the limit from above. |
+
+## Full resident memory
+
+| Test | Change |
+|---|---|
+| `ExhaustiveComparisonTest` | With scarce memory, navigation requests had to fall back to Lucene, and now must not. Every scarce run must also count a shortage, and no other run may. Seeds and sizes are the same. |
+| `ColumnEvictionTest`, `ResidentCacheTest` | A numeric column that does not fit no longer throws, so they check which class of column they get. The expected columns are the same. |
