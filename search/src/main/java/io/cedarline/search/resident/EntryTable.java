@@ -90,9 +90,14 @@ final class EntryTable {
     return slots.values();
   }
 
-  void recordHit(Slot slot) {
-    long updated = UseHistory.addUse(slot.history, searchCount.get());
-    slot.history = updated;
+  /** Returns the slot of {@code key}, and records a use if there is one. */
+  @Nullable Slot useSlot(Key key) {
+    Slot slot = slots.get(key);
+    if (slot != null) {
+      long updated = UseHistory.addUse(slot.history, searchCount.get());
+      slot.history = updated;
+    }
+    return slot;
   }
 
   /** Returns the {@link UseHistory} of {@code key}, which has no slot, since it last had one. */

@@ -175,9 +175,8 @@ public final class ResidentCache {
       UUID indexUuid, SegmentGroup group, ResidentKey<V> key, SegmentLoader<V> loader)
       throws IOException {
     EntryTable.Key entryKey = new EntryTable.Key(indexUuid, key);
-    EntryTable.Slot slot = entries.findSlot(entryKey);
+    EntryTable.Slot slot = entries.useSlot(entryKey);
     if (slot != null) {
-      entries.recordHit(slot);
       return readSlot(slot, group, loader);
     }
     long history = entries.recordMiss(entryKey);
@@ -207,9 +206,8 @@ public final class ResidentCache {
       SegmentLoader<V> loader)
       throws IOException {
     EntryTable.Key entryKey = new EntryTable.Key(indexUuid, key);
-    EntryTable.Slot slot = entries.findSlot(entryKey);
+    EntryTable.Slot slot = entries.useSlot(entryKey);
     if (slot != null) {
-      entries.recordHit(slot);
       return readSlot(slot, group, loader);
     }
     long history = entries.recordMiss(entryKey);
