@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param dataDirectory the node uses its subdirectories {@code metadata} and {@code replication}
  * @param maxInFlightWriteBytes the size of the writes that this node coordinates at once, beyond
  *     which it answers 429
+ * @param minWarmUpDocumentCount a starting node warms up if any node holds this many documents
  */
 public record ClusterConfig(
     String releaseVersion,
@@ -33,7 +34,8 @@ public record ClusterConfig(
     ReplicationSettings replication,
     ShardOptions shards,
     PlacementSettings placement,
-    long maxInFlightWriteBytes) {
+    long maxInFlightWriteBytes,
+    long minWarmUpDocumentCount) {
 
   public ClusterConfig {
     seeds = Collections.unmodifiableSortedMap(new TreeMap<>(seeds));

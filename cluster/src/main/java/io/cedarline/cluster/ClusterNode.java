@@ -35,6 +35,8 @@ import io.cedarline.cluster.routing.RetryingShardRouter;
 import io.cedarline.cluster.routing.ShardRouter;
 import io.cedarline.cluster.search.SearchService;
 import io.cedarline.cluster.segments.SegmentService;
+import io.cedarline.cluster.startup.NodeStartup;
+import io.cedarline.cluster.startup.RequestWarmer;
 import io.cedarline.cluster.state.NodeInfo;
 import io.cedarline.cluster.state.Release;
 import io.cedarline.cluster.task.TaskController;
@@ -88,6 +90,7 @@ public final class ClusterNode {
   private final SearchService search;
   private final BackupService backups;
   private final SegmentService segments;
+  private final NodeStartup startup;
 
   /** Reads the stored cluster state, so it blocks. */
   public ClusterNode(ClusterConfig config, NodePorts ports) {
@@ -165,6 +168,16 @@ public final class ClusterNode {
             config.maxInFlightWriteBytes() / 4,
             config.computeSearchMemoryBytes());
     ports.searchIndexStore().setSegmentWarmer(search.getExecutor());
+    startup =
+        new NodeStartup(
+            clock,
+            controlLoop,
+            transport,
+            metadata,
+            shards,
+            search,
+            config.seeds().keySet(),
+            config.minWarmUpDocumentCount());
     RefreshCoordinator refreshes =
         new RefreshCoordinator(
             clock,
@@ -229,11 +242,13 @@ public final class ClusterNode {
   /**
    * Recovers the local replicas and starts to look for the cluster. It does not wait to find it.
    */
-  public CompletableFuture<Void> start() {
-    return replication.start(metadataGroup, shards).thenRunAsync(this::startServices, controlLoop);
+  public CompletableFuture<Void> start(RequestWarmer warmer) {
+    return replication
+        .start(metadataGroup, shards)
+        .thenRunAsync(() -> startServices(warmer), controlLoop);
   }
 
-  private void startServices() {
+  private void startServices(RequestWarmer warmer) {
     formation.start(this::createReport);
     replication.addStatusListener(this::handleReplicaChange);
     shards.addListener(
@@ -252,6 +267,7 @@ public final class ClusterNode {
     reconciler.reconcilePeriodically();
     heartbeats.runStep();
     progress.samplePeriodically();
+    startup.start(warmer);
   }
 
   private void handleReplicaChange() {
@@ -263,7 +279,8 @@ public final class ClusterNode {
     return new NodeReport(
         info,
         replication.getStatuses(),
-        shards.getReplicas().stream().map(ShardReplica::getStatus).toList());
+        shards.getReplicas().stream().map(ShardReplica::getStatus).toList(),
+        startup.isWarmingUp());
   }
 
   /** Forms a new cluster; see {@link ClusterFormation#bootstrap}. Call it after {@link #start}. */
@@ -278,6 +295,11 @@ public final class ClusterNode {
         .thenCompose(_ -> replication.close())
         .thenRunAsync(
             ports.documentStores()::flushAll, ports.runtime().getExecutor(WorkerPool.BACKGROUND));
+  }
+
+  /** See {@link NodeStartup#awaitReadiness}. */
+  public CompletableFuture<?> awaitReadiness() {
+    return startup.awaitReadiness();
   }
 
   public NodePorts getPorts() {

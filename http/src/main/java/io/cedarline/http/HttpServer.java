@@ -3,6 +3,7 @@ package io.cedarline.http;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
@@ -31,23 +32,34 @@ public final class HttpServer implements AutoCloseable {
   private final HttpServerConfig config;
   private final EventLoopGroup ioThreads;
 
+  /** A busy I/O thread would accept only 16 connections in each round of its requests. */
+  private final EventLoopGroup acceptThread =
+      new MultiThreadIoEventLoopGroup(
+          1, new DefaultThreadFactory("http-accept", true), NioIoHandler.newFactory());
+
   /** Its queue is bounded by the connection limit: a connection has one request in progress. */
   private final ExecutorService workers;
 
   private final HttpConnection.Services services;
   private final AtomicInteger connectionCount = new AtomicInteger();
-  private final InetSocketAddress address;
+
   private final @Nullable TlsAcceptor tls;
+  private volatile InetSocketAddress address;
 
   /** Starts listening. With security, it accepts only the API keys in {@code config}. */
   public HttpServer(HttpServerConfig config, Router router) throws IOException {
     this(config, router, CredentialVerifier.EMPTY);
+    listen();
   }
 
-  /** Starts listening. With security, it also accepts the credentials of {@code verifier}. */
+  /**
+   * The caller calls {@link #listen}. With security, it also accepts the credentials of {@code
+   * verifier}.
+   */
   public HttpServer(HttpServerConfig config, Router router, CredentialVerifier verifier)
       throws IOException {
     this.config = config;
+    address = config.address();
     ioThreads =
         new MultiThreadIoEventLoopGroup(
             config.threadCount(),
@@ -69,19 +81,17 @@ public final class HttpServer implements AutoCloseable {
                 Math.min(
                     config.maxBodyBytes(), budget.getLimitBytes(ByteBudget.Priority.LARGE_BODY)),
             workers);
+  }
+
+  /** Starts to accept clients, at the address of the configuration. */
+  public void listen() throws IOException {
     ChannelFuture binding =
         new ServerBootstrap()
-            .group(ioThreads)
+            .group(acceptThread, ioThreads)
             .channel(NioServerSocketChannel.class)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
-            .childHandler(
-                new ChannelInitializer<>() {
-                  @Override
-                  protected void initChannel(Channel channel) {
-                    acceptConnection(channel);
-                  }
-                })
+            .childHandler(createAcceptor(services, tls))
             .bind(config.address())
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
@@ -93,6 +103,31 @@ public final class HttpServer implements AutoCloseable {
     address = (InetSocketAddress) binding.channel().localAddress();
   }
 
+  /** Opens a connection to {@code router}, without TLS or authentication. It blocks briefly. */
+  public SelfClient connectSelf(Router router) throws IOException {
+    return new SelfClient(
+        ioThreads,
+        createAcceptor(
+            new HttpConnection.Services(
+                router,
+                services.guard(),
+                null,
+                services.budget(),
+                services.maxBodyBytes(),
+                workers),
+            null));
+  }
+
+  private ChannelHandler createAcceptor(
+      HttpConnection.Services services, @Nullable TlsAcceptor tls) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel channel) {
+        acceptConnection(channel, services, tls);
+      }
+    };
+  }
+
   /** With TLS, a rebound DNS name matches no certificate, and the page has no credentials. */
   private static BrowserGuard createBrowserGuard(HttpServerConfig config) {
     return new BrowserGuard(
@@ -100,7 +135,8 @@ public final class HttpServer implements AutoCloseable {
         config.security() == null && config.address().getAddress().isLoopbackAddress());
   }
 
-  private void acceptConnection(Channel channel) {
+  private void acceptConnection(
+      Channel channel, HttpConnection.Services services, @Nullable TlsAcceptor tls) {
     channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
     if (connectionCount.incrementAndGet() > config.maxConnectionCount()) {
       channel.close();
@@ -142,6 +178,7 @@ public final class HttpServer implements AutoCloseable {
   /** Closes all connections, without waiting for requests in progress. */
   @Override
   public void close() {
+    acceptThread.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
     ioThreads.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
     workers.shutdown();
   }

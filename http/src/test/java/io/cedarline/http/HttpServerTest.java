@@ -14,6 +14,9 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -104,6 +107,39 @@ class HttpServerTest {
       gzip.write(bytes);
     }
     return output.toByteArray();
+  }
+
+  @Test
+  void selfClientAloneReachesItsRouter() throws IOException {
+    Router ownRouter = new Router();
+    ownRouter.add(
+        Route.of(Role.READ, POST)
+            .at("/_own")
+            .withBody()
+            .handledBy(request -> RestResponse.ofJsonBytes(201, request.getBody()).toFuture()));
+    SelfClient.Request request =
+        new SelfClient.Request(POST, "/_own", Map.of(), "{}".getBytes(UTF_8));
+    SelfClient self = server.connectSelf(ownRouter);
+
+    assertThat(self.sendRequest(request).join()).isEqualTo(201);
+    assertThat(self.sendRequest(request).join()).isEqualTo(201);
+    assertThat(client.exchange("POST /_own").getText()).contains("no handler found");
+
+    self.close();
+    assertThatThrownBy(self.sendRequest(request)::join).hasCauseInstanceOf(IOException.class);
+  }
+
+  @Test
+  void selfClientClosesOtherConnectionsToItsListener() throws IOException {
+    try (ServerSocketChannel listener =
+            ServerSocketChannel.open()
+                .bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+        SocketChannel other = SocketChannel.open(listener.getLocalAddress());
+        SocketChannel own = SocketChannel.open(listener.getLocalAddress());
+        SocketChannel accepted = SelfClient.acceptPeer(listener, own)) {
+      assertThat(accepted.getRemoteAddress()).isEqualTo(own.getLocalAddress());
+      assertThat(other.read(ByteBuffer.allocate(1))).isEqualTo(-1);
+    }
   }
 
   @Test

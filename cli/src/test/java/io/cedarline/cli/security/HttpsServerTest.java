@@ -85,6 +85,7 @@ class HttpsServerTest {
             16,
             stallTimeout);
     server = new HttpServer(config, router, new DelayedVerifier());
+    server.listen();
   }
 
   @AfterEach

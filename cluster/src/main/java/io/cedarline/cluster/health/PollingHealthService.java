@@ -70,6 +70,7 @@ public final class PollingHealthService implements HealthService {
                   evaluator.evaluate(IndexNames.resolveAll(state, expression, false));
               return awaitRecovery(evaluator, health, Deadline.after(clock, recoveryTimeout))
                   .thenApply(new SearchHealth(reports)::applyTo)
+                  .thenApply(WarmUpHealth.of(reports)::applyTo)
                   .thenApply(ClusterHealth::withPendingFences);
             });
   }

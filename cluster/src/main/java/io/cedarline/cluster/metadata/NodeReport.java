@@ -15,8 +15,10 @@ import java.util.Optional;
  *
  * @param replicas all of them, including the metadata replica
  * @param shards the applied state of those that are open shards
+ * @param warmingUp whether the node has started, and cannot take its share of the load yet
  */
-public record NodeReport(NodeInfo node, List<ReplicaStatus> replicas, List<ShardStatus> shards) {
+public record NodeReport(
+    NodeInfo node, List<ReplicaStatus> replicas, List<ShardStatus> shards, boolean warmingUp) {
 
   /** Returns {@code base} with the splits and membership changes that this report shows. */
   public ClusterState updateRoutes(ClusterState base) {

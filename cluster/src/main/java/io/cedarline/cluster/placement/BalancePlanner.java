@@ -53,10 +53,7 @@ record BalancePlanner(PlacementPlan plan) {
   void planTransfer(LedGroup group) {
     NodeId leader = group.getLeaderNode();
     plan.listSuccessors(group)
-        .filter(
-            successor ->
-                plan.getNode(successor.node()).isStable()
-                    && !plan.getNode(successor.node()).draining())
+        .filter(successor -> plan.getNode(successor.node()).canRelieve(plan.getNode(leader)))
         .filter(
             successor ->
                 plan.leaderLoads.isImprovement(group.getShardId(), leader, successor.node()))

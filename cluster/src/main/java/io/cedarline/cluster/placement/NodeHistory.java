@@ -29,6 +29,9 @@ final class NodeHistory {
   /** Reports lag, so a member counts as lost only if it is missing for this long. */
   private static final Duration LOST_DELAY = Duration.ofSeconds(3);
 
+  /** An older report may be the last of a killed process, from before it created a replica. */
+  private static final Duration MAX_REPORT_AGE = Duration.ofMillis(1500);
+
   private static final Duration COPY_FAILURE_BACKOFF = Duration.ofSeconds(60);
 
   private record Run(DiskIncarnation incarnation, Deadline stableTime) {}
@@ -39,6 +42,7 @@ final class NodeHistory {
   private final Duration deadNodeTimeout;
   private final Map<NodeId, Run> runs = new HashMap<>();
   private final Map<NodeId, Deadline> copyBackoffs = new HashMap<>();
+  private Map<NodeId, Duration> reportAges = Map.of();
   private Map<Member, Deadline> missingMembers = new HashMap<>();
 
   NodeHistory(Clock clock, Duration deadNodeTimeout) {
@@ -49,6 +53,7 @@ final class NodeHistory {
   SortedMap<NodeId, PlacementNode> observeNodes(ClusterSnapshot snapshot) {
     runs.keySet().retainAll(snapshot.reports().keySet());
     copyBackoffs.values().removeIf(Deadline::hasPassed);
+    reportAges = snapshot.silences();
     SortedMap<NodeId, PlacementNode> nodes = new TreeMap<>();
     for (NodeMetadata node : snapshot.state().nodes().values()) {
       NodeReport report = snapshot.reports().get(node.id());
@@ -74,7 +79,10 @@ final class NodeHistory {
       run = new Run(report.node().incarnation(), Deadline.after(clock, STABLE_DELAY));
       runs.put(report.node().id(), run);
     }
-    return run.stableTime().hasPassed() ? Condition.STABLE : Condition.UNSTABLE;
+    if (!run.stableTime().hasPassed()) {
+      return Condition.UNSTABLE;
+    }
+    return report.warmingUp() ? Condition.COLD : Condition.STABLE;
   }
 
   /** Notes the members that neither their leader hears from, nor their live node holds intact. */
@@ -84,6 +92,7 @@ final class NodeHistory {
       for (ReplicaId replicaId : group.getMembership().getMembers()) {
         PlacementNode node = plan.getNode(replicaId.node());
         if (node.isLive()
+            && reportAges.getOrDefault(node.id(), Duration.ZERO).compareTo(MAX_REPORT_AGE) < 0
             && !group.status().isCurrent(replicaId)
             && !node.holdsIntact(group.getShardId(), replicaId)) {
           Member member = new Member(group.getShardId(), replicaId);

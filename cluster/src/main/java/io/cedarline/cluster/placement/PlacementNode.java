@@ -27,6 +27,8 @@ record PlacementNode(
   enum Condition {
     /** It is live, and may get replicas and leaders for the sake of balance. */
     STABLE,
+    /** It would be stable, but is still warming up. */
+    COLD,
     /** It is live, but has recently started or been unreachable. */
     UNSTABLE,
     /** It does not answer, but may only be restarting. Its replicas stay. */
@@ -39,8 +41,14 @@ record PlacementNode(
     return condition == Condition.STABLE;
   }
 
+  /** If all nodes have started together, their leaders must be balanced before they are warm. */
+  boolean canRelieve(PlacementNode leader) {
+    return !draining
+        && (isStable() || (condition == Condition.COLD && leader.condition == Condition.COLD));
+  }
+
   boolean isLive() {
-    return isStable() || condition == Condition.UNSTABLE;
+    return isStable() || condition == Condition.COLD || condition == Condition.UNSTABLE;
   }
 
   /** Returns whether its replicas must go to other nodes. */

@@ -15,9 +15,11 @@ import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.common.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -116,14 +118,20 @@ final class QueryFanOut {
     }
     Map<NodeId, List<HashRange>> plan = new TreeMap<>();
     List<HashRange> unassigned = new ArrayList<>();
-    ReplicaSelector.Ranking ranking = context.selector().rankNodes(state);
+    ReplicaSelector.Ranking ranking =
+        context
+            .selector()
+            .rankNodes(
+                state, node -> context.client().isCold(node, index.uuid(), context.request()));
     boolean isReplicated = false;
     for (HashRange range : ranges) {
       for (ShardRoute route : state.getRoutes(index.uuid(), range)) {
         isReplicated |= route.membership().voters().size() > 1;
         ranking
             .chooseNode(route, history::isUntried)
-            .or(() -> ranking.chooseNode(route, history::hasOnlyDeclined))
+            .or(
+                () ->
+                    context.selector().rankNodes(state).chooseNode(route, history::hasOnlyDeclined))
             .map(node -> plan.computeIfAbsent(node, _ -> new ArrayList<>()))
             .orElse(unassigned)
             .add(route.shardId().range().intersect(range).orElseThrow());
@@ -132,14 +140,47 @@ final class QueryFanOut {
     List<CompletableFuture<Coverage>> parts = new ArrayList<>();
     boolean mayDecline =
         isReplicated && history.retryDeadline() == null && context.selector().avoidsColdNodes();
+    Set<NodeId> coldNodes = ranking.listColdNodes();
     plan.forEach(
         (node, assigned) ->
             parts.add(
-                new Attempt(node, assigned, history).start(mayDecline && history.isUntried(node))));
+                new Attempt(node, assigned, history)
+                    .start(mayDecline && history.isUntried(node) && !coldNodes.contains(node))));
+    if (history.attempts().isEmpty() && Collections.disjoint(plan.keySet(), coldNodes)) {
+      coldNodes.forEach(node -> offerCopy(state, node));
+    }
     if (!unassigned.isEmpty()) {
       parts.add(retryOrFail(unassigned, history));
     }
     return Coverage.combineAll(parts);
+  }
+
+  private void offerCopy(ClusterState state, NodeId node) {
+    if (!context.client().tryStartCopy(node, state.nodes().size())) {
+      return;
+    }
+    List<HashRange> ranges =
+        state.getRoutes(index.uuid()).stream()
+            .filter(route -> route.getNodes().contains(node))
+            .map(route -> route.shardId().range())
+            .toList();
+    context
+        .client()
+        .sendCopy(node, createRequest(ranges, fetchMode.planHits(context.request(), ranges), true));
+  }
+
+  private QueryRequest createRequest(List<HashRange> ranges, HitPlan hitPlan, boolean mayDecline) {
+    return new QueryRequest(
+        context.searchId(),
+        index.uuid(),
+        context.stateVersion(),
+        index.generation(),
+        ranges,
+        context.request(),
+        context.options().usesCache(),
+        mayDecline,
+        hitPlan,
+        context.getRemainingTime().toNanos());
   }
 
   private CompletableFuture<Coverage> retryOrFail(List<HashRange> ranges, History history) {
@@ -196,18 +237,7 @@ final class QueryFanOut {
       if (history.attempts().isEmpty()) {
         context.client().getRetryBudget().recordQuery();
       }
-      QueryRequest request =
-          new QueryRequest(
-              context.searchId(),
-              index.uuid(),
-              context.stateVersion(),
-              index.generation(),
-              ranges,
-              context.request(),
-              context.options().usesCache(),
-              mayDecline,
-              hitPlan,
-              context.getRemainingTime().toNanos());
+      QueryRequest request = createRequest(ranges, hitPlan, mayDecline);
       context
           .client()
           .sendQuery(context, node, request, this::hedge)

@@ -13,7 +13,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedSet;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
@@ -28,11 +30,12 @@ final class ReplicaSelector {
 
   // The bits of a rank, of which the lowest wins. Hashes of the row and the node follow them.
   private static final long UNAVAILABLE = 1L << 62;
-  private static final long SLOW = 1L << 61;
+  private static final long COLD = 1L << 61;
   private static final long LEARNER = 1L << 60;
-  private static final long OTHER_NODE = 1L << 59;
-  private static final long OTHER_ROW = 1L << 58;
-  private static final int HASH_BITS = 29;
+  private static final long SLOW = 1L << 59;
+  private static final long OTHER_NODE = 1L << 58;
+  private static final long OTHER_ROW = 1L << 57;
+  private static final int HASH_BITS = 28;
 
   private final @Nullable NodeId preferredNode;
   private final long rowSeed;
@@ -80,16 +83,23 @@ final class ReplicaSelector {
 
   /** Returns a ranking of the nodes as they are now, for one thread. */
   Ranking rankNodes(ClusterState state) {
-    return new Ranking(state);
+    return rankNodes(state, _ -> false);
+  }
+
+  /** Returns a ranking in which {@code coldNodes} precede only the unavailable ones. */
+  Ranking rankNodes(ClusterState state, Predicate<NodeId> coldNodes) {
+    return new Ranking(state, coldNodes);
   }
 
   /** Ranks each node once, however many shards it holds. */
   final class Ranking {
     private final ClusterState state;
+    private final Predicate<NodeId> coldNodes;
     private final int preferredRow;
     private final Map<NodeId, Long> ranks = new HashMap<>();
 
-    private Ranking(ClusterState state) {
+    private Ranking(ClusterState state, Predicate<NodeId> coldNodes) {
+      this.coldNodes = coldNodes;
       this.state = state;
       preferredRow = preferredNode == null ? -1 : getRow(state.nodes().get(preferredNode));
     }
@@ -113,10 +123,23 @@ final class ReplicaSelector {
       return Optional.ofNullable(best);
     }
 
+    /** Returns the available, cold nodes of the routes that {@link #chooseNode} has been given. */
+    SortedSet<NodeId> listColdNodes() {
+      SortedSet<NodeId> nodes = new TreeSet<>();
+      ranks.forEach(
+          (node, rank) -> {
+            if ((rank & (UNAVAILABLE | COLD)) == COLD) {
+              nodes.add(node);
+            }
+          });
+      return nodes;
+    }
+
     private long computeRank(NodeId node) {
       double share = shares.applyAsDouble(node);
       int row = getRow(state.nodes().get(node));
       return (share <= 0 || !state.isLive(node) ? UNAVAILABLE : 0)
+          | (avoidsColdNodes && coldNodes.test(node) ? COLD : 0)
           | (share < minShare ? SLOW : 0)
           | (node.equals(preferredNode) ? 0 : OTHER_NODE)
           | (row == preferredRow ? 0 : OTHER_ROW)

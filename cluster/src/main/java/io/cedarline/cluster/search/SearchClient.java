@@ -1,5 +1,6 @@
 package io.cedarline.cluster.search;
 
+import io.cedarline.cluster.routing.Failures;
 import io.cedarline.cluster.search.SearchMessages.FetchRequest;
 import io.cedarline.cluster.search.SearchMessages.QueryRequest;
 import io.cedarline.cluster.search.SearchMessages.QueryResponse;
@@ -16,6 +17,7 @@ import io.cedarline.common.runtime.NodeRuntime;
 import io.cedarline.common.transport.Rpc;
 import io.cedarline.common.transport.Transport;
 import io.cedarline.common.transport.TransportException;
+import io.cedarline.search.request.SearchRequest;
 import io.cedarline.shard.DocumentRead;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,6 +27,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
@@ -69,6 +72,12 @@ final class SearchClient {
    */
   private static final long FAILED_TICK_COUNT = Duration.ofMillis(300).dividedBy(TICK);
 
+  /** A cold node gets at most one copy of a query in this time, from all coordinators together. */
+  private static final Duration COPY_INTERVAL = Duration.ofMillis(1);
+
+  /** A cold node with this many calls above the mean gets no more while another replica can. */
+  private static final int MAX_COLD_EXCESS_CALL_COUNT = 2;
+
   private final Transport transport;
   private final SearchServer localServer;
   private final Clock clock;
@@ -76,8 +85,11 @@ final class SearchClient {
   private final NodeCounters counters;
   private final Map<NodeId, SearchPeer> peers = new ConcurrentHashMap<>();
   private final Semaphore veryLateHedgePermits = new Semaphore(MAX_VERY_LATE_HEDGE_COUNT);
+
   private final RetryBudget retryBudget = new RetryBudget();
   private final AtomicBoolean tickScheduled = new AtomicBoolean();
+  private volatile boolean clusterCold;
+  private volatile int meanCallCount;
   private volatile long lateDelayNanos = MIN_LATE_DELAY.toNanos();
 
   /**
@@ -115,6 +127,8 @@ final class SearchClient {
             long delay = Math.max(0, now - call.startNanos - result.cpuNanos());
             peer.recordDelay(
                 call.startNanos, now, delay, delay > lateDelayNanos + result.cpuNanos());
+          } else if (Failures.hasType(failure, SearchErrors.WARMING_UP)) {
+            sendPing(peer, 0);
           }
         });
   }
@@ -176,6 +190,7 @@ final class SearchClient {
     tickScheduled.set(false);
     List<SearchPeer> known = new ArrayList<>(peers.values());
     known.sort(Comparator.comparing(SearchPeer::getNode));
+    meanCallCount = known.stream().mapToInt(SearchPeer::countCalls).sum() / known.size();
     long[] delays = known.stream().mapToLong(SearchPeer::getMeanDelayNanos).sorted().toArray();
     lateDelayNanos =
         MIN_LATE_DELAY.toNanos() + LATE_DELAY_PER_MEDIAN * delays[(delays.length - 1) / 2];
@@ -263,6 +278,11 @@ final class SearchClient {
     return counters;
   }
 
+  /** While all nodes are cold, none is late by the median, so queue lengths select the replicas. */
+  void setClusterCold(boolean clusterCold) {
+    this.clusterCold = clusterCold;
+  }
+
   RetryBudget getRetryBudget() {
     return retryBudget;
   }
@@ -272,7 +292,7 @@ final class SearchClient {
       Duration timeout = MIN_PING_TIMEOUT.plusNanos(lateDelayNanos);
       transport
           .request(peer.getNode(), SearchMessages.PING, Empty.INSTANCE, timeout)
-          .whenComplete((searchIds, _) -> peer.finishPing(searchIds));
+          .whenComplete((response, _) -> peer.finishPing(response));
     }
   }
 
@@ -286,7 +306,31 @@ final class SearchClient {
       sendPing(peer, RECOVERY_PING_INTERVAL.toNanos());
       return 0;
     }
-    return peer.hasFullQueue() ? Double.MIN_VALUE : peer.computeShare(clock.getNanoTime());
+    boolean hasLongQueue =
+        peer.hasFullQueue()
+            || (clusterCold && peer.countCalls() > meanCallCount + MAX_COLD_EXCESS_CALL_COUNT);
+    return hasLongQueue ? Double.MIN_VALUE : peer.computeShare(clock.getNanoTime());
+  }
+
+  /** Returns whether {@code node} is known to decline the search. It pings a node that warms up. */
+  boolean isCold(NodeId node, UUID indexUuid, SearchRequest search) {
+    SearchPeer peer = getPeer(node);
+    double share = peer.getWarmUpStatus().getShare(indexUuid);
+    if (share >= 1) {
+      return false;
+    }
+    sendPing(peer, RECOVERY_PING_INTERVAL.toNanos());
+    return !WarmUp.isWithinShare(search, share);
+  }
+
+  /** Returns whether it is this coordinator's turn to call {@link #sendCopy}. */
+  boolean tryStartCopy(NodeId node, int coordinatorCount) {
+    return getPeer(node)
+        .tryStartCopy(clock.getNanoTime(), coordinatorCount * COPY_INTERVAL.toNanos());
+  }
+
+  void sendCopy(NodeId node, QueryRequest request) {
+    transport.send(node, SearchMessages.COPY, request);
   }
 
   private SearchPeer getPeer(NodeId node) {

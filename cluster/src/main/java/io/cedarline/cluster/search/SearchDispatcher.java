@@ -136,7 +136,9 @@ final class SearchDispatcher {
                   ? Optional.empty()
                   : context
                       .selector()
-                      .rankNodes(state)
+                      .rankNodes(
+                          state,
+                          node -> context.client().isCold(node, index.uuid(), context.request()))
                       .chooseNode(route, _ -> true)
                       .map(node -> new Owner(node, nodeCount, copyCount > 1));
             });

@@ -41,6 +41,11 @@ final class SearchErrors {
         UNAVAILABLE, "node [" + node + "] has no replica within [index.search.max_staleness]");
   }
 
+  static CedarlineException createStartingError() {
+    return new CedarlineException(
+        ErrorType.REJECTED, "the search queue is full: every replica of a shard is starting");
+  }
+
   static CedarlineException createTimeoutError(Duration timeout) {
     return new CedarlineException(
         TIMEOUT, "the search did not finish within its [timeout] of " + timeout.toMillis() + "ms");

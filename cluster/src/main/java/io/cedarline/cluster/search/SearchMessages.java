@@ -58,12 +58,21 @@ final class SearchMessages {
   static final Rpc<Long, Empty> DISCARD =
       new Rpc<>("search.discard", Lane.SEARCH, ID_CODEC, Empty.CODEC);
 
-  /**
-   * Answered without queueing, so that it tells a busy node from a frozen one. The response is
-   * {@link RunningQueries#listComputingSearches}.
-   */
-  static final Rpc<Empty, List<Long>> PING =
-      new Rpc<>("search.ping", Lane.SEARCH, Empty.CODEC, ID_CODEC.toListCodec());
+  /** Gives a cold node a query to warm up on. Nobody waits for its result. */
+  static final Rpc<QueryRequest, Empty> COPY =
+      new Rpc<>(
+          "search.copy",
+          Lane.SEARCH,
+          new Codec<>(QueryRequest::write, QueryRequest::read),
+          Empty.CODEC);
+
+  /** Answered without queueing, so that it tells a busy node from a frozen one. */
+  static final Rpc<Empty, PingResponse> PING =
+      new Rpc<>(
+          "search.ping",
+          Lane.SEARCH,
+          Empty.CODEC,
+          new Codec<>(PingResponse::write, PingResponse::read));
 
   /** Stops the queries of the search with this id, which nobody waits for any longer. */
   static final Rpc<Long, Empty> CANCEL =
@@ -87,6 +96,17 @@ final class SearchMessages {
       }
     }
     return byteCount;
+  }
+
+  /** {@code computingSearchIds} is {@link RunningQueries#listComputingSearches}. */
+  record PingResponse(List<Long> computingSearchIds, WarmUpStatus warmUp) {
+    static PingResponse read(BinaryReader input) {
+      return new PingResponse(input.readList(ID_CODEC.decoder()), WarmUpStatus.read(input));
+    }
+
+    void write(BinaryWriter output) {
+      warmUp.write(output.writeList(computingSearchIds, ID_CODEC.encoder()));
+    }
   }
 
   /** Asks for the next bytes of a stored reply. */

@@ -69,7 +69,9 @@ final class SearchPeer {
   private final AtomicLong lastCallId = new AtomicLong();
   private final Map<Long, PendingCall> calls = new ConcurrentHashMap<>(INITIAL_CALL_CAPACITY);
   private final AtomicReference<Load> load;
+  private final AtomicLong nextCopyNanos;
   private volatile boolean unresponsive;
+  private volatile WarmUpStatus warmUp = WarmUpStatus.WARM;
   private long pingNanos;
   private long answeredPingNanos;
   private List<Long> computingSearchIds = List.of();
@@ -81,6 +83,7 @@ final class SearchPeer {
     load = new AtomicReference<>(new Load(MAX_SHARE, 0, nowNanos, nowNanos, 0));
     pingNanos = nowNanos;
     answeredPingNanos = nowNanos;
+    nextCopyNanos = new AtomicLong(nowNanos);
   }
 
   NodeId getNode() {
@@ -106,6 +109,22 @@ final class SearchPeer {
   /** Returns whether the calls of this coordinator alone fill the node's queue. */
   boolean hasFullQueue() {
     return calls.size() >= SearchQueue.CAPACITY;
+  }
+
+  /** Returns what the node reported in its last ping response. */
+  WarmUpStatus getWarmUpStatus() {
+    return warmUp;
+  }
+
+  /** Returns true at most once in {@code intervalNanos}. */
+  boolean tryStartCopy(long nowNanos, long intervalNanos) {
+    long dueNanos = nextCopyNanos.get();
+    return nowNanos - dueNanos >= 0
+        && nextCopyNanos.compareAndSet(dueNanos, nowNanos + intervalNanos);
+  }
+
+  int countCalls() {
+    return calls.size();
   }
 
   boolean isUnresponsive() {
@@ -146,14 +165,16 @@ final class SearchPeer {
     return true;
   }
 
-  /** {@code computingSearchIds} is null if the ping failed. */
-  synchronized void finishPing(@Nullable List<Long> computingSearchIds) {
+  /** {@code response} is null if the ping failed. */
+  synchronized void finishPing(SearchMessages.@Nullable PingResponse response) {
     pinging = false;
-    unresponsive = computingSearchIds == null;
-    if (computingSearchIds != null) {
-      this.computingSearchIds = computingSearchIds;
+
+    if (response != null) {
+      computingSearchIds = response.computingSearchIds();
+      warmUp = response.warmUp();
       answeredPingNanos = pingNanos;
     }
+    unresponsive = response == null;
   }
 
   /** Returns whether the node has answered a ping that was sent after {@code call}. */

@@ -55,7 +55,18 @@ final class SearchServer {
     transport.register(SearchMessages.QUERY, this::serveRemoteQuery);
     transport.register(SearchMessages.FETCH, (_, request) -> serveRemoteFetch(request));
     transport.register(
-        SearchMessages.PING, (_, _) -> completedFuture(running.listComputingSearches()));
+        SearchMessages.PING,
+        (_, _) ->
+            completedFuture(
+                new SearchMessages.PingResponse(
+                    running.listComputingSearches(), gate.getStatus())));
+    transport.register(
+        SearchMessages.COPY,
+        (coordinator, request) -> {
+          gate.submitCopy(
+              request, copy -> enqueueQuery(queue, coordinator, copy, Function.identity()));
+          return completedFuture(Empty.INSTANCE);
+        });
     transport.register(
         SearchMessages.CANCEL,
         (_, searchId) -> {
@@ -109,12 +120,15 @@ final class SearchServer {
       NodeId coordinator, QueryRequest request, Function<QueryResponse, T> converter) {
     return gate.submitQuery(
         request,
-        accepted -> enqueueQuery(coordinator, accepted, converter),
-        declined -> enqueueQuery(coordinator, declined, Function.identity()));
+        targetQueue -> enqueueQuery(targetQueue, coordinator, request, converter),
+        declined -> enqueueQuery(queue, coordinator, declined, Function.identity()));
   }
 
   private <T> CompletableFuture<T> enqueueQuery(
-      NodeId coordinator, QueryRequest request, Function<QueryResponse, T> converter) {
+      SearchQueue targetQueue,
+      NodeId coordinator,
+      QueryRequest request,
+      Function<QueryResponse, T> converter) {
     if (request.usesCache()) {
       grants.grant(coordinator);
     }
@@ -123,7 +137,7 @@ final class SearchServer {
     BooleanSupplier isCancelled = cancelled.watch(request.searchId());
     QueryTimeout timeout =
         () -> isCancelled.getAsBoolean() || clock.getNanoTime() - deadlineNanos >= 0;
-    return queue.submitQuery(
+    return targetQueue.submitQuery(
         request.isBatched(),
         () -> {
           if (isCancelled.getAsBoolean()) {

@@ -34,7 +34,6 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -44,8 +43,6 @@ import java.util.function.Supplier;
 public final class SearchService {
   /** The most of the heap that postings and columns take. */
   private static final double RESIDENT_HEAP_SHARE = 0.4;
-
-  private static final int MAX_CONCURRENT_SEARCHES = 4096;
 
   private final NodeId localNode;
   private final MetadataClient metadata;
@@ -63,11 +60,13 @@ public final class SearchService {
   private final AtomicLong lastSearchId;
   private final PinnedViews pinnedViews;
   private final PointInTimeService pointsInTime;
-  private final Semaphore searchPermits = new Semaphore(MAX_CONCURRENT_SEARCHES);
+  private final SearchPermits permits;
   private final SearchDispatcher dispatcher;
   private final StoredReplies replies;
   private final CancelledSearches cancelled = new CancelledSearches();
   private final SearchOutcomes outcomes = new SearchOutcomes();
+  private final RecentSearches recentSearches = new RecentSearches();
+  private final WarmUpGate gate;
 
   /**
    * Registers the search handlers with {@code transport}. Results take at most {@code cacheBytes}
@@ -87,6 +86,7 @@ public final class SearchService {
     localNode = transport.getLocalNode();
     clock = runtime.getClock();
     counters = runtime.getCounters();
+    permits = new SearchPermits(clock);
     loop = runtime.createEventLoop("search");
     lastSearchId = new AtomicLong(runtime.createRandom().nextLong());
     Executor threads = runtime.getExecutor(WorkerPool.SEARCH);
@@ -127,19 +127,12 @@ public final class SearchService {
         });
     dispatcher = new SearchDispatcher(runtime, transport, loop, cache);
     replies = new StoredReplies(transport, pool, loop, lastSearchId.get());
+    gate = new WarmUpGate(runtime, executor, queue, loop);
     client =
         new SearchClient(
             transport,
             new SearchServer(
-                transport,
-                queue,
-                searcher,
-                grants,
-                pool,
-                replies,
-                new WarmUpGate(runtime, executor),
-                cancelled,
-                clock),
+                transport, queue, searcher, grants, pool, replies, gate, cancelled, clock),
             runtime,
             loop);
     pointsInTime =
@@ -207,11 +200,10 @@ public final class SearchService {
     long searchId = lastSearchId.incrementAndGet();
     ReplicaSelector selector =
         new ReplicaSelector(localNode, options.preference(), request, searchId, client::findShare);
-    if (!searchPermits.tryAcquire()) {
-      return CompletableFuture.failedFuture(
-          new CedarlineException(
-              ErrorType.REJECTED,
-              "this node already coordinates " + MAX_CONCURRENT_SEARCHES + " searches"));
+    CedarlineException refusal = permits.acquirePermit();
+    if (refusal != null) {
+      counters.add(NodeCounter.SEARCHES_SHED, 1);
+      return CompletableFuture.failedFuture(refusal);
     }
 
     SearchContext context =
@@ -236,10 +228,10 @@ public final class SearchService {
     return CompletableFuture.completedFuture(context)
         .thenCompose(search)
         .whenComplete(
-            (_, _) -> {
+            (_, failure) -> {
               context.answered().set(true);
               context.nodeResults().close();
-              searchPermits.release();
+              permits.releasePermit(failure == null);
             });
   }
 
@@ -309,8 +301,35 @@ public final class SearchService {
     }
     // A search that joins an equal one needs this memory too, and is shed like any other.
     context.memory().reserve(SearchOperation.estimateByteCount(request));
-    return outcomes.countOutcome(
-        context, indices, dispatcher.dispatchSearch(context, indices, usesCache));
+    return outcomes
+        .countOutcome(context, indices, dispatcher.dispatchSearch(context, indices, usesCache))
+        .thenApply(
+            response -> {
+              recentSearches.recordSearch(context, indices);
+              return response;
+            });
+  }
+
+  public RecentSearches getRecentSearches() {
+    return recentSearches;
+  }
+
+  /**
+   * While {@code starting}, coordinators avoid this node for every index that it has not warmed.
+   */
+  public void setStarting(boolean starting) {
+    gate.setStarting(starting);
+  }
+
+  /** While no node is warm, searches are shed early and prefer the shortest queues. */
+  public void setClusterCold(boolean clusterCold) {
+    permits.setClusterCold(clusterCold);
+    client.setClusterCold(clusterCold);
+  }
+
+  /** Returns whether this node gets searches of an index for which it is cold. */
+  public boolean isWarmingUp() {
+    return gate.isWarmingUp();
   }
 
   public SearchOutcomes getOutcomes() {

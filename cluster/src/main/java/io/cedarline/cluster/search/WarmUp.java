@@ -1,6 +1,8 @@
 package io.cedarline.cluster.search;
 
+import io.cedarline.search.request.SearchRequest;
 import java.time.Duration;
+import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +19,7 @@ final class WarmUp {
   private static final double MAX_GROWTH_PER_SECOND = 0.01;
 
   /** The compiler has settled while it takes less than this share of a processor. */
-  private static final double MAX_COMPILATION_SHARE = 0.25;
+  private static final double MAX_COMPILATION_SHARE = 0.75;
 
   /** After this many busy intervals the share grows regardless. */
   private static final int MAX_BUSY_INTERVAL_COUNT = 60;
@@ -35,6 +37,11 @@ final class WarmUp {
   private int busyIntervalCount;
   private long arrivalCount;
   private long mandatoryCount;
+
+  /** All pages of one query get the same answer, so they keep to the same term statistics. */
+  static boolean isWithinShare(SearchRequest search, double share) {
+    return new SplittableRandom(~search.queryHash()).nextDouble() < share;
+  }
 
   double getShare() {
     return share;

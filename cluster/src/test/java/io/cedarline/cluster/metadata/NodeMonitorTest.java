@@ -29,7 +29,8 @@ class NodeMonitorTest {
         new NodeReport(
             new NodeInfo(NODE, address, "", null, incarnation, Release.UNREPORTED),
             List.of(),
-            List.of()));
+            List.of(),
+            false));
   }
 
   private void runTicks(int count, Duration gap) {

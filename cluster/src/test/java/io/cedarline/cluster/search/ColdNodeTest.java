@@ -88,11 +88,53 @@ class ColdNodeTest {
 
   @Test
   void coldReplicaServesIfNoOtherCan() {
-    assertThat(runSearches(coordinator, 1)).isEqualTo(SEARCHES_PER_SECOND);
+    assertThat(runSearches(coordinator, 1)).isOne();
 
     cluster.nodes.get(1).snapshots.clear();
     coordinator.storeDamaged = true;
-    assertThat(runSearches(coordinator, 1)).isPositive();
+    assertThat(runSearches(coordinator, 1)).isZero();
+    assertThat(cluster.nodes.getLast().service.isWarmingUp()).isTrue();
+  }
+
+  @Test
+  void coordinatorSendsOnlyCopiesToANodeThatHasDeclined() {
+    SearchNode warmNode = cluster.nodes.getLast();
+    cluster.network.setDropFilter(packet -> packet.rpcName().equals("search.copy"));
+    runSearches(warmNode, 30);
+    cluster.network.setDropFilter(_ -> false);
+    List<String> requests = new ArrayList<>();
+    cluster.network.setMessageObserver((packet, _) -> requests.add(packet.rpcName()));
+
+    for (int i = 0; i < 100; i++) {
+      CompletableFuture<SearchResponse> search =
+          cluster.startSearch(warmNode, "{'query':{'term':{'rank':%d}}}".formatted(i), UNCACHED);
+      assertThat(cluster.scheduler.awaitResult(search).hits()).hasSize(1);
+    }
+
+    assertThat(requests).contains("search.copy").doesNotContain("search.query");
+  }
+
+  @Test
+  void fewSearchesWaitForTheViewsOfStartingNodes() {
+    coordinator.service.setClusterCold(true);
+    cluster.nodes.forEach(node -> node.snapshots.clear());
+    List<CompletableFuture<SearchResponse>> searches = new ArrayList<>();
+    for (int i = 0; i < SearchPermits.MIN_COLD_COUNT + 10; i++) {
+      searches.add(cluster.startSearch(coordinator, "{'size':0}", UNCACHED));
+    }
+
+    cluster.scheduler.runFor(Duration.ofMillis(100));
+    assertThat(searches)
+        .filteredOn(CompletableFuture::isDone)
+        .hasSize(10)
+        .allSatisfy(
+            search ->
+                assertThat(search.exceptionNow()).hasMessageContaining("all nodes are warming up"));
+
+    searches.removeIf(CompletableFuture::isDone);
+    cluster.nodes.forEach(node -> cluster.installViews(node, 1, 0, false));
+    cluster.scheduler.runFor(Duration.ofSeconds(1));
+    assertThat(searches).allSatisfy(search -> assertThat(search).isCompleted());
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.cedarline.cluster.ClusterNode;
 import io.cedarline.cluster.health.ClusterHealth;
 import io.cedarline.cluster.health.HealthStatus;
 import io.cedarline.cluster.placement.PlacementSettings;
+import io.cedarline.cluster.startup.NodeStartup;
 import io.cedarline.cluster.state.ClusterState;
 import io.cedarline.cluster.state.IndexMetadata;
 import io.cedarline.common.error.ErrorType;
@@ -62,6 +63,7 @@ public final class SimulatedCluster {
   private final SimulatedSink sink;
   private final Options options;
   private final List<SimulatedNode> nodes = new ArrayList<>();
+  private long minWarmUpDocumentCount = NodeStartup.MIN_DOCUMENT_COUNT;
 
   /** Creates a cluster without nodes. */
   public SimulatedCluster(long seed, Options options) {
@@ -87,6 +89,11 @@ public final class SimulatedCluster {
     return cluster;
   }
 
+  /** Makes the nodes that are added later warm up at each start, as those of a large cluster do. */
+  public void enableWarmUp() {
+    minWarmUpDocumentCount = 0;
+  }
+
   /** Starts a node with an empty disk, and does not wait for it. */
   public SimulatedNode addNode(@Nullable String zone) {
     SortedMap<NodeId, String> seeds = new TreeMap<>();
@@ -105,7 +112,8 @@ public final class SimulatedCluster {
             options.replication,
             options.shards,
             PlacementSettings.createForSeeds(options.deadNodeTimeout, options.seedCount),
-            options.maxInFlightWriteBytes);
+            options.maxInFlightWriteBytes,
+            minWarmUpDocumentCount);
     SimulatedNode node = new SimulatedNode(this, new NodeId(name), config);
     nodes.add(node);
     node.start();

@@ -4,6 +4,7 @@ import io.cedarline.cluster.ClusterConfig;
 import io.cedarline.cluster.ClusterNode;
 import io.cedarline.cluster.NodePorts;
 import io.cedarline.cluster.metadata.LocalState;
+import io.cedarline.cluster.startup.RequestWarmer;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.runtime.LevelRange;
@@ -98,7 +99,7 @@ public final class SimulatedNode {
             searchIndices,
             cluster.getSink().createClient(runtime));
     process = new ClusterNode(config, ports);
-    startup = process.start();
+    startup = process.start(RequestWarmer.NONE);
   }
 
   /** Ends the process, as kill -9 does. */

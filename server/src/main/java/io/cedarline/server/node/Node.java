@@ -5,6 +5,7 @@ import io.cedarline.cluster.ClusterNode;
 import io.cedarline.cluster.NodePorts;
 import io.cedarline.cluster.metadata.LocalState;
 import io.cedarline.cluster.placement.PlacementSettings;
+import io.cedarline.cluster.startup.NodeStartup;
 import io.cedarline.cluster.transport.HostAndPort;
 import io.cedarline.cluster.transport.NettyTransport;
 import io.cedarline.cluster.transport.TransportConfig;
@@ -58,7 +59,7 @@ public final class Node implements AutoCloseable {
     this.clusterNode = clusterNode;
   }
 
-  /** Recovers the data directory, then listens on both ports. */
+  /** Recovers the data directory, listens for other nodes, and once it is ready for clients too. */
   public static Node start(NodeConfig config) throws IOException, InterruptedException {
     try {
       return recoverAndListen(config);
@@ -103,8 +104,10 @@ public final class Node implements AutoCloseable {
         new ClusterNode(clusterConfig, openPorts(config, runtime, disk, transport));
     ClusterCredentials credentials = new ClusterCredentials(clusterNode.getMetadata());
     Router router = Routes.createRouter(config, clusterNode, credentials, runtime.getClock());
+    HttpServer httpServer = new HttpServer(httpConfig, router, credentials);
+    HttpWarmer warmer = new HttpWarmer(httpServer, clusterNode);
     try {
-      clusterNode.start().get();
+      clusterNode.start(warmer).get();
     } catch (ExecutionException e) {
       if (Futures.unwrap(e) instanceof CorruptDataException corruption) {
         throw corruption;
@@ -116,14 +119,16 @@ public final class Node implements AutoCloseable {
           "cannot recover [" + config.dataDirectory() + "]", Futures.unwrap(e));
     }
     transport.listen(new HostAndPort(config.host(), config.transportPort()).resolve());
-    Node node = new Node(new HttpServer(httpConfig, router, credentials), clusterNode);
+    clusterNode.awaitReadiness().join();
+    warmer.close();
+    httpServer.listen();
     logger.info(
         "node [{}] serves {}://{}, and other nodes on {}",
         config.name(),
         httpConfig.getScheme(),
         config.getPublishedHttpAddress(),
         config.getPublishedTransportAddress());
-    return node;
+    return new Node(httpServer, clusterNode);
   }
 
   private static ClusterConfig createClusterConfig(NodeConfig config, ThreadedRuntime runtime) {
@@ -139,7 +144,8 @@ public final class Node implements AutoCloseable {
             .withTickInterval(config.heartbeatInterval()),
         ShardOptions.DEFAULT,
         PlacementSettings.createForSeeds(config.deadNodeTimeout(), config.seeds().size()),
-        getHeapBytes() / 8);
+        getHeapBytes() / 8,
+        NodeStartup.MIN_DOCUMENT_COUNT);
   }
 
   private static NodePorts openPorts(

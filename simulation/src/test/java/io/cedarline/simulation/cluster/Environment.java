@@ -59,6 +59,9 @@ public final class Environment {
                 new ShardOptions(Duration.ofSeconds(pick(1, 3, 30)), Duration.ofMillis(500), 1),
                 Duration.ofSeconds(pick(2, 3, 20)),
                 1 << 20));
+    if (seed % 8 == 0) {
+      cluster.enableWarmUp();
+    }
     scheduler = cluster.getScheduler();
     for (int i = 0; i < machineCount; i++) {
       addMachine();

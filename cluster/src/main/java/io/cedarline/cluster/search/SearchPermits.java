@@ -1,0 +1,70 @@
+package io.cedarline.cluster.search;
+
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.runtime.Clock;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds the searches that a node coordinates, from their arrival on. While the whole cluster is
+ * cold, the bound follows the successes of the last moments. Searches that wait for views or
+ * columns would otherwise pile up, and take the processors from the work that they wait for.
+ * Thread-safe; the monitor guards the success count.
+ */
+final class SearchPermits {
+  static final int MIN_COLD_COUNT = 32;
+  private static final int MAX_COUNT = 4096;
+
+  /** By Little's law, the searches of a cold cluster then take about this long. */
+  private static final Duration SUCCESS_LIFETIME = Duration.ofMillis(250);
+
+  private final Clock clock;
+  private final AtomicInteger runningCount = new AtomicInteger();
+  private volatile boolean clusterCold;
+  private double recentSuccessCount;
+  private long decayNanos;
+
+  SearchPermits(Clock clock) {
+    this.clock = clock;
+    decayNanos = clock.getNanoTime();
+  }
+
+  void setClusterCold(boolean clusterCold) {
+    this.clusterCold = clusterCold;
+  }
+
+  /** Returns the refusal of a search, or null if the caller is to call {@link #releasePermit}. */
+  @Nullable CedarlineException acquirePermit() {
+    boolean isCold = clusterCold;
+    int limit = isCold ? (int) Math.min(MAX_COUNT, MIN_COLD_COUNT + addSuccesses(0)) : MAX_COUNT;
+    if (runningCount.incrementAndGet() <= limit) {
+      return null;
+    }
+    runningCount.decrementAndGet();
+    return new CedarlineException(
+        ErrorType.REJECTED,
+        "this node already coordinates "
+            + limit
+            + " searches"
+            + (isCold ? ", and all nodes are warming up" : ""));
+  }
+
+  void releasePermit(boolean succeeded) {
+    if (succeeded && clusterCold) {
+      addSuccesses(1);
+    }
+    runningCount.decrementAndGet();
+  }
+
+  private synchronized double addSuccesses(int count) {
+    long now = clock.getNanoTime();
+    recentSuccessCount =
+        count
+            + recentSuccessCount
+                * Math.exp((double) (decayNanos - now) / SUCCESS_LIFETIME.toNanos());
+    decayNanos = now;
+    return recentSuccessCount;
+  }
+}

@@ -1,0 +1,2 @@
+/** Decides when a node that has started takes clients, searches and leaderships. */
+package io.cedarline.cluster.startup;
