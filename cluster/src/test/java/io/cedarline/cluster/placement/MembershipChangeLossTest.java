@@ -159,6 +159,51 @@ class MembershipChangeLossTest {
     checkRecovery(fixture, 1, 3);
   }
 
+  /** The shard's nodes are no metadata voters, so the restoration proceeds during the partition. */
+  @Test
+  void restorationFromAStaleJointMembershipKeepsTheWritesOfALaterTerm() {
+    PlacementFixture fixture = new PlacementFixture(1, 6, 2, 2);
+    SimulatedCluster cluster = fixture.cluster;
+    List<NodeId> metadataNodes = fixture.getMetadataRoute().getNodes();
+    ShardId shardId =
+        fixture.getRoutes().stream()
+            .filter(route -> route.getNodes().stream().noneMatch(metadataNodes::contains))
+            .findFirst()
+            .orElseThrow()
+            .shardId();
+    PlacementTest.setReplicaCount(fixture, 0);
+    Predicate<SimulatedNode> hasJointMembership =
+        node ->
+            findLatestMembership(node, shardId).filter(Membership::hasPreviousVoters).isPresent();
+    cluster
+        .getNetwork()
+        .setDropFilter(packet -> hasJointMembership.test(cluster.getNode(packet.sender())));
+    cluster.getScheduler().runUntil(() -> cluster.getNodes().stream().anyMatch(hasJointMembership));
+    SimulatedNode staleLeader = cluster.awaitLeader(shardId);
+    List<NodeId> followers =
+        findLatestMembership(staleLeader, shardId).orElseThrow().getElectorate().stream()
+            .map(ReplicaId::node)
+            .filter(node -> !node.equals(staleLeader.getId()))
+            .toList();
+    SimulatedNode lostVoter = cluster.getNode(followers.getFirst());
+    cluster.getNetwork().setDropFilter(packet -> packet.rpcName().startsWith("placement/"));
+    cluster.getNetwork().partition(List.of(staleLeader.getId()), followers);
+    fixture.writeDocuments(10);
+
+    lostVoter.kill();
+    cluster.getNetwork().heal();
+    cluster.getNetwork().partition(List.of(staleLeader.getId()), List.of(followers.getLast()));
+    cluster.getNetwork().partition(List.of(lostVoter.getId()), List.of(followers.getLast()));
+    restartWithEmptyDisk(cluster, lostVoter);
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(findLatestMembership(lostVoter, shardId)).isPresent();
+    assertThat(cluster.findLeader(shardId)).isEmpty();
+    cluster.getNetwork().heal();
+    cluster.getNetwork().setDropFilter(_ -> false);
+    checkRecovery(fixture, 1, 3);
+  }
+
   private static PlacementFixture startShrink() {
     PlacementFixture fixture = new PlacementFixture(1, 3, 1, 1);
     fixture.startDrain(DRAINED_NODE, /* allowsShrink= */ true);
