@@ -28,6 +28,7 @@ final class Report {
           "API  detect_noop, doc_as_upsert, and the 409 for deleting an index with consumers",
           "API  Expiry happens within its interval (only that it happens is checked)",
           "API  A search uses one generation; relevance, paging and aggregations",
+          "API  The catalog stays available through housekeeping and recovery",
           "API  Overload is shed with 429; limits, bad input and access control");
 
   private Report() {}
