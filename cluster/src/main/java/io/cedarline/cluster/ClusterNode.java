@@ -166,7 +166,8 @@ public final class ClusterNode {
             fences,
             shards::acquireViews,
             config.maxInFlightWriteBytes() / 4,
-            config.computeSearchMemoryBytes());
+            config.computeSearchMemoryBytes(),
+            config.minWarmUpDocumentCount());
     ports.searchIndexStore().setSegmentWarmer(search.getExecutor());
     startup =
         new NodeStartup(

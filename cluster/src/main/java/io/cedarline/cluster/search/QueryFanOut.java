@@ -146,13 +146,22 @@ final class QueryFanOut {
             parts.add(
                 new Attempt(node, assigned, history)
                     .start(mayDecline && history.isUntried(node) && !coldNodes.contains(node))));
-    if (history.attempts().isEmpty() && Collections.disjoint(plan.keySet(), coldNodes)) {
+    if (!Collections.disjoint(plan.keySet(), coldNodes)) {
+      reportColdShards(state, coldNodes);
+    } else if (history.attempts().isEmpty()) {
       coldNodes.forEach(node -> offerCopy(state, node));
     }
     if (!unassigned.isEmpty()) {
       parts.add(retryOrFail(unassigned, history));
     }
     return Coverage.combineAll(parts);
+  }
+
+  private void reportColdShards(ClusterState state, Set<NodeId> coldNodes) {
+    if (state.getRoutes(index.uuid()).stream()
+        .anyMatch(route -> coldNodes.containsAll(route.getNodes()))) {
+      context.client().getColdClusterDetector().recordColdShard(index.uuid());
+    }
   }
 
   private void offerCopy(ClusterState state, NodeId node) {

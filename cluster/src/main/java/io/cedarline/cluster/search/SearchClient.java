@@ -83,12 +83,13 @@ final class SearchClient {
   private final Clock clock;
   private final EventLoop loop;
   private final NodeCounters counters;
+  private final ColdClusterDetector detector;
   private final Map<NodeId, SearchPeer> peers = new ConcurrentHashMap<>();
   private final Semaphore veryLateHedgePermits = new Semaphore(MAX_VERY_LATE_HEDGE_COUNT);
 
   private final RetryBudget retryBudget = new RetryBudget();
   private final AtomicBoolean tickScheduled = new AtomicBoolean();
-  private volatile boolean clusterCold;
+
   private volatile int meanCallCount;
   private volatile long lateDelayNanos = MIN_LATE_DELAY.toNanos();
 
@@ -98,7 +99,13 @@ final class SearchClient {
    */
   private final Map<Long, Long> hedgeNanosBySearchId = new HashMap<>();
 
-  SearchClient(Transport transport, SearchServer localServer, NodeRuntime runtime, EventLoop loop) {
+  SearchClient(
+      Transport transport,
+      SearchServer localServer,
+      NodeRuntime runtime,
+      EventLoop loop,
+      ColdClusterDetector detector) {
+    this.detector = detector;
     this.transport = transport;
     this.localServer = localServer;
     this.loop = loop;
@@ -278,9 +285,8 @@ final class SearchClient {
     return counters;
   }
 
-  /** While all nodes are cold, none is late by the median, so queue lengths select the replicas. */
-  void setClusterCold(boolean clusterCold) {
-    this.clusterCold = clusterCold;
+  ColdClusterDetector getColdClusterDetector() {
+    return detector;
   }
 
   RetryBudget getRetryBudget() {
@@ -306,9 +312,11 @@ final class SearchClient {
       sendPing(peer, RECOVERY_PING_INTERVAL.toNanos());
       return 0;
     }
+    // While all nodes are cold, none is late by the median.
     boolean hasLongQueue =
         peer.hasFullQueue()
-            || (clusterCold && peer.countCalls() > meanCallCount + MAX_COLD_EXCESS_CALL_COUNT);
+            || (peer.countCalls() > meanCallCount + MAX_COLD_EXCESS_CALL_COUNT
+                && detector.isClusterCold());
     return hasLongQueue ? Double.MIN_VALUE : peer.computeShare(clock.getNanoTime());
   }
 

@@ -15,30 +15,31 @@ import org.jspecify.annotations.Nullable;
  */
 final class SearchPermits {
   static final int MIN_COLD_COUNT = 32;
+  private static final int COLD_COUNT_PER_PROCESSOR = 4;
   private static final int MAX_COUNT = 4096;
 
   /** By Little's law, the searches of a cold cluster then take about this long. */
   private static final Duration SUCCESS_LIFETIME = Duration.ofMillis(250);
 
   private final Clock clock;
+  private final ColdClusterDetector detector;
+  private final int minColdCount;
   private final AtomicInteger runningCount = new AtomicInteger();
-  private volatile boolean clusterCold;
+
   private double recentSuccessCount;
   private long decayNanos;
 
-  SearchPermits(Clock clock) {
+  SearchPermits(Clock clock, ColdClusterDetector detector, int processorCount) {
+    this.detector = detector;
+    minColdCount = Math.max(MIN_COLD_COUNT, COLD_COUNT_PER_PROCESSOR * processorCount);
     this.clock = clock;
     decayNanos = clock.getNanoTime();
   }
 
-  void setClusterCold(boolean clusterCold) {
-    this.clusterCold = clusterCold;
-  }
-
   /** Returns the refusal of a search, or null if the caller is to call {@link #releasePermit}. */
   @Nullable CedarlineException acquirePermit() {
-    boolean isCold = clusterCold;
-    int limit = isCold ? (int) Math.min(MAX_COUNT, MIN_COLD_COUNT + addSuccesses(0)) : MAX_COUNT;
+    boolean isCold = detector.isClusterCold();
+    int limit = isCold ? (int) Math.min(MAX_COUNT, minColdCount + addSuccesses(0)) : MAX_COUNT;
     if (runningCount.incrementAndGet() <= limit) {
       return null;
     }
@@ -52,7 +53,7 @@ final class SearchPermits {
   }
 
   void releasePermit(boolean succeeded) {
-    if (succeeded && clusterCold) {
+    if (succeeded && detector.isClusterCold()) {
       addSuccesses(1);
     }
     runningCount.decrementAndGet();

@@ -67,11 +67,13 @@ public final class SearchService {
   private final SearchOutcomes outcomes = new SearchOutcomes();
   private final RecentSearches recentSearches = new RecentSearches();
   private final WarmUpGate gate;
+  private final ColdClusterDetector detector;
 
   /**
    * Registers the search handlers with {@code transport}. Results take at most {@code cacheBytes}
    * of heap, and fetched documents twice that outside it. Running searches and open points in time
-   * share {@code memoryBytes}.
+   * share {@code memoryBytes}. Searches of a cold index are shed early if this node holds {@code
+   * minWarmUpDocumentCount} of its documents.
    */
   public SearchService(
       NodeRuntime runtime,
@@ -80,13 +82,14 @@ public final class SearchService {
       Fences fences,
       ViewSource shards,
       long cacheBytes,
-      long memoryBytes) {
+      long memoryBytes,
+      long minWarmUpDocumentCount) {
     this.metadata = metadata;
     this.fences = fences;
     localNode = transport.getLocalNode();
     clock = runtime.getClock();
     counters = runtime.getCounters();
-    permits = new SearchPermits(clock);
+
     loop = runtime.createEventLoop("search");
     lastSearchId = new AtomicLong(runtime.createRandom().nextLong());
     Executor threads = runtime.getExecutor(WorkerPool.SEARCH);
@@ -127,6 +130,10 @@ public final class SearchService {
         });
     dispatcher = new SearchDispatcher(runtime, transport, loop, cache);
     replies = new StoredReplies(transport, pool, loop, lastSearchId.get());
+    detector =
+        new ColdClusterDetector(
+            clock, indexUuid -> executor.countDocuments(indexUuid) >= minWarmUpDocumentCount);
+    permits = new SearchPermits(clock, detector, runtime.getProcessorCount());
     gate = new WarmUpGate(runtime, executor, queue, loop);
     client =
         new SearchClient(
@@ -134,7 +141,8 @@ public final class SearchService {
             new SearchServer(
                 transport, queue, searcher, grants, pool, replies, gate, cancelled, clock),
             runtime,
-            loop);
+            loop,
+            detector);
     pointsInTime =
         new PointInTimeService(
             transport, metadata, fences, pinnedViews, client::findShare, clock, loop);
@@ -322,9 +330,13 @@ public final class SearchService {
   }
 
   /** While no node is warm, searches are shed early and prefer the shortest queues. */
-  public void setClusterCold(boolean clusterCold) {
-    permits.setClusterCold(clusterCold);
-    client.setClusterCold(clusterCold);
+  public void setAllNodesStarting(boolean allNodesStarting) {
+    detector.setAllNodesStarting(allNodesStarting);
+  }
+
+  /** While {@code awaitsReplicas}, the node stays cold, so that it warms up on each new replica. */
+  public void setAwaitsReplicas(boolean awaitsReplicas) {
+    gate.setAwaitsReplicas(awaitsReplicas);
   }
 
   /** Returns whether this node gets searches of an index for which it is cold. */

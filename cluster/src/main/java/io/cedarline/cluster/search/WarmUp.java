@@ -34,6 +34,7 @@ final class WarmUp {
   private volatile @Nullable Sample lastSample;
 
   // The monitor guards these. The last two count since the last sample.
+  private boolean growthDeferred;
   private int busyIntervalCount;
   private long arrivalCount;
   private long mandatoryCount;
@@ -61,6 +62,11 @@ final class WarmUp {
     mandatoryCount += mayDecline ? 0 : 1;
   }
 
+  /** Keeps the share in this interval, unless the other replicas are cold too. */
+  synchronized void deferGrowth() {
+    growthDeferred = true;
+  }
+
   /** Call when a query has completed. */
   synchronized void addSample(Sample sample) {
     if (!isSampleDue(sample.nanoTime)) {
@@ -71,6 +77,8 @@ final class WarmUp {
     boolean isNeeded = mandatoryCount > MAX_MANDATORY_SHARE * arrivalCount;
     arrivalCount = 0;
     mandatoryCount = 0;
+    boolean isDeferred = growthDeferred;
+    growthDeferred = false;
     if (last == null) {
       return;
     }
@@ -81,7 +89,7 @@ final class WarmUp {
                 > MAX_GROWTH_PER_SECOND * seconds * sample.residentBytes
             || sample.compilationNanos - last.compilationNanos
                 > MAX_COMPILATION_SHARE * elapsedNanos;
-    if (!isBusy || isNeeded || ++busyIntervalCount > MAX_BUSY_INTERVAL_COUNT) {
+    if (isNeeded || (!isDeferred && (!isBusy || ++busyIntervalCount > MAX_BUSY_INTERVAL_COUNT))) {
       share += SHARE_PER_SECOND * seconds;
     }
   }

@@ -58,6 +58,7 @@ final class WarmUpGate {
   private volatile long progressNanos;
 
   private volatile boolean starting;
+  private volatile boolean awaitsReplicas;
 
   WarmUpGate(NodeRuntime runtime, SearchExecutor executor, SearchQueue queue, EventLoop loop) {
     this.queue = queue;
@@ -132,6 +133,10 @@ final class WarmUpGate {
     this.starting = starting;
   }
 
+  void setAwaitsReplicas(boolean awaitsReplicas) {
+    this.awaitsReplicas = awaitsReplicas;
+  }
+
   WarmUpStatus getStatus() {
     boolean isStarting = starting;
     Map<UUID, Double> shares = new TreeMap<>();
@@ -173,6 +178,9 @@ final class WarmUpGate {
     WarmUp warmUp = warmUpsByIndex.get(indexUuid);
     Clock clock = runtime.getClock();
     if (!warmUp.isComplete() && warmUp.isSampleDue(clock.getNanoTime())) {
+      if (awaitsReplicas) {
+        warmUp.deferGrowth();
+      }
       warmUp.addSample(
           new WarmUp.Sample(
               clock.getNanoTime(), executor.getResidentBytes(), clock.getCompilationNanos()));

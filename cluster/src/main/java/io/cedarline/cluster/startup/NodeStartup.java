@@ -115,12 +115,13 @@ public final class NodeStartup {
     if (!readiness.isDone()) {
       prepareForClients(state, warmer);
     }
+    boolean holdsAllReplicas = canSearchShards(state, ShardRoute::getNodes);
+    boolean takesAllSearches = holdsAllReplicas && !(large && search.isWarmingUp());
     warm =
-        readiness.isDone()
-            && state.isFormed()
-            && (hasElapsed(WARM_UP_TIMEOUT) || takesAllSearches(state));
+        readiness.isDone() && state.isFormed() && (hasElapsed(WARM_UP_TIMEOUT) || takesAllSearches);
     search.setStarting(!readiness.isDone() || isWarmingUp());
-    search.setClusterCold(
+    search.setAwaitsReplicas(isWarmingUp() && !holdsAllReplicas);
+    search.setAllNodesStarting(
         !warm
             && state.isFormed()
             && survey.listWarmPeers().isEmpty()
@@ -149,10 +150,6 @@ public final class NodeStartup {
                   substitutes.getFirst(), StartupMessages.SAMPLES, Empty.INSTANCE, SAMPLES_TIMEOUT)
               .thenCompose(warmer::sendRequests);
     }
-  }
-
-  private boolean takesAllSearches(ClusterState state) {
-    return canSearchShards(state, ShardRoute::getNodes) && !(large && search.isWarmingUp());
   }
 
   /** Returns whether this node can search each shard whose {@code members} include it. */

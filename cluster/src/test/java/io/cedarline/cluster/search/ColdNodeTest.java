@@ -16,6 +16,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ColdNodeTest {
   private static final SearchOptions UNCACHED = new SearchOptions(null, false, false, () -> false);
@@ -87,6 +89,17 @@ class ColdNodeTest {
   }
 
   @Test
+  void nodeThatLacksReplicasStaysColdUntilItHasThem() {
+    coordinator.service.setAwaitsReplicas(true);
+    runSearches(cluster.nodes.getLast(), 30);
+    assertThat(runSearches(coordinator, 30)).isEqualTo(30 * SEARCHES_PER_SECOND);
+
+    coordinator.service.setAwaitsReplicas(false);
+    runSearches(coordinator, 25);
+    assertThat(runSearches(coordinator, 1)).isZero();
+  }
+
+  @Test
   void coldReplicaServesIfNoOtherCan() {
     assertThat(runSearches(coordinator, 1)).isOne();
 
@@ -114,9 +127,15 @@ class ColdNodeTest {
     assertThat(requests).contains("search.copy").doesNotContain("search.query");
   }
 
-  @Test
-  void fewSearchesWaitForTheViewsOfStartingNodes() {
-    coordinator.service.setClusterCold(true);
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void fewSearchesWaitWhileEveryReplicaIsCold(boolean allNodesStarting) {
+    if (allNodesStarting) {
+      coordinator.service.setAllNodesStarting(true);
+    } else {
+      runSearches(coordinator, 1);
+      cluster.scheduler.runFor(Duration.ofSeconds(1));
+    }
     cluster.nodes.forEach(node -> node.snapshots.clear());
     List<CompletableFuture<SearchResponse>> searches = new ArrayList<>();
     for (int i = 0; i < SearchPermits.MIN_COLD_COUNT + 10; i++) {

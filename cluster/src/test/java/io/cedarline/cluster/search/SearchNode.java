@@ -68,7 +68,8 @@ final class SearchNode {
             new AbsentFences(metadata),
             this::acquireViews,
             1 << 20,
-            MEMORY_BYTES);
+            MEMORY_BYTES,
+            WarmUpGate.MIN_DOCUMENT_COUNT);
   }
 
   private List<ShardView> acquireViews(UUID indexUuid, int generation, HashRange range) {

@@ -12,16 +12,16 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class NodeStartupTest {
-  private static final int NODE_COUNT = 3;
+  private static final int CLUSTER_SIZE = 3;
 
   private final SimulatedCluster cluster =
-      new SimulatedCluster(1, SimulatedCluster.Options.createDefault(NODE_COUNT));
+      new SimulatedCluster(1, SimulatedCluster.Options.createDefault(CLUSTER_SIZE));
 
   private SimulatedNode startCluster(boolean large) {
     if (large) {
       cluster.enableWarmUp();
     }
-    for (int i = 0; i < NODE_COUNT; i++) {
+    for (int i = 0; i < CLUSTER_SIZE; i++) {
       cluster.addNode(null);
     }
     cluster
@@ -31,7 +31,7 @@ class NodeStartupTest {
     cluster.awaitAllNodes();
     cluster.createIndex("items", 6);
     cluster.awaitStatus(HealthStatus.GREEN);
-    return cluster.getNode(NODE_COUNT - 1);
+    return cluster.getNode(CLUSTER_SIZE - 1);
   }
 
   private Duration awaitReadiness(SimulatedNode node) {

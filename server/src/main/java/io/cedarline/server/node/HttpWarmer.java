@@ -22,9 +22,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 
 /**
  * Warms up the paths of searches and writes from the socket on, through connections of its own.
@@ -42,16 +45,32 @@ final class HttpWarmer implements RequestWarmer, AutoCloseable {
       "{\"doc\":{\"text\":\"warm-up\",\"number\":1.5}}".getBytes(UTF_8);
 
   private final HttpServer server;
-  private final ClusterNode node;
-  private final Router router = new Router();
+  private final Router router;
+  private final Supplier<Set<String>> indexNames;
+  private final Executor blockingThreads;
   private final List<SelfClient> clients = new ArrayList<>();
   private boolean closed;
 
-  HttpWarmer(HttpServer server, ClusterNode node) {
+  HttpWarmer(
+      HttpServer server,
+      Router router,
+      Supplier<Set<String>> indexNames,
+      Executor blockingThreads) {
     this.server = server;
-    this.node = node;
+    this.router = router;
+    this.indexNames = indexNames;
+    this.blockingThreads = blockingThreads;
+  }
+
+  static HttpWarmer create(HttpServer server, ClusterNode node) {
+    Router router = new Router();
     new SearchRoutes(node.getSearch(), node.getPorts().runtime().getClock()).register(router);
     new WriteRoutes(node.getDocuments()).register(router);
+    return new HttpWarmer(
+        server,
+        router,
+        () -> node.getMetadata().getState().indices().keySet(),
+        node.getPorts().runtime().getExecutor(WorkerPool.READ));
   }
 
   @Override
@@ -62,11 +81,10 @@ final class HttpWarmer implements RequestWarmer, AutoCloseable {
           new Request(
               Method.POST, formatPath(search.indexName(), "_search"), Map.of(), search.json()));
     }
-    node.getMetadata().getState().indices().keySet().stream()
+    indexNames.get().stream()
         .findFirst()
         .ifPresent(indexName -> requests.addAll(createWrites(indexName)));
-    return CompletableFuture.supplyAsync(
-            this::openClients, node.getPorts().runtime().getExecutor(WorkerPool.READ))
+    return CompletableFuture.supplyAsync(this::openClients, blockingThreads)
         .thenCompose(
             open ->
                 Futures.collectAll(
@@ -77,7 +95,7 @@ final class HttpWarmer implements RequestWarmer, AutoCloseable {
    * No write has an effect even if its key is accepted, because no document has its id. Neither a
    * delete nor a write with {@code require_alias} creates an index that was deleted meanwhile.
    */
-  static List<Request> createWrites(String indexName) {
+  private static List<Request> createWrites(String indexName) {
     List<Request> writes = new ArrayList<>();
     for (int i = 0; i < DELETES_PER_ROUND; i++) {
       writes.add(

@@ -105,7 +105,7 @@ public final class Node implements AutoCloseable {
     ClusterCredentials credentials = new ClusterCredentials(clusterNode.getMetadata());
     Router router = Routes.createRouter(config, clusterNode, credentials, runtime.getClock());
     HttpServer httpServer = new HttpServer(httpConfig, router, credentials);
-    HttpWarmer warmer = new HttpWarmer(httpServer, clusterNode);
+    HttpWarmer warmer = HttpWarmer.create(httpServer, clusterNode);
     try {
       clusterNode.start(warmer).get();
     } catch (ExecutionException e) {
