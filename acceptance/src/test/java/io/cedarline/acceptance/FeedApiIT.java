@@ -14,8 +14,10 @@ import io.cedarline.acceptance.fixture.FeedReader;
 import io.cedarline.acceptance.fixture.Polling;
 import io.cedarline.acceptance.fixture.TestCluster;
 import io.cedarline.cli.Main;
+import io.cedarline.client.CedarlineClient;
 import io.cedarline.client.http.ApiResponse;
 import io.cedarline.common.index.Limits;
+import io.cedarline.common.json.Json;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -254,6 +256,48 @@ class FeedApiIT {
     assertThat(consumed).hasSize(4);
     consumed.addAll(runTail("tail", "--exit-at-end"));
     assertThat(consumed).containsExactlyInAnyOrderElementsOf(all);
+  }
+
+  @Test
+  void snapshotReachesASinkAndATailThatCommits() throws Exception {
+    FeedReader other = createPullConsumer(cluster, "snapshot-other", createIndex("snapshot"));
+    assertStatus(
+        send("PUT", "/snapshot/_settings", "{\"feed.snapshot_window_bytes\":\"1kb\"}"), 200);
+    String source = "{\"text\":\"" + "x".repeat(200) + "\"}";
+    for (int id = 0; id < 20; id++) {
+      assertStatus(send("PUT", "/snapshot/_doc/" + id, source), 201);
+    }
+    FeedReader push =
+        createPushConsumer(
+            cluster, "snapshot-push", "{\"index\":\"snapshot\",\"start\":\"snapshot\"}");
+    CedarlineClient.create(List.of(cluster.getNode(0).getUrl()))
+        .getConsumer("snapshot")
+        .createWithSnapshot("snapshot");
+    writeDocuments("snapshot", 20, 25);
+
+    StringWriter errors = new StringWriter();
+    int exitCode =
+        Main.createCommandLine()
+            .setOut(new PrintWriter(new StringWriter()))
+            .setErr(new PrintWriter(errors, true))
+            .execute("feed", "tail", "snapshot", "--url=" + cluster.getNode(0).getUrl());
+    assertThat(exitCode).isEqualTo(1);
+    assertThat(errors.toString()).contains("waits for a commit");
+
+    List<JsonNode> tailed = new ArrayList<>();
+    for (String line : runTail("snapshot", "--commit", "--exit-at-end")) {
+      tailed.add(Json.MAPPER.readTree(line));
+    }
+    for (List<JsonNode> events : List.of(tailed, push.awaitEvents(25))) {
+      assertThat(getIds(events)).containsExactlyInAnyOrderElementsOf(listRange(0, 25));
+      assertFields(
+          events.get(getIds(events).indexOf(0)),
+          "{\"op\":\"copy\",\"origin\":\"snapshot\",\"version\":1,\"after\":" + source + "}");
+    }
+    assertThat(other.readAvailableEvents()).hasSize(25);
+    assertFields(
+        getStatus("snapshot"),
+        "{\"start\":\"snapshot\",\"snapshot\":{\"state\":\"completed\",\"percent\":100}}");
   }
 
   @Test

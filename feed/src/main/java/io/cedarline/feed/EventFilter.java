@@ -2,12 +2,17 @@ package io.cedarline.feed;
 
 import io.cedarline.common.id.RangePositions;
 import io.cedarline.shard.event.Event;
+import io.cedarline.shard.event.Origin;
 
 /** Selects the events that {@code consumer} has yet to receive when it is at {@code positions}. */
 public record EventFilter(ConsumerConfig consumer, RangePositions positions) {
   /** An event whose hash lies in a gap of {@code positions} does not match. */
   public boolean matches(Event event) {
-    return consumer.registration().origins().contains(event.origin())
+    boolean isSubscribed =
+        event.origin() == Origin.SNAPSHOT
+            ? event.recipients().contains(consumer.uuid())
+            : consumer.registration().origins().contains(event.origin());
+    return isSubscribed
         && event.id().sequence() >= positions.findPosition(event.hash()).orElse(Long.MAX_VALUE);
   }
 

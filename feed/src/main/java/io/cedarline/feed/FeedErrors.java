@@ -3,6 +3,7 @@ package io.cedarline.feed;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.runtime.Futures;
+import io.cedarline.shard.event.HistoryTrimmedException;
 
 /** The error types of the feed API. */
 public final class FeedErrors {
@@ -22,5 +23,12 @@ public final class FeedErrors {
   public static String describeFailure(Throwable failure) {
     Throwable cause = Futures.unwrap(failure);
     return cause instanceof CedarlineException expected ? expected.getReason() : cause.toString();
+  }
+
+  /** Turns a read below the trim floor into a 410, and returns any other failure unchanged. */
+  public static Throwable translateFailure(Throwable failure) {
+    return Futures.unwrap(failure) instanceof HistoryTrimmedException trimmed
+        ? new CedarlineException(HISTORY_TRIMMED, String.valueOf(trimmed.getMessage()), trimmed)
+        : failure;
   }
 }

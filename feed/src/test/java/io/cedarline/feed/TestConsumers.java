@@ -1,6 +1,7 @@
 package io.cedarline.feed;
 
 import io.cedarline.shard.consumer.ConsumerRegistration;
+import io.cedarline.shard.consumer.ConsumerStart;
 import io.cedarline.shard.event.Origin;
 import java.util.List;
 import java.util.UUID;
@@ -11,7 +12,7 @@ public final class TestConsumers {
 
   public static ConsumerConfig createConsumer(UUID uuid, UUID cursorKey, boolean includeBefore) {
     ConsumerRegistration registration =
-        new ConsumerRegistration(uuid, "audit", List.of(Origin.CLIENT), false);
+        new ConsumerRegistration(uuid, "audit", List.of(Origin.CLIENT), ConsumerStart.NOW);
     return new ConsumerConfig(
         registration,
         new UUID(7, 7),

@@ -13,6 +13,7 @@ import io.cedarline.shard.store.ScanPage;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -86,6 +87,19 @@ public interface ShardReplica {
    * floor. It never completes later on an event loop.
    */
   CompletableFuture<EventPage> readEvents(long fromSequence, int maxEventCount, int maxByteCount);
+
+  /**
+   * Returns the sequence number of the first event with a timestamp of at least {@code
+   * epochMillis}, or else of the next event. Fails with {@code HistoryTrimmedException} if such an
+   * event is trimmed.
+   */
+  CompletableFuture<Long> findSequenceAt(long epochMillis);
+
+  /**
+   * Returns whether this leader waits for an acknowledgement before it continues the consumer's
+   * snapshot.
+   */
+  boolean isSnapshotSuspended(UUID consumerUuid);
 
   /** Returns the size of the log from the entry that holds {@code fromSequence} to the end. */
   CompletableFuture<Long> measureRetainedBytes(long fromSequence);

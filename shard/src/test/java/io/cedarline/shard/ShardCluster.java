@@ -16,6 +16,7 @@ import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.search.mapping.TestSchemas;
 import io.cedarline.shard.command.ShardCommand;
 import io.cedarline.shard.consumer.ConsumerRegistration;
+import io.cedarline.shard.consumer.ConsumerStart;
 import io.cedarline.shard.event.Event;
 import io.cedarline.shard.event.EventPage;
 import io.cedarline.shard.event.Origin;
@@ -165,7 +166,7 @@ final class ShardCluster {
 
   void addConsumer(Origin... origins) {
     ConsumerRegistration consumer =
-        new ConsumerRegistration(CONSUMER_UUID, "pricing", List.of(origins), false);
+        new ConsumerRegistration(CONSUMER_UUID, "pricing", List.of(origins), ConsumerStart.NOW);
     execute(ROOT, new ShardCommand.SetConsumers(1, List.of(consumer)));
   }
 

@@ -148,6 +148,7 @@ final class ClusterSimulation {
     schedule.repeatSometimes("rollover", 3, 15_000, operator::startRollover);
     schedule.repeatSometimes("repair", 3, 15_000, operator::startRepair);
     schedule.repeatSometimes("create-consumer", 2, 10_000, operator::createRandomConsumer);
+    schedule.repeatSometimes("snapshot", 2, 8000, operator::createSnapshotConsumer);
     schedule.repeatSometimes("pause-consumer", 5, 6000, operator::pauseOrResumeConsumer);
     schedule.repeatSometimes("other-index", 6, 6000, operator::createOrDeleteOtherIndex);
     schedule.repeatSometimes("change-name", 3, 1500, nameChanges::changeRandomName);
@@ -280,6 +281,7 @@ final class ClusterSimulation {
       if (status.config().paused()) {
         operator.setPaused(status.config().name(), false);
       }
+      operator.deleteIfStartWasTrimmed(status);
       if (status.lag() == null || status.lag().eventCount() > 0) {
         return Optional.of("a feed lags: " + status);
       }

@@ -62,6 +62,25 @@ class KafkaRelayIT {
   }
 
   @Test
+  void writesASnapshotThatExceedsItsWindow() throws Exception {
+    try (RelayFixture fixture = new RelayFixture(cluster, broker, directory, "snapshot")) {
+      cluster
+          .getClient()
+          .send("PUT", "/snapshot/_settings", "{\"feed.snapshot_window_bytes\":\"0b\"}")
+          .checkSuccess();
+      List<String> ids = List.of("L1", "L2", "L3");
+      for (String id : ids) {
+        fixture.getClient().write(Write.index("snapshot", id, "{}"));
+      }
+      recreateConsumer("snapshot", ",\"start\":\"snapshot\"");
+      fixture.startRelay("--partitions=1");
+      List<ConsumerRecord<String, String>> records = fixture.awaitRecords();
+      assertThat(records).map(ConsumerRecord::key).containsExactlyInAnyOrderElementsOf(ids);
+      assertThat(records).map(KafkaRelayIT::getOperation).containsOnly("copy");
+    }
+  }
+
+  @Test
   void neverSkipsAnOversizedEvent() throws Exception {
     createTopic("oversized", Map.of("max.message.bytes", "20000"));
     try (RelayFixture fixture = new RelayFixture(cluster, broker, directory, "oversized")) {

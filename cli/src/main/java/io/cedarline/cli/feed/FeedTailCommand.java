@@ -36,6 +36,8 @@ public final class FeedTailCommand implements Callable<Integer> {
   private static final ObjectWriter WRITER =
       ClientJson.MAPPER.writer().with(JsonWriteFeature.ESCAPE_NON_ASCII);
 
+  private static final Duration SNAPSHOT_CHECK_INTERVAL = Duration.ofSeconds(1);
+
   @Spec private CommandSpec command;
   @Mixin private ConnectionOptions connection;
 
@@ -68,6 +70,7 @@ public final class FeedTailCommand implements Callable<Integer> {
     ReadOptions options = ReadOptions.DEFAULT.withMaxWait(Duration.ofSeconds(exitsAtEnd ? 1 : 10));
     String cursor = null;
     long remainingCount = limit;
+    long nextCheckNanos = System.nanoTime();
     while (remainingCount > 0) {
       int maxEventCount = (int) Math.min(remainingCount, options.maxEventCount());
       FeedPage page = feed.readPage(cursor, options.withMaxEventCount(maxEventCount));
@@ -81,9 +84,25 @@ public final class FeedTailCommand implements Callable<Integer> {
         reportProblem("no answer from the shards of ranges " + page.unavailableRanges());
       } else if (exitsAtEnd && page.caughtUp()) {
         break;
+      } else if (!commits
+          && page.events().size() < maxEventCount
+          && !page.caughtUp()
+          && System.nanoTime() - nextCheckNanos >= 0) {
+        checkSnapshotCanAdvance(feed.fetchStatus());
+        nextCheckNanos = System.nanoTime() + SNAPSHOT_CHECK_INTERVAL.toNanos();
       }
     }
     return 0;
+  }
+
+  /** A pull consumer's snapshot advances only with commits, so waiting for it would never end. */
+  private void checkSnapshotCanAdvance(JsonNode status) {
+    if (!status.has("sink")
+        && status.at("/snapshot/state").asText().equals("waiting_for_consumer")) {
+      throw new IllegalArgumentException(
+          "the snapshot of consumer [%s] waits for a commit at %d%%; use --commit, or raise [index.feed.snapshot_window_bytes]"
+              .formatted(consumer, status.at("/snapshot/percent").asInt()));
+    }
   }
 
   /** The first request is not retried, so that a wrong URL is reported at once. */

@@ -7,6 +7,7 @@ import io.cedarline.client.http.ApiResponse;
 import io.cedarline.client.http.ClientJson;
 import io.cedarline.client.http.RetryPolicy;
 import java.io.IOException;
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /** The requests of one pull consumer. All are idempotent, and retried. It holds no position. */
@@ -34,6 +35,19 @@ public final class FeedConsumer {
   /** Creates the consumer for the client writes to {@code index} from now on, unless it exists. */
   public void create(String index) throws IOException {
     sendUpdate("PUT", "", createObject().put("index", index));
+  }
+
+  /** As {@link #create}, but each existing document first appears once as a {@code copy} event. */
+  public void createWithSnapshot(String index) throws IOException {
+    sendUpdate("PUT", "", createObject().put("index", index).put("start", "snapshot"));
+  }
+
+  /**
+   * As {@link #create}, for the writes from {@code start} on. Fails with a 410 if those are not
+   * retained.
+   */
+  public void createAtTime(String index, Instant start) throws IOException {
+    sendUpdate("PUT", "", createObject().put("index", index).put("start", start.toEpochMilli()));
   }
 
   /** Returns the consumer's configuration, {@code uuid}, state and lag. */

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * @param startCursor where the read started; null for the consumer's committed position
  * @param unavailableRanges the hash ranges whose shards did not answer; a later page has their
  *     events
- * @param caughtUp whether {@code endCursor} has reached the end that each shard had during the read
+ * @param caughtUp whether {@code endCursor} has reached the end that each shard had during the
+ *     read, and the end of the snapshot
  */
 public record FeedPage(
     @Nullable String startCursor,

@@ -20,7 +20,10 @@ import io.cedarline.feed.push.DeliveryProgress;
 import io.cedarline.feed.push.FeedPublisher;
 import io.cedarline.shard.LocalShards;
 import io.cedarline.shard.ShardReplica;
+import io.cedarline.shard.ShardStatus;
 import io.cedarline.shard.consumer.ConsumerPosition;
+import io.cedarline.shard.consumer.FeedState;
+import io.cedarline.shard.consumer.SnapshotScan;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -30,16 +33,24 @@ import org.jspecify.annotations.Nullable;
 final class ConsumerMonitor {
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
-  /** One shard's part of a status. {@code lag} is null if it is unknown. */
-  record ShardReport(State state, @Nullable ShardLag lag, @Nullable String error) {
+  /**
+   * One shard's part of a status. {@code lag} and {@code snapshot} are null if they are unknown.
+   */
+  record ShardReport(
+      State state,
+      @Nullable ShardLag lag,
+      @Nullable SnapshotStatus snapshot,
+      @Nullable String error) {
     static ShardReport ofFailure(Throwable failure) {
-      return new ShardReport(State.RETRYING, null, FeedErrors.describeFailure(failure));
+      return new ShardReport(State.RETRYING, null, null, FeedErrors.describeFailure(failure));
     }
 
     ShardReport combine(ShardReport other) {
       ShardReport worse = other.state.compareTo(state) > 0 ? other : this;
       ShardLag total = lag == null || other.lag == null ? null : lag.combine(other.lag);
-      return new ShardReport(worse.state, total, worse.error);
+      SnapshotStatus combined =
+          snapshot == null || other.snapshot == null ? null : snapshot.combine(other.snapshot);
+      return new ShardReport(worse.state, total, combined, worse.error);
     }
   }
 
@@ -100,9 +111,11 @@ final class ConsumerMonitor {
             : State.RUNNING;
     ShardReport total =
         reports.stream()
-            .reduce(new ShardReport(lowestState, ShardLag.NONE, null), ShardReport::combine);
+            .reduce(
+                new ShardReport(lowestState, ShardLag.NONE, SnapshotStatus.COMPLETED, null),
+                ShardReport::combine);
     State state = consumer.paused() ? State.PAUSED : total.state();
-    return new ConsumerStatus(consumer, state, total.lag(), total.error());
+    return new ConsumerStatus(consumer, state, total.lag(), total.snapshot(), total.error());
   }
 
   private CompletableFuture<List<ShardReport>> requestReports(
@@ -128,13 +141,52 @@ final class ConsumerMonitor {
 
   private CompletableFuture<ShardReport> measureLag(
       ShardReplica replica, ConsumerConfig consumer, DeliveryProgress progress) {
-    ConsumerPosition logged = replica.getFeedState().findConsumer(consumer.uuid()).orElse(null);
+    FeedState state = replica.getFeedState();
+    ConsumerPosition logged = state.findConsumer(consumer.uuid()).orElse(null);
     if (logged == null) {
-      return CompletableFuture.completedFuture(new ShardReport(State.CREATING, null, null));
+      return CompletableFuture.completedFuture(new ShardReport(State.CREATING, null, null, null));
+    }
+    if (logged.getLowestAcknowledged() < state.floorSequence()) {
+      String error =
+          "shard [%s] trimmed the history at [start] before it logged the consumer; delete the consumer"
+              .formatted(replica.getShardId());
+      return CompletableFuture.completedFuture(new ShardReport(State.FAILED, null, null, error));
     }
     return lagMeter
         .measureLag(replica, consumer, logged, progress.delivered())
-        .thenApply(lag -> new ShardReport(toState(progress), lag, progress.error()));
+        .thenApply(lag -> createReport(replica, logged, progress, lag));
+  }
+
+  private static ShardReport createReport(
+      ShardReplica replica, ConsumerPosition logged, DeliveryProgress progress, ShardLag lag) {
+    SnapshotScan scan = logged.snapshot();
+    if (!scan.isRunning()) {
+      SnapshotStatus snapshot =
+          logged.getLowestAcknowledged() < scan.endSequence()
+              ? new SnapshotStatus(SnapshotStatus.State.DELIVERING, 0)
+              : SnapshotStatus.COMPLETED;
+      return new ShardReport(toState(progress), lag, snapshot, progress.error());
+    }
+    ShardStatus shard = replica.getStatus();
+    HashRange range = shard.shardId().range();
+    long remainingHashCount = range.end() - Math.max(range.start(), scan.nextHash());
+    // Scripts wait for a lag of 0, so it includes the copies that are not logged yet.
+    long remainingCopyCount =
+        Math.round((double) remainingHashCount / range.size() * shard.documentCount());
+    return new ShardReport(
+        toState(progress),
+        lag.combine(new ShardLag(Math.max(1, remainingCopyCount), true, 0, 0)),
+        new SnapshotStatus(
+            getScanState(shard, replica.isSnapshotSuspended(logged.registration().uuid())),
+            remainingHashCount),
+        progress.error());
+  }
+
+  private static SnapshotStatus.State getScanState(ShardStatus shard, boolean isWindowFull) {
+    if (shard.diskLow()) {
+      return SnapshotStatus.State.WAITING_FOR_DISK_SPACE;
+    }
+    return isWindowFull ? SnapshotStatus.State.WAITING_FOR_CONSUMER : SnapshotStatus.State.SCANNING;
   }
 
   private static State toState(DeliveryProgress progress) {

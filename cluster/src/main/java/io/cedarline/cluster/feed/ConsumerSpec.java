@@ -4,6 +4,7 @@ import io.cedarline.cluster.state.IndexMetadata;
 import io.cedarline.feed.ConsumerConfig;
 import io.cedarline.feed.SinkConfig;
 import io.cedarline.shard.consumer.ConsumerRegistration;
+import io.cedarline.shard.consumer.ConsumerStart;
 import io.cedarline.shard.event.Origin;
 import java.util.List;
 import java.util.UUID;
@@ -19,13 +20,13 @@ public record ConsumerSpec(
     String name,
     String index,
     List<Origin> origins,
-    boolean startsAtEarliest,
+    ConsumerStart start,
     boolean includeBefore,
     @Nullable SinkConfig sink) {
 
   ConsumerConfig toConfig(IndexMetadata target, UUID uuid, UUID cursorKey) {
     return new ConsumerConfig(
-        new ConsumerRegistration(uuid, name, origins, startsAtEarliest),
+        new ConsumerRegistration(uuid, name, origins, start),
         target.uuid(),
         target.name(),
         includeBefore,

@@ -8,10 +8,15 @@ import org.jspecify.annotations.Nullable;
  * A consumer's state over all shards.
  *
  * @param lag null unless every shard has reported, because a partial sum would understate it
+ * @param snapshot null exactly if {@code lag} is
  * @param lastError the current obstacle on one of the shards that determine {@code state}
  */
 public record ConsumerStatus(
-    ConsumerConfig config, State state, @Nullable ShardLag lag, @Nullable String lastError) {
+    ConsumerConfig config,
+    State state,
+    @Nullable ShardLag lag,
+    @Nullable SnapshotStatus snapshot,
+    @Nullable String lastError) {
 
   /** In rising order of precedence: a consumer has the highest state of any of its shards. */
   public enum State {
@@ -22,7 +27,10 @@ public record ConsumerStatus(
     RETRYING,
     /** A shard has not logged the consumer yet. */
     CREATING,
-    /** The sink's cursor lies below a shard's retained log, or beyond what it can have sent. */
+    /**
+     * The start or the sink's cursor lies below a shard's retained log, or beyond what it can have
+     * sent.
+     */
     FAILED,
     PAUSED
   }

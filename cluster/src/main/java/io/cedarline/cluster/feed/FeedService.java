@@ -57,6 +57,7 @@ public final class FeedService {
   private final PullCoordinator pullCoordinator;
   private final ConsumerMonitor monitor;
   private final RecentEvents recentEvents;
+  private final StartTimeValidator startTimeValidator;
 
   /** Registers commands, handlers and listeners, so it must be created before the node starts. */
   public FeedService(
@@ -82,6 +83,7 @@ public final class FeedService {
     pullCoordinator =
         new PullCoordinator(loop, new RoutedReadClient(router, reader), readMemoryBytes);
     recentEvents = new RecentEvents(fences, router);
+    startTimeValidator = new StartTimeValidator(runtime.getClock(), fences, router);
     monitor = new ConsumerMonitor(metadata, router, localShards, publisher, runtime.getClock());
     localShards.addListener(publisher);
     localShards.addListener(waiters);
@@ -94,8 +96,10 @@ public final class FeedService {
    * this node fails first, the shard leaders finish by themselves from the cluster state.
    */
   public CompletableFuture<Boolean> createConsumer(ConsumerSpec spec, Duration timeout) {
-    return metadata
-        .submit(new CreateConsumer(spec, createUuid(), createUuid()), timeout)
+    return startTimeValidator
+        .validateStart(spec, timeout)
+        .thenCompose(
+            _ -> metadata.submit(new CreateConsumer(spec, createUuid(), createUuid()), timeout))
         .thenCompose(state -> logConsumerSet(state, spec.name(), timeout))
         .thenCompose(
             _ ->

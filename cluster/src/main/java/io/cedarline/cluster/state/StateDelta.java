@@ -37,7 +37,7 @@ public record StateDelta(
   /** The versions of the files and log entries that hold a delta. */
   public static final int OLDEST_FORMAT_VERSION = 1;
 
-  public static final int FORMAT_VERSION = 3;
+  public static final int FORMAT_VERSION = 4;
 
   /** Format version 1 has no fences and no write histories, and 2 has no feature level. */
   public StateDelta {

@@ -15,7 +15,7 @@ import io.cedarline.common.transport.Lane;
  */
 record Hello(VersionRange versions, String clusterName, NodeId sender, NodeId target, Lane lane) {
   /** The version of the first feature level; see {@link ProtocolVersions}. */
-  static final int PROTOCOL_VERSION = 9;
+  static final int PROTOCOL_VERSION = 10;
 
   static Hello read(BinaryReader input) {
     int newestVersion = input.readByte();

@@ -18,6 +18,7 @@ import io.cedarline.common.id.ShardId;
 import io.cedarline.feed.SinkConfig;
 import io.cedarline.feed.pull.PullRequest;
 import io.cedarline.feed.pull.PullResult;
+import io.cedarline.shard.consumer.ConsumerStart;
 import io.cedarline.shard.event.Origin;
 import java.time.Duration;
 import java.util.List;
@@ -43,7 +44,7 @@ class FeedServiceTest {
 
   private static ConsumerSpec createPushSpec(String name, Origin origin) {
     SinkConfig sink = new SinkConfig("http://127.0.0.1", name);
-    return new ConsumerSpec(name, INDEX, List.of(origin), false, false, sink);
+    return new ConsumerSpec(name, INDEX, List.of(origin), ConsumerStart.NOW, false, sink);
   }
 
   private void createPushConsumer(String name, Origin origin) {
@@ -125,7 +126,7 @@ class FeedServiceTest {
   void commitSurvivesTheLossOfPowerOnAllNodesAndASplit() {
     startCluster(3, "\"number_of_shards\":2,\"feed.retention_bytes\":\"0b\"");
     ConsumerSpec spec =
-        new ConsumerSpec("audit", INDEX, List.of(Origin.CLIENT), false, false, null);
+        new ConsumerSpec("audit", INDEX, List.of(Origin.CLIENT), ConsumerStart.NOW, false, null);
     cluster.await(getFeed().createConsumer(spec, TIMEOUT));
     writeDocuments(50);
     PullResult first = cluster.await(getFeed().readEvents("audit", createRead(20)));

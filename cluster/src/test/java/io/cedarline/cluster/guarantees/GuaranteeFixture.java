@@ -23,6 +23,7 @@ import io.cedarline.common.security.Principal;
 import io.cedarline.feed.SinkConfig;
 import io.cedarline.feed.simulation.SimulatedSink;
 import io.cedarline.shard.ShardReplica;
+import io.cedarline.shard.consumer.ConsumerStart;
 import io.cedarline.shard.event.Event;
 import io.cedarline.shard.event.EventPage;
 import io.cedarline.shard.event.Origin;
@@ -53,7 +54,12 @@ final class GuaranteeFixture {
   SimulatedSink.Topic createConsumer(String name, Origin... origins) {
     ConsumerSpec spec =
         new ConsumerSpec(
-            name, INDEX, List.of(origins), false, false, new SinkConfig("http://127.0.0.1", name));
+            name,
+            INDEX,
+            List.of(origins),
+            ConsumerStart.NOW,
+            false,
+            new SinkConfig("http://127.0.0.1", name));
     cluster.await(getProcess().getFeed().createConsumer(spec, TIMEOUT));
     return cluster.getSink().getTopic(name);
   }

@@ -19,6 +19,7 @@ import io.cedarline.common.simulation.SeedRange;
 import io.cedarline.common.transport.Rpc;
 import io.cedarline.feed.pull.PullRequest;
 import io.cedarline.search.request.SearchRequest;
+import io.cedarline.shard.consumer.ConsumerStart;
 import io.cedarline.shard.event.Origin;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -66,7 +67,7 @@ class RpcFuzzTest {
     cluster.awaitAllNodes();
     GuaranteeFixture fixture = new GuaranteeFixture(cluster, "{}");
     ConsumerSpec consumer =
-        new ConsumerSpec("audit", INDEX, List.of(Origin.values()), false, true, null);
+        new ConsumerSpec("audit", INDEX, Origin.SELECTABLE, ConsumerStart.NOW, true, null);
     cluster.await(fixture.getProcess().getFeed().createConsumer(consumer, TIMEOUT));
     fixture.saveDocuments("d", 10, "{'title': 'oak'}");
     fixture.saveDocuments("large", 3, "{" + " ".repeat(20_000) + "}");

@@ -33,6 +33,7 @@ import io.cedarline.feed.simulation.SimulatedSink;
 import io.cedarline.search.request.SearchRequest;
 import io.cedarline.shard.ShardReplica;
 import io.cedarline.shard.backup.ExportCursor;
+import io.cedarline.shard.consumer.ConsumerStart;
 import io.cedarline.shard.event.Origin;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -48,7 +49,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StaleNodeTest {
   private static final String ALIAS = "current";
   private static final ConsumerSpec PULL_CONSUMER =
-      new ConsumerSpec("pull", INDEX, List.of(Origin.CLIENT), true, false, null);
+      new ConsumerSpec("pull", INDEX, List.of(Origin.CLIENT), ConsumerStart.EARLIEST, false, null);
 
   private final SimulatedCluster cluster = SimulatedCluster.start(1, 5);
   private final GuaranteeFixture fixture =

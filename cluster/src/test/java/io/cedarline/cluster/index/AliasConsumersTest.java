@@ -10,6 +10,7 @@ import io.cedarline.cluster.simulation.SimulatedCluster;
 import io.cedarline.cluster.state.ClusterState;
 import io.cedarline.common.json.Json;
 import io.cedarline.feed.ConsumerConfig;
+import io.cedarline.shard.consumer.ConsumerStart;
 import io.cedarline.shard.event.Origin;
 import java.io.IOException;
 import java.util.List;
@@ -20,7 +21,7 @@ import org.junit.jupiter.api.Test;
 /** Consumers that were stored without the name in their request. */
 class AliasConsumersTest {
   private static final ConsumerSpec SPEC =
-      new ConsumerSpec("pricing", "items", List.of(Origin.CLIENT), false, false, null);
+      new ConsumerSpec("pricing", "items", List.of(Origin.CLIENT), ConsumerStart.NOW, false, null);
 
   private ClusterState state;
 

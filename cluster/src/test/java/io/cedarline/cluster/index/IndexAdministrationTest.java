@@ -14,6 +14,7 @@ import io.cedarline.cluster.routing.Failures;
 import io.cedarline.cluster.simulation.SimulatedCluster;
 import io.cedarline.cluster.state.IndexMetadata;
 import io.cedarline.cluster.state.IndexNames;
+import io.cedarline.shard.consumer.ConsumerStart;
 import io.cedarline.shard.event.Origin;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -104,7 +105,8 @@ class IndexAdministrationTest {
             .getProcess(0)
             .getFeed()
             .createConsumer(
-                new ConsumerSpec("audit", "items", List.of(Origin.CLIENT), false, false, null),
+                new ConsumerSpec(
+                    "audit", "items", List.of(Origin.CLIENT), ConsumerStart.NOW, false, null),
                 TIMEOUT));
 
     assertRejected(

@@ -16,6 +16,7 @@ import io.cedarline.feed.SinkConfig;
 import io.cedarline.feed.simulation.SimulatedSink;
 import io.cedarline.replication.ReplicaState;
 import io.cedarline.replication.ReplicaStatus;
+import io.cedarline.shard.consumer.ConsumerStart;
 import io.cedarline.shard.event.Origin;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -53,7 +54,12 @@ final class PlacementFixture {
   SimulatedSink.Topic createConsumer(String name, Origin origin) {
     ConsumerSpec spec =
         new ConsumerSpec(
-            name, INDEX, List.of(origin), false, false, new SinkConfig("http://127.0.0.1:1", name));
+            name,
+            INDEX,
+            List.of(origin),
+            ConsumerStart.NOW,
+            false,
+            new SinkConfig("http://127.0.0.1:1", name));
     cluster.await(getProcess().getFeed().createConsumer(spec, SimulatedCluster.TIMEOUT));
     return cluster.getSink().getTopic(name);
   }

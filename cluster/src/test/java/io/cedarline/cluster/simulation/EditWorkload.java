@@ -8,6 +8,7 @@ import io.cedarline.cluster.document.WriteItem;
 import io.cedarline.cluster.document.WriteResult;
 import io.cedarline.cluster.feed.ConsumerSpec;
 import io.cedarline.feed.SinkConfig;
+import io.cedarline.shard.consumer.ConsumerStart;
 import io.cedarline.shard.event.Origin;
 import io.cedarline.shard.mutation.WriteOutcome;
 import java.time.Duration;
@@ -53,7 +54,7 @@ public final class EditWorkload {
             TOPIC,
             index,
             List.of(Origin.CLIENT),
-            false,
+            ConsumerStart.NOW,
             false,
             new SinkConfig("http://sink", TOPIC));
     cluster.await(

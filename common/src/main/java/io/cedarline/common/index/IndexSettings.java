@@ -72,6 +72,8 @@ public final class IndexSettings {
       Setting.ofDynamic("index.repair.interval", "24h", IndexSettings::parseInterval);
   private static final Setting<Long> FEED_RETENTION_BYTES =
       Setting.ofDynamic("index.feed.retention_bytes", "64mb", Setting::parseByteSize);
+  private static final Setting<Long> FEED_SNAPSHOT_WINDOW_BYTES =
+      Setting.ofDynamic("index.feed.snapshot_window_bytes", "16mb", Setting::parseByteSize);
 
   private static final Map<String, Setting<?>> SETTINGS =
       List.<Setting<?>>of(
@@ -92,7 +94,8 @@ public final class IndexSettings {
               EXPIRY_AFTER,
               EXPIRY_INTERVAL,
               REPAIR_INTERVAL,
-              FEED_RETENTION_BYTES)
+              FEED_RETENTION_BYTES,
+              FEED_SNAPSHOT_WINDOW_BYTES)
           .stream()
           .collect(toUnmodifiableMap(Setting::key, identity()));
 
@@ -284,5 +287,10 @@ public final class IndexSettings {
   /** Returns the history that each shard keeps beyond what its consumers hold. */
   public long getFeedRetentionBytes() {
     return get(FEED_RETENTION_BYTES);
+  }
+
+  /** Returns the unacknowledged log of a consumer above which a shard suspends its snapshot. */
+  public long getFeedSnapshotWindowBytes() {
+    return get(FEED_SNAPSHOT_WINDOW_BYTES);
   }
 }

@@ -3,9 +3,10 @@ package io.cedarline.common.runtime;
 import java.time.Duration;
 
 /**
- * Limits the processors that a node's large merges, rollovers and repairs take together. The limit
- * falls while many searches wait for a thread, and otherwise grows until it has no effect. Callers
- * work in steps, and pause after each for as long as the pacer says. Thread-safe.
+ * Limits the processors that a node's large merges, rollovers, repairs and feed snapshots take
+ * together. The limit falls while many searches wait for a thread, and otherwise grows until it has
+ * no effect. Callers work in steps, and pause after each for as long as the pacer says.
+ * Thread-safe.
  */
 public final class BackgroundPacer {
   /** A query that waits this long counts in {@link NodeCounter#SEARCH_DELAYED_QUERIES}. */

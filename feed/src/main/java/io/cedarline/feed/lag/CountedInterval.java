@@ -1,31 +1,45 @@
 package io.cedarline.feed.lag;
 
+import io.cedarline.shard.consumer.ConsumerRegistration;
+import io.cedarline.shard.event.Event;
 import io.cedarline.shard.event.EventPage;
 import io.cedarline.shard.event.Origin;
 import java.util.EnumMap;
-import java.util.List;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.UUID;
 
 /**
  * The number of a shard's own events with sequence numbers from {@code start} to before {@code
  * end}.
  */
-record CountedInterval(long start, long end, Map<Origin, Integer> countsByOrigin) {
+record CountedInterval(
+    long start,
+    long end,
+    Map<Origin, Integer> countsByOrigin,
+    Map<UUID, Integer> countsByRecipient) {
   static CountedInterval createEmpty(long start) {
-    return new CountedInterval(start, start, Map.of());
+    return new CountedInterval(start, start, Map.of(), Map.of());
   }
 
   /** {@code page} must start at {@code end}. */
   CountedInterval appendPage(EventPage page) {
     Map<Origin, Integer> counts = new EnumMap<>(Origin.class);
     counts.putAll(countsByOrigin);
-    page.events().forEach(event -> counts.merge(event.origin(), 1, Integer::sum));
-    return new CountedInterval(start, page.nextSequence(), counts);
+    Map<UUID, Integer> recipientCounts = new HashMap<>(countsByRecipient);
+    for (Event event : page.events()) {
+      counts.merge(event.origin(), 1, Integer::sum);
+      event.recipients().forEach(uuid -> recipientCounts.merge(uuid, 1, Integer::sum));
+    }
+    return new CountedInterval(start, page.nextSequence(), counts, Map.copyOf(recipientCounts));
   }
 
-  /** Returns the events of {@code origins} per sequence number. The interval must not be empty. */
-  double getDensity(List<Origin> origins) {
-    return origins.stream().mapToDouble(origin -> countsByOrigin.getOrDefault(origin, 0)).sum()
-        / (end - start);
+  /** Returns the events of {@code consumer} per sequence number. The interval must not be empty. */
+  double getDensity(ConsumerRegistration consumer) {
+    double originCount =
+        consumer.origins().stream()
+            .mapToDouble(origin -> countsByOrigin.getOrDefault(origin, 0))
+            .sum();
+    return (originCount + countsByRecipient.getOrDefault(consumer.uuid(), 0)) / (end - start);
   }
 }

@@ -99,7 +99,7 @@ public final class LagMeter {
       laterCount +=
           entry.range().size()
               / hashCount
-              * sample.estimateCount(filter.consumer().registration().origins(), from);
+              * sample.estimateCount(filter.consumer().registration(), from);
       estimated |= from > first.interval.end();
     }
     long eventCount = Math.max(first.matchCount + Math.round(laterCount), estimated ? 1 : 0);

@@ -1,6 +1,6 @@
 package io.cedarline.feed.lag;
 
-import io.cedarline.shard.event.Origin;
+import io.cedarline.shard.consumer.ConsumerRegistration;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -20,13 +20,13 @@ record LogSample(List<CountedInterval> intervals, long endSequence) {
    * Counts events from sequence number {@code from}. A gap has the density of the interval before
    * it.
    */
-  double estimateCount(List<Origin> origins, long from) {
+  double estimateCount(ConsumerRegistration consumer, long from) {
     double count = 0;
     for (int i = 0; i < intervals.size(); i++) {
       CountedInterval interval = intervals.get(i);
       long length = getGapEnd(i) - Math.max(from, interval.start());
       if (length > 0) {
-        count += length * interval.getDensity(origins);
+        count += length * interval.getDensity(consumer);
       }
     }
     return count;

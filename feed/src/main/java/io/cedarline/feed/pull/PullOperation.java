@@ -59,6 +59,9 @@ final class PullOperation {
 
   private final Set<HashRange> unavailable = new TreeSet<>();
 
+  /** Ranges whose last page came from a log that lacked a part of the snapshot. */
+  private final Set<HashRange> snapshotPendingRanges = new TreeSet<>();
+
   /** Ranges whose next read may return one event beyond its share of the response. */
   private final Set<HashRange> largeEventRanges = new TreeSet<>();
 
@@ -182,6 +185,10 @@ final class PullOperation {
   private void handlePages(HashRange range, List<RangePage> pages) {
     unresponsive.remove(toShardId(range));
     unavailable.remove(range);
+    snapshotPendingRanges.remove(range);
+    pages.stream()
+        .filter(RangePage::snapshotPending)
+        .forEach(page -> snapshotPendingRanges.add(page.range()));
     unmergedPages.addAll(pages);
     handleAnswer(range);
   }
@@ -267,7 +274,11 @@ final class PullOperation {
     boolean mayReturn = waitExpired || !merger.getEvents().isEmpty();
     if (merger.isFull() || (mayReturn && (backlogged.isEmpty() || scanExpired))) {
       String cursor = new FeedCursor(scope, merger.getPositions()).encode(consumer);
-      boolean reachedEnd = !merger.isFull() && backlogged.isEmpty() && unavailable.isEmpty();
+      boolean reachedEnd =
+          !merger.isFull()
+              && backlogged.isEmpty()
+              && unavailable.isEmpty()
+              && snapshotPendingRanges.isEmpty();
       result.complete(
           new PullResult(merger.getEvents(), cursor, List.copyOf(unavailable), reachedEnd));
       return;

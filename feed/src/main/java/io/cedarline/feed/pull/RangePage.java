@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param start where the read started, for all of {@code range}
  * @param events every event of the consumer from {@code start} to {@code nextSequence}, in order
  * @param hasMore whether the shard had records from {@code nextSequence} on when the read began
+ * @param snapshotPending whether the shard then had more of the consumer's snapshot to log
  * @param withheld describes the first event, if the page is empty because that event did not fit
  */
 public record RangePage(
@@ -23,6 +24,7 @@ public record RangePage(
     List<FeedEvent> events,
     long nextSequence,
     boolean hasMore,
+    boolean snapshotPending,
     @Nullable WithheldEvent withheld) {
 
   /** An event that is larger than the share of the response that its shard was given. */
@@ -43,6 +45,7 @@ public record RangePage(
             page.start.write(output);
             output.writeList(page.events, FeedEvent::write);
             output.writeVarLong(page.nextSequence).writeBoolean(page.hasMore);
+            output.writeBoolean(page.snapshotPending);
             output.writeNullable(page.withheld, WithheldEvent::write);
           },
           input ->
@@ -51,6 +54,7 @@ public record RangePage(
                   RangePositions.read(input),
                   input.readList(FeedEvent::read),
                   input.readVarLong(),
+                  input.readBoolean(),
                   input.readBoolean(),
                   input.readNullable(WithheldEvent::read)));
 

@@ -3,7 +3,6 @@ package io.cedarline.feed.pull;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.RangePositions;
-import io.cedarline.common.runtime.Futures;
 import io.cedarline.feed.ConsumerConfig;
 import io.cedarline.feed.EventFilter;
 import io.cedarline.feed.EventScan;
@@ -13,7 +12,6 @@ import io.cedarline.feed.RenderingPage;
 import io.cedarline.shard.ShardReplica;
 import io.cedarline.shard.consumer.ConsumerPosition;
 import io.cedarline.shard.consumer.FeedState;
-import io.cedarline.shard.event.HistoryTrimmedException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -90,18 +88,20 @@ public final class RangeReader {
   private static RangePage reportNewRecords(
       ShardReplica replica, HashRange range, EventFilter filter) {
     long firstSequence = filter.getFirstSequence();
+    FeedState state = replica.getFeedState();
     return new RangePage(
         range,
         filter.positions(),
         List.of(),
         firstSequence,
-        firstSequence < replica.getFeedState().nextSequence(),
+        firstSequence < state.nextSequence(),
+        state.isSnapshotPending(filter.consumer().registration()),
         null);
   }
 
   private CompletableFuture<RangePage> scanRange(
       ShardReplica replica, RangeRead read, HashRange range, EventFilter filter) {
-    long endSequence = replica.getFeedState().nextSequence();
+    FeedState state = replica.getFeedState();
     return new EventScan(
             RenderingPage::read,
             replica,
@@ -110,17 +110,15 @@ public final class RangeReader {
             read.maxByteCount(),
             renderer)
         .start()
-        .thenApply(scan -> createPage(read, range, filter, scan, endSequence))
-        .exceptionallyCompose(failure -> CompletableFuture.failedFuture(translateFailure(failure)));
+        .thenApply(scan -> createPage(read, range, filter, scan, state))
+        .exceptionallyCompose(
+            failure -> CompletableFuture.failedFuture(FeedErrors.translateFailure(failure)));
   }
 
   /** A scan can exceed its bytes by its last event. On many shards at once, that has no bound. */
   private static RangePage createPage(
-      RangeRead read,
-      HashRange range,
-      EventFilter filter,
-      EventScan.Result scan,
-      long endSequence) {
+      RangeRead read, HashRange range, EventFilter filter, EventScan.Result scan, FeedState state) {
+    boolean snapshotPending = state.isSnapshotPending(read.consumer().registration());
     List<FeedEvent> events = scan.events();
     long byteCount = events.stream().mapToLong(event -> event.json().length).sum();
     if (byteCount <= read.maxByteCount() || (events.size() == 1 && read.admitsLargeEvent())) {
@@ -129,7 +127,8 @@ public final class RangeReader {
           filter.positions(),
           events,
           scan.nextSequence(),
-          scan.nextSequence() < endSequence,
+          scan.nextSequence() < state.nextSequence(),
+          snapshotPending,
           null);
     }
     FeedEvent last = events.getLast();
@@ -143,13 +142,7 @@ public final class RangeReader {
         List.copyOf(events.subList(0, events.size() - 1)),
         last.sequence(),
         true,
+        snapshotPending,
         withheld);
-  }
-
-  private static Throwable translateFailure(Throwable failure) {
-    return Futures.unwrap(failure) instanceof HistoryTrimmedException trimmed
-        ? new CedarlineException(
-            FeedErrors.HISTORY_TRIMMED, String.valueOf(trimmed.getMessage()), trimmed)
-        : failure;
   }
 }

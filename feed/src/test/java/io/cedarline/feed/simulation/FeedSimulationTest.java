@@ -53,7 +53,7 @@ class FeedSimulationTest {
       random = cluster.scheduler.createRandom();
       cluster.commitWrites(random.nextInt(20));
       addPushConsumer(Origin.CLIENT);
-      addPushConsumer(Origin.values());
+      addPushConsumer(Origin.SELECTABLE.toArray(Origin[]::new));
       pullConsumer = cluster.addConsumer("pull", false, Origin.CLIENT, Origin.EXPIRY);
       for (HashRange slice : HashRange.ALL.divide(random.nextInt(1, 4))) {
         pullClients.add(new ModelPullClient(cluster, pullConsumer, slice));
@@ -106,8 +106,7 @@ class FeedSimulationTest {
     long runAndVerify() {
       for (int step = 0; step < STEP_COUNT; step++) {
         for (int i = random.nextInt(5); i > 0; i--) {
-          Origin origin =
-              random.nextInt(3) > 0 ? Origin.CLIENT : drawElement(List.of(Origin.values()));
+          Origin origin = random.nextInt(3) > 0 ? Origin.CLIENT : drawElement(Origin.SELECTABLE);
           cluster.commitEvent("L" + random.nextInt(1 + random.nextInt(40)), origin, 0);
         }
         injectFault();

@@ -24,6 +24,7 @@ import io.cedarline.feed.push.FeedPublisher;
 import io.cedarline.shard.ShardListener;
 import io.cedarline.shard.command.ShardCommand;
 import io.cedarline.shard.consumer.ConsumerRegistration;
+import io.cedarline.shard.consumer.ConsumerStart;
 import io.cedarline.shard.event.Event;
 import io.cedarline.shard.event.EventId;
 import io.cedarline.shard.event.EventType;
@@ -137,7 +138,7 @@ final class ModelCluster {
   ConsumerConfig addConsumer(String name, boolean push, Origin... origins) {
     UUID uuid = new UUID(1, startIndexByConsumer.size());
     ConsumerRegistration registration =
-        new ConsumerRegistration(uuid, name, List.of(origins), false);
+        new ConsumerRegistration(uuid, name, List.of(origins), ConsumerStart.NOW);
     SinkConfig target = push ? new SinkConfig("http://127.0.0.1", name) : null;
     ConsumerConfig consumer =
         new ConsumerConfig(

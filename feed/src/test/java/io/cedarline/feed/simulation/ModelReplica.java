@@ -25,6 +25,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -187,5 +188,15 @@ final class ModelReplica implements ShardReplica {
   @Override
   public ShardStatus getStatus() {
     throw new AssertionError("the feed must use only the feed state");
+  }
+
+  @Override
+  public CompletableFuture<Long> findSequenceAt(long epochMillis) {
+    throw new AssertionError("delivery must use only resolved positions");
+  }
+
+  @Override
+  public boolean isSnapshotSuspended(UUID consumerUuid) {
+    throw new AssertionError("the model has no snapshots");
   }
 }

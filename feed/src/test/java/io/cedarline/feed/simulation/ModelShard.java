@@ -5,6 +5,7 @@ import io.cedarline.common.id.ShardId;
 import io.cedarline.shard.command.ShardCommand;
 import io.cedarline.shard.consumer.ConsumerPosition;
 import io.cedarline.shard.consumer.ConsumerRegistration;
+import io.cedarline.shard.consumer.ConsumerStart;
 import io.cedarline.shard.consumer.FeedState;
 import io.cedarline.shard.event.Event;
 import java.util.ArrayList;
@@ -34,7 +35,8 @@ final class ModelShard {
   }
 
   void addConsumer(ConsumerRegistration registration) {
-    long start = registration.startsAtEarliest() ? floorSequence : history.size();
+    long start =
+        registration.start().equals(ConsumerStart.EARLIEST) ? floorSequence : history.size();
     consumers.put(registration.uuid(), ConsumerPosition.startAt(registration, id.range(), start));
   }
 

@@ -245,7 +245,8 @@ class PushDeliveryTest {
 
   @Test
   void consumersThatKeepUpShareTheirReads() {
-    ConsumerConfig audit = cluster.addConsumer("audit", true, Origin.values());
+    ConsumerConfig audit =
+        cluster.addConsumer("audit", true, Origin.SELECTABLE.toArray(Origin[]::new));
     ConsumerConfig fraud = cluster.addConsumer("fraud", true, Origin.CLIENT);
     for (int i = 0; i < 1000; i++) {
       commitAndRun(4, Duration.ofMillis(1));

@@ -8,21 +8,23 @@ import io.cedarline.feed.SinkConfig;
 import io.cedarline.feed.pull.PullRequest;
 import io.cedarline.search.parse.JsonOptions;
 import io.cedarline.server.security.CredentialParser;
+import io.cedarline.shard.consumer.ConsumerStart;
 import io.cedarline.shard.event.Origin;
+import java.time.DateTimeException;
 import java.time.Duration;
-import java.util.Arrays;
+import java.time.OffsetDateTime;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.regex.Pattern;
 
 /** Parses the bodies of feed requests. An unknown key or invalid value raises a 400. */
 final class FeedRequestParser {
   private static final int DEFAULT_MAX_EVENTS = 1000;
   private static final int MAX_SLICE_COUNT = 1024;
 
-  private enum Start {
-    NOW,
-    EARLIEST
-  }
+  private static final Pattern EPOCH_MILLIS = Pattern.compile("[0-9]{1,18}");
 
   private enum SinkType {
     QUEUE
@@ -38,11 +40,42 @@ final class FeedRequestParser {
             name,
             options.requireString("index"),
             parseOrigins(options),
-            options.getEnum("start", Start.NOW) == Start.EARLIEST,
+            parseStart(options),
             options.getBoolean("include_before", false),
             options.find("sink", FeedRequestParser::parseSink));
     options.rejectUnreadKeys();
     return spec;
+  }
+
+  private static ConsumerStart parseStart(JsonOptions options) {
+    String text = options.getString("start", "now");
+    return switch (text.toLowerCase(Locale.ROOT)) {
+      case "now" -> ConsumerStart.NOW;
+      case "earliest" -> ConsumerStart.EARLIEST;
+      case "snapshot" -> ConsumerStart.SNAPSHOT;
+      default ->
+          parseTime(text)
+              .filter(millis -> millis >= 0)
+              .map(ConsumerStart::ofTime)
+              .orElseThrow(
+                  () ->
+                      options.createInvalidValueError(
+                          "start",
+                          "one of [now, earliest, snapshot], or a time from 1970 on as epoch"
+                              + " milliseconds or in the form [2026-03-01T12:00:00Z]",
+                          text));
+    };
+  }
+
+  private static Optional<Long> parseTime(String text) {
+    try {
+      return Optional.of(
+          EPOCH_MILLIS.matcher(text).matches()
+              ? Long.parseLong(text)
+              : OffsetDateTime.parse(text).toInstant().toEpochMilli());
+    } catch (DateTimeException | ArithmeticException _) {
+      return Optional.empty();
+    }
   }
 
   private static List<Origin> parseOrigins(JsonOptions options) {
@@ -57,12 +90,12 @@ final class FeedRequestParser {
   }
 
   private static Origin parseOrigin(JsonOptions options, JsonNode node) {
-    for (Origin origin : Origin.values()) {
+    for (Origin origin : Origin.SELECTABLE) {
       if (origin.getApiName().equals(node.textValue())) {
         return origin;
       }
     }
-    List<String> names = Arrays.stream(Origin.values()).map(Origin::getApiName).toList();
+    List<String> names = Origin.SELECTABLE.stream().map(Origin::getApiName).toList();
     throw options.createInvalidValueError("origins", "among " + names, node);
   }
 

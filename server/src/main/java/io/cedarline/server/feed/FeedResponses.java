@@ -3,6 +3,8 @@ package io.cedarline.server.feed;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.cluster.feed.ConsumerStatus;
+import io.cedarline.cluster.feed.SnapshotStatus;
+import io.cedarline.common.id.HashRange;
 import io.cedarline.common.json.Json;
 import io.cedarline.common.json.RawJsonWriter;
 import io.cedarline.common.security.Principal;
@@ -12,6 +14,8 @@ import io.cedarline.feed.ShardLag;
 import io.cedarline.feed.SinkConfig;
 import io.cedarline.feed.pull.PullResult;
 import io.cedarline.feed.push.HttpSinkClient;
+import io.cedarline.shard.consumer.ConsumerStart;
+import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 
@@ -27,7 +31,12 @@ final class FeedResponses {
     config.findAlias().ifPresent(alias -> body.put("alias", alias));
     ArrayNode origins = body.putArray("origins");
     config.registration().origins().forEach(origin -> origins.add(origin.getApiName()));
-    body.put("start", config.registration().startsAtEarliest() ? "earliest" : "now");
+    ConsumerStart start = config.registration().start();
+    body.put(
+        "start",
+        start.kind() == ConsumerStart.Kind.TIME
+            ? Instant.ofEpochMilli(start.value()).toString()
+            : formatConstant(start.kind()));
     body.put("include_before", config.includeBefore());
     SinkConfig sink = config.sink();
     if (sink != null) {
@@ -40,7 +49,11 @@ final class FeedResponses {
         sinkBody.put("has_credentials", true);
       }
     }
-    body.put("state", status.state().name().toLowerCase(Locale.ROOT));
+    body.put("state", formatConstant(status.state()));
+    if (start.equals(ConsumerStart.SNAPSHOT)) {
+      SnapshotStatus snapshot = status.snapshot();
+      body.set("snapshot", snapshot == null ? body.nullNode() : renderSnapshot(snapshot));
+    }
     ShardLag lag = status.lag();
     if (lag == null) {
       body.putNull("lag_events").putNull("lag_millis").putNull("retained_bytes");
@@ -58,6 +71,19 @@ final class FeedResponses {
         error == null || principal.hasRole(Role.READ)
             ? error
             : HttpSinkClient.redactSinkText(error));
+  }
+
+  private static ObjectNode renderSnapshot(SnapshotStatus snapshot) {
+    return Json.MAPPER
+        .createObjectNode()
+        .put("state", formatConstant(snapshot.state()))
+        .put(
+            "percent",
+            100 - Math.ceilDiv(100 * snapshot.remainingHashCount(), HashRange.HASH_COUNT));
+  }
+
+  private static String formatConstant(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT);
   }
 
   static ObjectNode renderStatuses(List<ConsumerStatus> statuses, Principal principal) {

@@ -10,6 +10,7 @@ import io.cedarline.common.id.HashRange;
 import io.cedarline.common.json.Json;
 import io.cedarline.feed.SinkConfig;
 import io.cedarline.feed.pull.PullRequest;
+import io.cedarline.shard.consumer.ConsumerStart;
 import io.cedarline.shard.event.Origin;
 import java.io.IOException;
 import java.time.Duration;
@@ -35,7 +36,8 @@ class FeedRequestParserTest {
   void consumerDefaultsToClientWritesFromNow() throws IOException {
     assertThat(FeedRequestParser.parseConsumer("audit", parseJson("{\"index\":\"listings\"}")))
         .isEqualTo(
-            new ConsumerSpec("audit", "listings", List.of(Origin.CLIENT), false, false, null));
+            new ConsumerSpec(
+                "audit", "listings", List.of(Origin.CLIENT), ConsumerStart.NOW, false, null));
   }
 
   @Test
@@ -48,7 +50,24 @@ class FeedRequestParserTest {
             """);
     SinkConfig sink = new SinkConfig("http://127.0.0.1:1", "t");
     assertThat(FeedRequestParser.parseConsumer("audit", body))
-        .isEqualTo(new ConsumerSpec("audit", "listings", List.of(Origin.EXPIRY), true, true, sink));
+        .isEqualTo(
+            new ConsumerSpec(
+                "audit", "listings", List.of(Origin.EXPIRY), ConsumerStart.EARLIEST, true, sink));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          "snapshot" | SNAPSHOT | 0
+          1500 | TIME | 1500
+          "1970-01-01T01:00:01.5+01:00" | TIME | 1500
+          """)
+  void parsesStart(String json, ConsumerStart.Kind kind, long value) throws IOException {
+    JsonNode body = parseJson("{\"index\":\"i\",\"start\":" + json + "}");
+    assertThat(FeedRequestParser.parseConsumer("c", body).start())
+        .isEqualTo(new ConsumerStart(kind, value));
   }
 
   @Test
@@ -74,6 +93,14 @@ class FeedRequestParserTest {
           c | {"index":"i","origins":[]} | [origins] must not be empty
           c | {"index":"i","origins":["backfill"]} | backfill
           c | {"index":"i","start":"later"} | [start]
+          c | {"index":"i","start":"2026-03-01T12:00:00"} | in the form [2026-03-01T12:00:00Z]
+          c | {"index":"i","start":"1969-12-31T23:59:59Z"} | a time from 1970 on
+          c | {"index":"i","start":"+999999999-01-01T00:00:00Z"} | [start]
+          c | {"index":"i","start":-1} | [start]
+          c | {"index":"i","start":1.5} | [start]
+          c | {"index":"i","start":99999999999999999999} | [start]
+          c | {"index":"i","start":{"time":1}} | [start] must be a single value
+          c | {"index":"i","origins":["snapshot"]} | found ["snapshot"]
           c | {"index":"i","sink":{"type":"kafka"}} | [type]
           c | {"index":"i","sink":{"url":"http://127.0.0.1","topic":"t"}} | requires [type]
           c | {"index":"i","sink":{"type":"queue","url":"127.0.0.1","topic":"t"}} | [sink.url]

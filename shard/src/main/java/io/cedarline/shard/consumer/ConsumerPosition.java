@@ -4,6 +4,7 @@ import io.cedarline.common.codec.BinaryReader;
 import io.cedarline.common.codec.BinaryWriter;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.RangePositions;
+import io.cedarline.shard.Document;
 
 /**
  * A consumer's logged position in one shard. The children of a split inherit it.
@@ -15,37 +16,59 @@ public record ConsumerPosition(
     ConsumerRegistration registration,
     long startSequence,
     RangePositions acknowledged,
-    CursorLimit cursorLimit) {
+    CursorLimit cursorLimit,
+    SnapshotScan snapshot) {
   /** Returns the position of a new consumer of a shard with {@code range}. */
   public static ConsumerPosition startAt(
       ConsumerRegistration registration, HashRange range, long sequence) {
+    SnapshotScan snapshot =
+        registration.start().equals(ConsumerStart.SNAPSHOT)
+            ? SnapshotScan.INITIAL
+            : SnapshotScan.NONE;
     return new ConsumerPosition(
-        registration, sequence, RangePositions.of(range, sequence), CursorLimit.NONE);
+        registration, sequence, RangePositions.of(range, sequence), CursorLimit.NONE, snapshot);
   }
 
-  /** {@code formatVersion} is that of the shard state. Version 1 has no cursor limit. */
+  /**
+   * {@code formatVersion} is that of the shard state. Version 2 added the cursor limit, and version
+   * 3 the snapshot.
+   */
   public static ConsumerPosition read(BinaryReader input, int formatVersion) {
     return new ConsumerPosition(
         ConsumerRegistration.read(input),
         input.readVarLong(),
         RangePositions.read(input),
-        formatVersion == 1 ? CursorLimit.NONE : CursorLimit.read(input));
+        formatVersion == 1 ? CursorLimit.NONE : CursorLimit.read(input),
+        formatVersion < 3 ? SnapshotScan.NONE : SnapshotScan.read(input));
   }
 
   public void write(BinaryWriter output) {
     registration.write(output);
     acknowledged.write(output.writeVarLong(startSequence));
     cursorLimit.write(output);
+    snapshot.write(output);
   }
 
   public ConsumerPosition withAcknowledged(RangePositions positions) {
-    return new ConsumerPosition(registration, startSequence, positions, cursorLimit);
+    return new ConsumerPosition(registration, startSequence, positions, cursorLimit, snapshot);
   }
 
   /** Ignores {@code limit} unless its version is higher than the current one. */
   public ConsumerPosition withCursorLimit(CursorLimit limit) {
     return new ConsumerPosition(
-        registration, startSequence, acknowledged, cursorLimit.selectLatest(limit));
+        registration, startSequence, acknowledged, cursorLimit.selectLatest(limit), snapshot);
+  }
+
+  public ConsumerPosition withSnapshot(SnapshotScan scan) {
+    return new ConsumerPosition(registration, startSequence, acknowledged, cursorLimit, scan);
+  }
+
+  /**
+   * Returns whether the snapshot still lacks the live {@code document} with {@code hash}. The first
+   * change after the start logs the copy, and raises the document's sequence number.
+   */
+  public boolean needsCopy(long hash, Document document) {
+    return hash >= snapshot.nextHash() && document.sequence() < startSequence;
   }
 
   /** Returns whether acknowledging {@code positions} would change nothing. */

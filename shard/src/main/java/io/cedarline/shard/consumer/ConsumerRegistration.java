@@ -1,20 +1,21 @@
 package io.cedarline.shard.consumer;
 
+import com.fasterxml.jackson.annotation.JsonAlias;
 import io.cedarline.common.codec.BinaryReader;
 import io.cedarline.common.codec.BinaryWriter;
 import io.cedarline.shard.event.Origin;
 import java.util.List;
 import java.util.UUID;
 
-/**
- * The part of a consumer's configuration that shards need.
- *
- * @param startsAtEarliest whether the consumer starts at the trim floor, or else at the next event
- */
+/** The part of a consumer's configuration that shards need. */
 public record ConsumerRegistration(
-    UUID uuid, String name, List<Origin> origins, boolean startsAtEarliest) {
+    UUID uuid,
+    String name,
+    List<Origin> origins,
+    @JsonAlias("startsAtEarliest") ConsumerStart start) {
 
   public ConsumerRegistration {
+
     origins = origins.stream().distinct().sorted().toList();
   }
 
@@ -23,12 +24,12 @@ public record ConsumerRegistration(
         input.readUuid(),
         input.readString(),
         input.readList(in -> Origin.fromCode(in.readByte())),
-        input.readBoolean());
+        ConsumerStart.read(input));
   }
 
   public void write(BinaryWriter output) {
     output.writeUuid(uuid).writeString(name);
     output.writeList(origins, (origin, out) -> out.writeByte(origin.getCode()));
-    output.writeBoolean(startsAtEarliest);
+    start.write(output);
   }
 }

@@ -20,4 +20,12 @@ public record FeedState(
   public Optional<ConsumerPosition> findConsumer(UUID uuid) {
     return consumers.stream().filter(each -> each.registration().uuid().equals(uuid)).findFirst();
   }
+
+  /**
+   * Returns whether the log up to {@code nextSequence} may lack a part of the consumer's snapshot.
+   */
+  public boolean isSnapshotPending(ConsumerRegistration consumer) {
+    return consumer.start().equals(ConsumerStart.SNAPSHOT)
+        && findConsumer(consumer.uuid()).map(each -> each.snapshot().isRunning()).orElse(true);
+  }
 }

@@ -1,5 +1,7 @@
 package io.cedarline.shard.event;
 
+import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param after the document as a UTF-8 JSON object; null for a delete; for a marker, an object that
  *     describes the operation
  * @param before the document that the event replaced or deleted, or null
+ * @param recipients the consumers that receive an event of origin {@code SNAPSHOT}; otherwise empty
  */
 public record Event(
     EventId id,
@@ -24,4 +27,31 @@ public record Event(
     long timestampMillis,
     @Nullable String idempotencyKey,
     byte @Nullable [] after,
-    byte @Nullable [] before) {}
+    byte @Nullable [] before,
+    List<UUID> recipients) {
+  /** Creates an event for every consumer of {@code origin}. */
+  public Event(
+      EventId id,
+      Origin origin,
+      EventType type,
+      long hash,
+      @Nullable String documentId,
+      long version,
+      long timestampMillis,
+      @Nullable String idempotencyKey,
+      byte @Nullable [] after,
+      byte @Nullable [] before) {
+    this(
+        id,
+        origin,
+        type,
+        hash,
+        documentId,
+        version,
+        timestampMillis,
+        idempotencyKey,
+        after,
+        before,
+        List.of());
+  }
+}

@@ -1,6 +1,7 @@
 package io.cedarline.shard.event;
 
 import io.cedarline.common.codec.CorruptDataException;
+import java.util.List;
 import java.util.Locale;
 
 /** What caused an event. There is no default: every mutation type fixes its own. */
@@ -9,7 +10,12 @@ public enum Origin {
   REPAIR(2),
   RESHARD(3),
   ROLLOVER(4),
-  EXPIRY(5);
+  EXPIRY(5),
+  /** Reaches the consumers that an event names, whatever their origins. */
+  SNAPSHOT(6);
+
+  /** The origins that a consumer can list. */
+  public static final List<Origin> SELECTABLE = List.of(CLIENT, REPAIR, RESHARD, ROLLOVER, EXPIRY);
 
   private final int code;
 

@@ -6,6 +6,7 @@ import io.cedarline.shard.MappingRegistry;
 import io.cedarline.shard.ShardBudget;
 import io.cedarline.shard.ShardListener;
 import io.cedarline.shard.ShardOptions;
+import io.cedarline.shard.housekeeping.SnapshotThrottle;
 import io.cedarline.shard.view.IndexCatalog;
 import io.cedarline.shard.view.ViewRegistry;
 import java.util.List;
@@ -20,4 +21,5 @@ record HostServices(
     ViewRegistry viewRegistry,
     ShardBudget writeBudget,
     ShardBudget getBudget,
+    SnapshotThrottle snapshotThrottle,
     List<ShardListener> listeners) {}

@@ -46,6 +46,7 @@ import io.cedarline.storage.document.StoreSnapshot;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -189,6 +190,9 @@ final class LocalReplica implements ShardReplica, ShardStateMachine.Observer {
    */
   @Override
   public CompletableFuture<Void> execute(ShardCommand command) {
+    if (command instanceof ShardCommand.SetConsumers set) {
+      return StartTimeResolver.resolveStartTimes(this, set).thenCompose(this::evaluateCommand);
+    }
     if (command instanceof ShardCommand.Split && !context.store().isOverloaded()) {
       // The children wait for a flush of this store, which is short if it follows another.
       return CompletableFuture.runAsync(
@@ -312,6 +316,20 @@ final class LocalReplica implements ShardReplica, ShardStateMachine.Observer {
                 .getHistory()
                 .readEvents(
                     context.getState().getBounds(), fromSequence, maxEventCount, maxByteCount));
+  }
+
+  @Override
+  public CompletableFuture<Long> findSequenceAt(long epochMillis) {
+    HistoryReader history = machine.getHistory();
+    return callAtReadIndex(
+        () ->
+            callOnReadThread(
+                () -> history.findSequenceAt(context.getState().getBounds(), epochMillis)));
+  }
+
+  @Override
+  public boolean isSnapshotSuspended(UUID consumerUuid) {
+    return machine.isSnapshotSuspended(consumerUuid);
   }
 
   @Override

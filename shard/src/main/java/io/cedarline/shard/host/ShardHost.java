@@ -22,6 +22,7 @@ import io.cedarline.shard.ShardOptions;
 import io.cedarline.shard.ShardReplica;
 import io.cedarline.shard.ShardUnavailableException;
 import io.cedarline.shard.ShardView;
+import io.cedarline.shard.housekeeping.SnapshotThrottle;
 import io.cedarline.shard.repair.RepairProtocol;
 import io.cedarline.shard.state.ShardState;
 import io.cedarline.shard.state.StateStore;
@@ -78,6 +79,7 @@ public final class ShardHost implements LocalShards, StateMachineFactory {
             new ViewRegistry(runtime.getClock()),
             new ShardBudget("writes", maxRequestBytes),
             new ShardBudget("gets", maxRequestBytes),
+            new SnapshotThrottle(runtime.getClock().getNanoTime()),
             listeners);
     transport.register(
         RepairProtocol.INSPECT,

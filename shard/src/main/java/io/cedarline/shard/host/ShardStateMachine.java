@@ -14,6 +14,7 @@ import io.cedarline.shard.housekeeping.Expirer;
 import io.cedarline.shard.housekeeping.LogScrubber;
 import io.cedarline.shard.housekeeping.OutcomeRetirer;
 import io.cedarline.shard.housekeeping.RolloverValidator;
+import io.cedarline.shard.housekeeping.SnapshotLogger;
 import io.cedarline.shard.housekeeping.TombstoneSweeper;
 import io.cedarline.shard.housekeeping.Trimmer;
 import io.cedarline.shard.log.HistoryReader;
@@ -36,6 +37,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -69,6 +71,7 @@ final class ShardStateMachine implements StateMachine {
   private volatile ShardState state;
   private volatile @Nullable Leadership leadership;
   private @Nullable Repairer repairer;
+  private volatile @Nullable SnapshotLogger snapshotLogger;
   private volatile @Nullable ShardUnavailableException closeCause;
 
   /** The store holds the effects of the log up to here, even after a crash. */
@@ -123,6 +126,11 @@ final class ShardStateMachine implements StateMachine {
 
   @Nullable Leadership getLeadership() {
     return leadership;
+  }
+
+  boolean isSnapshotSuspended(UUID consumerUuid) {
+    SnapshotLogger current = snapshotLogger;
+    return current != null && current.isSuspended(consumerUuid);
   }
 
   /** Returns why the replica takes no more requests, or null while it is open. */
@@ -234,6 +242,9 @@ final class ShardStateMachine implements StateMachine {
     started.scope().start(new Trimmer(started, history));
     started.scope().start(new Expirer(started, views));
     started.scope().start(new CopyLogger(started));
+    SnapshotLogger snapshots = new SnapshotLogger(started, history, services.snapshotThrottle());
+    snapshotLogger = snapshots;
+    started.scope().start(snapshots);
     started.scope().start(new RolloverValidator(started));
     repairer = new Repairer(started, services.transport());
     started.scope().start(repairer);
@@ -251,6 +262,7 @@ final class ShardStateMachine implements StateMachine {
     Leadership ended = leadership;
     leadership = null;
     repairer = null;
+    snapshotLogger = null;
     if (ended != null) {
       ended.stop(cause);
     }

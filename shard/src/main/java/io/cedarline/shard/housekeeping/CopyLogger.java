@@ -67,7 +67,7 @@ public final class CopyLogger implements Job {
     return switch (origin) {
       case RESHARD -> new HousekeepingMutation.ReshardCopy(documentId);
       case ROLLOVER -> new HousekeepingMutation.RolloverCopy(documentId);
-      case CLIENT, REPAIR, EXPIRY ->
+      case CLIENT, REPAIR, EXPIRY, SNAPSHOT ->
           throw new IllegalStateException("a copy job cannot have the origin " + origin);
     };
   }

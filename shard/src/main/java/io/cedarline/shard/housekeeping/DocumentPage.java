@@ -11,7 +11,7 @@ import java.util.List;
 
 /** Every live document from the start of a range to {@code nextHash}, where a job can resume. */
 record DocumentPage(List<Item> items, long nextHash) {
-  record Item(String documentId, byte[] source) {}
+  record Item(long hash, String documentId, byte[] source) {}
 
   /** Reads the first page of {@code remainder}. Blocks. */
   static DocumentPage read(StoreReader store, ShardId remainder) {
@@ -27,11 +27,29 @@ record DocumentPage(List<Item> items, long nextHash) {
     while (!page.isEnd()) {
       for (ScanPage.Row row : page.rows()) {
         if (row.value() instanceof StoredValue.Live live) {
-          items.add(new Item(row.key().getDocumentId(), live.document().source()));
+          items.add(
+              new Item(
+                  row.key().key().hash(), row.key().getDocumentId(), live.document().source()));
         }
       }
       page = ScanPage.read(store, Table.DOCUMENTS, lastHashRange, page.getLastKey());
     }
     return new DocumentPage(items, lastHash + 1);
+  }
+
+  /**
+   * Returns the shortest prefix with more than {@code maxByteCount} bytes of sources that ends
+   * between two hashes, or the whole page.
+   */
+  DocumentPage limitTo(long maxByteCount) {
+    long byteCount = 0;
+    for (int count = 1; count < items.size(); count++) {
+      Item last = items.get(count - 1);
+      byteCount += last.source.length;
+      if (byteCount > maxByteCount && last.hash != items.get(count).hash) {
+        return new DocumentPage(items.subList(0, count), last.hash + 1);
+      }
+    }
+    return this;
   }
 }

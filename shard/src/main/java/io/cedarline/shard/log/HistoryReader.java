@@ -6,10 +6,12 @@ import io.cedarline.replication.ReplicatedGroup;
 import io.cedarline.shard.event.Event;
 import io.cedarline.shard.event.EventPage;
 import io.cedarline.shard.event.HistoryTrimmedException;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds and reads events by sequence number. There is no index to maintain: every entry names its
@@ -134,12 +136,42 @@ public final class HistoryReader {
 
   /** Returns the position of the entry at {@code index}, which lies in {@code bounds}. */
   public Position readPosition(Bounds bounds, long index) {
+    ShardEntry entry = findShardEntry(bounds, index);
+    return new Position(index, entry == null ? bounds.end.sequence : entry.firstSequence());
+  }
+
+  /** Returns the first entry from {@code index} on that is not one of Raft's own. */
+  private @Nullable ShardEntry findShardEntry(Bounds bounds, long index) {
     for (long next = index; next < bounds.end.index; next++) {
       ShardEntry entry = ShardEntry.decode(group.readCommittedEntries(next, next, 1).getFirst());
       if (entry != null) {
-        return new Position(index, entry.firstSequence());
+        return entry;
       }
     }
-    return new Position(index, bounds.end.sequence);
+    return null;
+  }
+
+  /** See {@code ShardReplica.findSequenceAt}. */
+  public long findSequenceAt(Bounds bounds, long epochMillis) {
+    long low = bounds.floor.index;
+    long high = bounds.end.index;
+    ShardEntry oldest = findShardEntry(bounds, low);
+    if (bounds.floor.sequence > 0 && oldest != null && oldest.priorEventMillis() >= epochMillis) {
+      throw new HistoryTrimmedException(
+          shardId,
+          Instant.ofEpochMilli(epochMillis),
+          Instant.ofEpochMilli(oldest.priorEventMillis()));
+    }
+    while (low < high) {
+      long middle = (low + high) >>> 1;
+      ShardEntry entry = findShardEntry(bounds, middle);
+      if (entry == null || entry.getLatestEventMillis() >= epochMillis) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    // An entry from before an import starts at a sequence number that was skipped.
+    return Math.max(bounds.floor.sequence, readPosition(bounds, low).sequence);
   }
 }

@@ -7,6 +7,8 @@ import io.cedarline.shard.event.EventType;
 import io.cedarline.shard.event.Origin;
 import io.cedarline.shard.mutation.WriteOutcome;
 import io.cedarline.shard.store.StoreChange;
+import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** One record of a log entry. Only an {@link EventRecord} takes a sequence number. */
@@ -46,6 +48,7 @@ public sealed interface LogRecord {
             case EXPIRY -> type == EventType.DELETE;
             case REPAIR -> type == EventType.COPY || type == EventType.DELETE;
             case RESHARD, ROLLOVER -> type == EventType.COPY;
+            case SNAPSHOT -> false;
           };
       if (!typeAllowed
           || (origin == Origin.CLIENT) != (request != null)
@@ -82,10 +85,19 @@ public sealed interface LogRecord {
     }
   }
 
+  /** Restates a document as it was at the start of each consumer in {@code recipients}. */
+  record SnapshotCopy(List<UUID> recipients, String documentId, Document document)
+      implements EventRecord {
+    @Override
+    public Origin origin() {
+      return Origin.SNAPSHOT;
+    }
+  }
+
   /** An event about the whole shard. {@code details} is a JSON object. */
   record Marker(Origin origin, byte[] details) implements EventRecord {
     public Marker {
-      if (origin == Origin.CLIENT || origin == Origin.EXPIRY) {
+      if (origin == Origin.CLIENT || origin == Origin.EXPIRY || origin == Origin.SNAPSHOT) {
         throw new IllegalArgumentException("a marker cannot have the origin " + origin);
       }
     }
@@ -106,6 +118,9 @@ public sealed interface LogRecord {
 
   /** The copy job {@code jobId} has logged every document below {@code nextHash}. */
   record CopyProgress(long jobId, long nextHash) implements LogRecord {}
+
+  /** The consumer's snapshot has a copy of every document below {@code nextHash}. */
+  record SnapshotProgress(UUID consumerUuid, long nextHash) implements LogRecord {}
 
   /**
    * Every document below {@code nextHash} fits the pending {@code generation}, or else {@code

@@ -4,6 +4,7 @@ import io.cedarline.common.codec.BinaryReader;
 import io.cedarline.common.codec.BinaryWriter;
 import io.cedarline.common.codec.CorruptDataException;
 import io.cedarline.common.id.HashRange;
+import io.cedarline.shard.Document;
 import io.cedarline.shard.command.ShardCommand;
 import io.cedarline.shard.event.EventType;
 import io.cedarline.shard.event.Origin;
@@ -18,6 +19,8 @@ import io.cedarline.shard.log.LogRecord.RepairProgress;
 import io.cedarline.shard.log.LogRecord.ReplicaCompared;
 import io.cedarline.shard.log.LogRecord.Restore;
 import io.cedarline.shard.log.LogRecord.RolloverProgress;
+import io.cedarline.shard.log.LogRecord.SnapshotCopy;
+import io.cedarline.shard.log.LogRecord.SnapshotProgress;
 import io.cedarline.shard.log.LogRecord.Trim;
 import io.cedarline.shard.mutation.WriteOutcome;
 import io.cedarline.shard.store.StoreChange;
@@ -64,6 +67,12 @@ final class LogRecordCodec {
         output.writeNullable(restore.change().value(), StoredValue::write);
       }
       case ReplicaCompared compared -> output.writeByte(12).writeVarLong(compared.replicaNumber());
+      case SnapshotCopy copy -> {
+        output.writeByte(13).writeList(copy.recipients(), (uuid, out) -> out.writeUuid(uuid));
+        Document.CODEC.encoder().accept(copy.document(), output.writeString(copy.documentId()));
+      }
+      case SnapshotProgress progress ->
+          output.writeByte(14).writeUuid(progress.consumerUuid()).writeVarLong(progress.nextHash());
       case RepairProgress progress -> {
         output.writeByte(11).writeVarLong(progress.round()).writeVarLong(progress.nextHash());
         output.writeVarLong(progress.unresolvedCount());
@@ -96,6 +105,12 @@ final class LogRecordCodec {
           new Restore(new StoreChange(TableKey.read(input), input.readNullable(StoredValue::read)));
       case 11 -> new RepairProgress(input.readVarLong(), input.readVarLong(), input.readVarLong());
       case 12 -> new ReplicaCompared(input.readVarLong());
+      case 13 ->
+          new SnapshotCopy(
+              input.readList(BinaryReader::readUuid),
+              input.readString(),
+              Document.CODEC.decoder().apply(input));
+      case 14 -> new SnapshotProgress(input.readUuid(), input.readVarLong());
       default -> throw new CorruptDataException("unknown log record tag " + tag);
     };
   }

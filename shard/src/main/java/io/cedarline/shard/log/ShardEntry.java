@@ -18,6 +18,7 @@ import io.cedarline.shard.log.LogRecord.EventRecord;
 import io.cedarline.shard.log.LogRecord.KeyOutcome;
 import io.cedarline.shard.log.LogRecord.Marker;
 import io.cedarline.shard.log.LogRecord.Restore;
+import io.cedarline.shard.log.LogRecord.SnapshotCopy;
 import io.cedarline.shard.mutation.ReplicaCounts;
 import io.cedarline.shard.mutation.WriteOutcome;
 import io.cedarline.shard.store.StoreChange;
@@ -36,6 +37,8 @@ import org.jspecify.annotations.Nullable;
  * @param shard the shard that logged the entry; its descendants inherit the entry unchanged
  * @param firstSequence the sequence number of the first event at or after this entry
  * @param timestampMillis the leader's wall clock
+ * @param priorEventMillis the highest timestamp of any event before this entry, which never falls
+ *     along the log; before format version 3, {@code timestampMillis}
  * @param ageMillis the shard's age, from which retention of this entry's outcomes counts
  * @param replicaCounts null if the entry was logged in format version 1
  */
@@ -43,11 +46,12 @@ public record ShardEntry(
     ShardId shard,
     long firstSequence,
     long timestampMillis,
+    long priorEventMillis,
     long ageMillis,
     @Nullable ReplicaCounts replicaCounts,
     List<LogRecord> records) {
 
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
   private static final int TYPICAL_RECORD_BYTES = 512;
 
   /** Encodes the payload without its checksum. */
@@ -74,10 +78,14 @@ public record ShardEntry(
 
   private static ShardEntry read(BinaryReader input) {
     int version = input.readVersion("shard log entry", 1, FORMAT_VERSION);
+    ShardId shard = ShardId.read(input);
+    long firstSequence = input.readVarLong();
+    long timestampMillis = input.readVarLong();
     return new ShardEntry(
-        ShardId.read(input),
-        input.readVarLong(),
-        input.readVarLong(),
+        shard,
+        firstSequence,
+        timestampMillis,
+        version < 3 ? timestampMillis : input.readVarLong(),
         input.readVarLong(),
         version == 1 ? null : input.readNullable(ReplicaCounts::read),
         input.readList(LogRecordCodec::read));
@@ -85,9 +93,24 @@ public record ShardEntry(
 
   private void write(BinaryWriter output) {
     shard.write(output.writeByte(FORMAT_VERSION));
-    output.writeVarLong(firstSequence).writeVarLong(timestampMillis).writeVarLong(ageMillis);
+    output.writeVarLong(firstSequence).writeVarLong(timestampMillis);
+    output.writeVarLong(priorEventMillis).writeVarLong(ageMillis);
     output.writeNullable(replicaCounts, ReplicaCounts::write);
     output.writeList(records, LogRecordCodec::write);
+  }
+
+  /**
+   * Returns the {@code priorEventMillis} of the next entry. A restore counts as an event, because
+   * the history before it is missing.
+   */
+  public long getLatestEventMillis() {
+    for (LogRecord record : records) {
+      if (record instanceof EventRecord
+          || record instanceof LogRecord.Command(ShardCommand.BeginImport _)) {
+        return Math.max(priorEventMillis, timestampMillis);
+      }
+    }
+    return priorEventMillis;
   }
 
   /** Returns the commands in this entry, in order. */
@@ -126,6 +149,19 @@ public record ShardEntry(
               null,
               marker.details(),
               null);
+      case SnapshotCopy copy ->
+          new Event(
+              id,
+              copy.origin(),
+              EventType.COPY,
+              RoutingHash.compute(copy.documentId()),
+              copy.documentId(),
+              copy.document().version(),
+              timestampMillis,
+              null,
+              copy.document().source(),
+              null,
+              copy.recipients());
       case DocumentEvent event -> {
         RequestKey request = event.request();
         yield new Event(

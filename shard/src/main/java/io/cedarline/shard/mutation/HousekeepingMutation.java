@@ -1,5 +1,6 @@
 package io.cedarline.shard.mutation;
 
+import io.cedarline.shard.consumer.ConsumerPosition;
 import io.cedarline.shard.event.Origin;
 
 /** A mutation that a shard leader starts by itself. It has no wire form and no client origin. */
@@ -25,6 +26,18 @@ public sealed interface HousekeepingMutation extends Mutation {
     @Override
     public Origin getOrigin() {
       return Origin.ROLLOVER;
+    }
+  }
+
+  /**
+   * Restates a document for the snapshot of {@code consumer}, unless it has changed since the
+   * start.
+   */
+  record SnapshotCopy(String documentId, ConsumerPosition consumer)
+      implements HousekeepingMutation {
+    @Override
+    public Origin getOrigin() {
+      return Origin.SNAPSHOT;
     }
   }
 }

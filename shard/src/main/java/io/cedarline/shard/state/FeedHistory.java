@@ -4,11 +4,15 @@ import io.cedarline.common.codec.BinaryReader;
 import io.cedarline.common.codec.BinaryWriter;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.RangePositions;
+import io.cedarline.shard.Document;
 import io.cedarline.shard.consumer.ConsumerPosition;
 import io.cedarline.shard.consumer.ConsumerRegistration;
 import io.cedarline.shard.consumer.CursorLimit;
+import io.cedarline.shard.consumer.SnapshotScan;
 import io.cedarline.shard.event.Origin;
 import io.cedarline.shard.log.HistoryReader.Position;
+import io.cedarline.shard.log.LogRecord.SnapshotCopy;
+import io.cedarline.shard.store.TableKey;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -16,7 +20,10 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.function.UnaryOperator;
 
-/** The trim floor, and the consumers that hold it back. No consumer is ever below the floor. */
+/**
+ * The trim floor, and the consumers that hold it back. A consumer is below the floor only if its
+ * start was trimmed before it was logged; every read of it then fails.
+ */
 public record FeedHistory(
     Position floor, long consumerSetVersion, List<ConsumerPosition> consumers) {
 
@@ -48,6 +55,22 @@ public record FeedHistory(
         && consumers.stream().allMatch(each -> each.getLowestAcknowledged() >= position.sequence());
   }
 
+  /**
+   * Returns the record that must precede a change of the live {@code document}, if a snapshot still
+   * lacks it.
+   */
+  public Optional<SnapshotCopy> findCopyBeforeChange(TableKey key, Document document) {
+    List<UUID> recipients = new ArrayList<>();
+    for (ConsumerPosition consumer : consumers) {
+      if (consumer.needsCopy(key.key().hash(), document)) {
+        recipients.add(consumer.registration().uuid());
+      }
+    }
+    return recipients.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new SnapshotCopy(recipients, key.getDocumentId(), document));
+  }
+
   boolean isOptedIn(Origin origin) {
     return consumers.stream().anyMatch(each -> each.registration().origins().contains(origin));
   }
@@ -73,14 +96,31 @@ public record FeedHistory(
     }
     List<ConsumerPosition> updated = new ArrayList<>();
     for (ConsumerRegistration registration : registrations) {
-      long start = registration.startsAtEarliest() ? floor.sequence() : nextSequence;
+
       updated.add(
           consumers.stream()
               .filter(known -> known.registration().uuid().equals(registration.uuid()))
               .findFirst()
-              .orElse(ConsumerPosition.startAt(registration, range, start)));
+              .orElseGet(
+                  () ->
+                      ConsumerPosition.startAt(
+                          registration, range, getStartSequence(registration, nextSequence))));
     }
     return new FeedHistory(floor, version, List.copyOf(updated));
+  }
+
+  private long getStartSequence(ConsumerRegistration registration, long nextSequence) {
+    return switch (registration.start().kind()) {
+      case NOW, SNAPSHOT -> nextSequence;
+      case EARLIEST -> floor.sequence();
+      case SEQUENCE -> registration.start().value();
+      case TIME ->
+          throw new IllegalStateException("the start of " + registration + " is not resolved");
+    };
+  }
+
+  FeedHistory setSnapshot(UUID consumerUuid, SnapshotScan scan) {
+    return updateConsumer(consumerUuid, consumer -> consumer.withSnapshot(scan));
   }
 
   FeedHistory acknowledge(UUID consumerUuid, RangePositions positions) {
@@ -100,7 +140,10 @@ public record FeedHistory(
 
   FeedHistory narrowTo(HashRange range) {
     return mapConsumers(
-        consumer -> consumer.withAcknowledged(consumer.acknowledged().restrictTo(range)));
+        consumer ->
+            consumer
+                .withAcknowledged(consumer.acknowledged().restrictTo(range))
+                .withSnapshot(consumer.snapshot().restrictTo(range)));
   }
 
   private FeedHistory mapConsumers(UnaryOperator<ConsumerPosition> mapper) {

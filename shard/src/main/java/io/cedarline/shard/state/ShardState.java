@@ -16,12 +16,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * The state of shard {@code shardId} after the entry at {@code appliedIndex}.
  *
+ * @param latestEventMillis the highest timestamp of any event so far; see {@link
+ *     #getPriorEventMillis}
  * @param fenceVersion the lowest cluster state version under which a request may have been resolved
  */
 public record ShardState(
     ShardId shardId,
     long appliedIndex,
     long nextSequence,
+    long latestEventMillis,
     FeedHistory history,
     Generations generations,
     RetentionClock retention,
@@ -30,10 +33,15 @@ public record ShardState(
     List<CopyJob> copyJobs,
     ImportPhase importPhase,
     long fenceVersion) {
+  /**
+   * A state from before format version 3 has this {@code latestEventMillis} until its next entry.
+   */
+  private static final long UNKNOWN_MILLIS = Long.MAX_VALUE;
 
   public static ShardState createEmpty(ShardId shardId) {
     return new ShardState(
         shardId,
+        0,
         0,
         0,
         FeedHistory.EMPTY,
@@ -52,6 +60,7 @@ public record ShardState(
         shardId,
         input.readVarLong(),
         input.readVarLong(),
+        formatVersion >= 3 ? input.readVarLong() : UNKNOWN_MILLIS,
         FeedHistory.read(input, formatVersion),
         generations,
         RetentionClock.read(input),
@@ -64,7 +73,7 @@ public record ShardState(
 
   /** Writes all but the generations, which are large and rarely change. */
   void write(BinaryWriter output) {
-    output.writeVarLong(appliedIndex).writeVarLong(nextSequence);
+    output.writeVarLong(appliedIndex).writeVarLong(nextSequence).writeVarLong(latestEventMillis);
     history.write(output);
     retention.write(output);
     leaseBound.write(output);
@@ -90,6 +99,7 @@ public record ShardState(
         child,
         appliedIndex,
         nextSequence,
+        latestEventMillis,
         history.narrowTo(range),
         generations,
         retention,
@@ -127,6 +137,11 @@ public record ShardState(
   public Duration findLongestLease() {
     return leaseBound.findLongestLease(
         generations.getSettings().getMaxStaleness(), retention.ageMillis());
+  }
+
+  /** Returns the {@code priorEventMillis} of an entry that is appended at {@code nowMillis}. */
+  public long getPriorEventMillis(long nowMillis) {
+    return latestEventMillis == UNKNOWN_MILLIS ? nowMillis : latestEventMillis;
   }
 
   public Bounds getBounds() {

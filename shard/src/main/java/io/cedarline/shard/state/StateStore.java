@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StateStore {
   private static final int OLDEST_FORMAT_VERSION = 1;
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
 
   private final DocumentStore store;
 

@@ -4,6 +4,7 @@ import io.cedarline.common.codec.CorruptDataException;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.shard.backup.ImportPhase;
 import io.cedarline.shard.command.ShardCommand;
+import io.cedarline.shard.consumer.SnapshotScan;
 import io.cedarline.shard.event.Origin;
 import io.cedarline.shard.log.HistoryReader.Position;
 import io.cedarline.shard.log.LogRecord;
@@ -17,6 +18,7 @@ final class StateTransition {
   private final HashRange range;
   private final List<CopyJob> copyJobs;
   private long nextSequence;
+  private long latestEventMillis;
   private FeedHistory history;
   private Generations generations;
   private RetentionClock retention;
@@ -30,6 +32,7 @@ final class StateTransition {
     range = previous.shardId().range();
     copyJobs = new ArrayList<>(previous.copyJobs());
     nextSequence = previous.nextSequence();
+    latestEventMillis = previous.latestEventMillis();
     history = previous.history();
     generations = previous.generations();
     retention = previous.retention();
@@ -49,6 +52,7 @@ final class StateTransition {
                   previous.appliedIndex(),
                   entry.firstSequence()));
     }
+    latestEventMillis = entry.getLatestEventMillis();
     // Like a marker, a count belongs to the one descendant that holds the lowest hash.
     boolean ownsCounts = entry.shard().range().start() == range.start();
     for (LogRecord record : entry.records()) {
@@ -66,6 +70,11 @@ final class StateTransition {
                     generations.getSettings().getIdempotencyRetention());
         case LogRecord.CopyProgress progress ->
             copyJobs.replaceAll(job -> job.advance(progress.jobId(), progress.nextHash()));
+        case LogRecord.SnapshotProgress progress ->
+            history =
+                history.setSnapshot(
+                    progress.consumerUuid(),
+                    new SnapshotScan(progress.nextHash(), nextSequence).restrictTo(range));
         case LogRecord.RolloverProgress progress ->
             generations =
                 generations.advanceValidation(
@@ -140,6 +149,7 @@ final class StateTransition {
         previous.shardId(),
         index,
         nextSequence,
+        latestEventMillis,
         history,
         generations,
         retention,

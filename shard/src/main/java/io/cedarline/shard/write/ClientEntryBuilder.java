@@ -176,7 +176,7 @@ final class ClientEntryBuilder {
     if (refusal.isPresent()) {
       return refusal.get();
     }
-    WriteOutcome outcome = evaluate(mutation, request);
+    WriteOutcome outcome = evaluate(documentKey, mutation, request);
     if (!(outcome instanceof WriteOutcome.Saved)) {
       byteCount += (long) mutation.operation().getBodyByteCount() + getCurrentSourceLength();
     }
@@ -236,7 +236,7 @@ final class ClientEntryBuilder {
     return Optional.empty();
   }
 
-  private WriteOutcome evaluate(ClientMutation mutation, RequestKey request) {
+  private WriteOutcome evaluate(TableKey documentKey, ClientMutation mutation, RequestKey request) {
     Document current = currentValue instanceof StoredValue.Live live ? live.document() : null;
     OperationEvaluator.Effect effect;
     long version;
@@ -260,6 +260,9 @@ final class ClientEntryBuilder {
       return new WriteOutcome.Failed(
           e.getType(), reason.substring(0, Math.min(reason.length(), MAX_REASON_LENGTH)));
     }
+    if (current != null && !(effect instanceof OperationEvaluator.Unchanged)) {
+      state.history().findCopyBeforeChange(documentKey, current).ifPresent(this::addCopy);
+    }
     return switch (effect) {
       case OperationEvaluator.Unchanged unchanged -> unchanged.outcome();
       case OperationEvaluator.Put put ->
@@ -267,6 +270,12 @@ final class ClientEntryBuilder {
       case OperationEvaluator.Remove _ ->
           addEvent(mutation, request, EventType.DELETE, version, null, current);
     };
+  }
+
+  /** {@link #addDocument} has already counted the bytes of the copied source. */
+  private void addCopy(LogRecord.SnapshotCopy copy) {
+    records.add(copy);
+    nextSequence++;
   }
 
   private WriteOutcome addEvent(

@@ -66,7 +66,14 @@ public final class CommandEvaluator {
 
   private static boolean changesState(LogRecord record, ShardState state) {
     ShardEntry entry =
-        new ShardEntry(state.shardId(), state.nextSequence(), 0, 0, null, List.of(record));
+        new ShardEntry(
+            state.shardId(),
+            state.nextSequence(),
+            0,
+            state.latestEventMillis(),
+            0,
+            null,
+            List.of(record));
     return !state.apply(state.appliedIndex(), entry).equals(state);
   }
 

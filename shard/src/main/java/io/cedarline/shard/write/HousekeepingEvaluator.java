@@ -5,9 +5,11 @@ import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.common.index.IndexSettings;
 import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.shard.Document;
+import io.cedarline.shard.consumer.ConsumerPosition;
 import io.cedarline.shard.log.LogRecord;
 import io.cedarline.shard.log.LogRecord.DocumentEvent;
 import io.cedarline.shard.mutation.HousekeepingMutation;
+import io.cedarline.shard.state.FeedHistory;
 import io.cedarline.shard.store.StoredValue;
 import io.cedarline.shard.store.TableKey;
 import java.util.ArrayList;
@@ -33,6 +35,7 @@ public final class HousekeepingEvaluator {
       long nowMillis) {
     UUID indexUuid = log.getPendingState().shardId().indexUuid();
     IndexDefinition definition = log.getPendingState().generations().active();
+    FeedHistory history = log.getPendingState().history();
     List<LogRecord> records = new ArrayList<>();
     long byteCount = 0;
     for (int i = 0; i < maxCount && byteCount < maxByteCount && mutations.hasNext(); i++) {
@@ -45,12 +48,20 @@ public final class HousekeepingEvaluator {
       switch (mutation) {
         case HousekeepingMutation.Expire _ -> {
           if (definition != null && isExpired(IndexSchema.of(definition), document, nowMillis)) {
+            history.findCopyBeforeChange(key, document).ifPresent(records::add);
             records.add(
                 DocumentEvent.ofDelete(
                     mutation.getOrigin(),
                     mutation.documentId(),
                     document.version() + 1,
                     document.source()));
+          }
+        }
+        case HousekeepingMutation.SnapshotCopy(String documentId, ConsumerPosition consumer) -> {
+          if (consumer.needsCopy(key.key().hash(), document)) {
+            records.add(
+                new LogRecord.SnapshotCopy(
+                    List.of(consumer.registration().uuid()), documentId, document));
           }
         }
         case HousekeepingMutation.ReshardCopy _, HousekeepingMutation.RolloverCopy _ ->

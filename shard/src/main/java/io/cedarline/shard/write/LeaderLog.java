@@ -123,11 +123,13 @@ public final class LeaderLog {
 
   private void appendEntry(List<LogRecord> records) {
     ShardId shardId = context.getShardId();
+    long nowMillis = context.getEpochMillis();
     ShardEntry entry =
         new ShardEntry(
             shardId,
             pendingState.nextSequence(),
-            context.getEpochMillis(),
+            nowMillis,
+            pendingState.getPriorEventMillis(nowMillis),
             pendingState.retention().ageMillis(),
             getReplicaCounts(),
             records);

@@ -16,6 +16,7 @@ import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.shard.Document;
 import io.cedarline.shard.command.ShardCommand;
 import io.cedarline.shard.consumer.ConsumerRegistration;
+import io.cedarline.shard.consumer.ConsumerStart;
 import io.cedarline.shard.event.EventId;
 import io.cedarline.shard.event.EventType;
 import io.cedarline.shard.event.Origin;
@@ -41,12 +42,13 @@ class ShardEntryTest {
 
   private static byte[] encode(LogRecord... records) {
     return ShardEntry.CODEC.encode(
-        new ShardEntry(SHARD, 7, 8, 9, new ReplicaCounts(3, 2), List.of(records)));
+        new ShardEntry(SHARD, 7, 8, 6, 9, new ReplicaCounts(3, 2), List.of(records)));
   }
 
   private static byte[] encodeEveryRecordType() {
     ConsumerRegistration consumer =
-        new ConsumerRegistration(UUID_VALUE, "audit", List.of(Origin.EXPIRY), true);
+        new ConsumerRegistration(
+            UUID_VALUE, "audit", List.of(Origin.EXPIRY), ConsumerStart.EARLIEST);
     return encode(
         new DocumentEvent(Origin.CLIENT, EventType.UPDATE, "a", 2, REQUEST, true, SOURCE, SOURCE),
         DocumentEvent.ofCopy(Origin.RESHARD, "b", new Document(1, 1, SOURCE)),
@@ -65,6 +67,8 @@ class ShardEntryTest {
         new LogRecord.Restore(
             new StoreChange(TableKey.ofDocument(UUID_VALUE, "d"), new StoredValue.Tombstone(1, 2))),
         new LogRecord.ReplicaCompared(4),
+        new LogRecord.SnapshotCopy(List.of(UUID_VALUE), "e", new Document(1, 1, SOURCE)),
+        new LogRecord.SnapshotProgress(UUID_VALUE, 2),
         new LogRecord.RepairProgress(1, 2, 3));
   }
 
@@ -72,7 +76,7 @@ class ShardEntryTest {
   void everyRecordTypeSurvivesARoundTrip() {
     byte[] encoded = encodeEveryRecordType();
     ShardEntry decoded = ShardEntry.CODEC.decode(encoded);
-    assertThat(decoded.records()).hasSize(15);
+    assertThat(decoded.records()).hasSize(17);
     assertThat(ShardEntry.CODEC.encode(decoded)).isEqualTo(encoded);
   }
 
@@ -123,6 +127,15 @@ class ShardEntryTest {
             .isEqualTo(event.before());
       }
     }
+  }
+
+  @Test
+  void entryFromBeforeVersion3BoundsEarlierEventsByItsOwnTimestamp() {
+    BinaryWriter output = new BinaryWriter().writeByte(1);
+    SHARD.write(output);
+    output.writeVarLong(7).writeVarLong(8).writeVarLong(9).writeVarLong(0);
+    assertThat(ShardEntry.CODEC.decode(output.toByteArray()))
+        .isEqualTo(new ShardEntry(SHARD, 7, 8, 8, 9, null, List.of()));
   }
 
   @Test

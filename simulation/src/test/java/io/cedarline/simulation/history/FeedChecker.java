@@ -28,6 +28,7 @@ final class FeedChecker {
 
   void checkAll() {
     history.feeds.forEach(FeedChecker::checkFeedAlone);
+    history.feeds.forEach(feed -> SnapshotChecker.checkFeed(feed, auditEvents));
     matchEventsToWrites();
     history.writes.forEach(this::checkWrite);
     Set<String> documentIds = new TreeSet<>();
@@ -114,11 +115,14 @@ final class FeedChecker {
 
   /**
    * For each document, a feed is a suffix of the audit feed that covers all later writes. From
-   * {@code earliest} it covers the retained history too, and from {@code now} no earlier write.
+   * {@code earliest} it covers the retained history too, from a time every event with that
+   * timestamp or a higher one, and otherwise no earlier write.
    */
   private void compareWithAuditFeed(FeedRecord feed) {
     Map<String, ObservedEvent> unmatched = new HashMap<>();
-    feed.getEvents().forEach(event -> unmatched.put(event.eventId(), event));
+    feed.getEvents().stream()
+        .filter(event -> !event.isFromSnapshot())
+        .forEach(event -> unmatched.put(event.eventId(), event));
     Set<String> startedDocuments = new HashSet<>();
     boolean precedesAllWrites = feed.creationNanos <= history.writes.getFirst().startNanos;
     for (ObservedEvent expected : auditEvents) {
@@ -126,9 +130,9 @@ final class FeedChecker {
       WriteRecord write = writeByEventId.get(expected.eventId());
       if (actual != null) {
         check(
-            feed.spec.startsAtEarliest() || write == null || write.endNanos >= feed.requestNanos,
+            !feed.startsAtCreation() || write == null || write.endNanos >= feed.requestNanos,
             Invariant.P2_EXACTLY_ONCE,
-            "{} starts at now, but got the earlier {}",
+            "{} starts at its creation, but got the earlier {}",
             feed,
             write);
         check(
@@ -142,11 +146,12 @@ final class FeedChecker {
           startedDocuments.add(expected.documentId());
         }
       } else if (feed.isSubscribedTo(expected)) {
-        boolean isRequired =
-            startedDocuments.contains(expected.documentId())
-                || (feed.spec.startsAtEarliest() && feed.wasRetainedAtCreation(expected))
+        boolean followsStart =
+            feed.isSelectedByStart(expected)
                 || (precedesAllWrites && expected.documentId() != null)
                 || (write != null && write.startNanos > feed.creationNanos);
+        boolean isRequired =
+            startedDocuments.contains(expected.documentId()) || (followsStart && !feed.refused);
         check(!isRequired, Invariant.P5_NO_SKIPPED_EVENTS, "{} lacks {}", feed, expected);
       }
     }

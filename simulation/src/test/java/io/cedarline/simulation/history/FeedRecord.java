@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.cluster.feed.ConsumerSpec;
 import io.cedarline.common.id.RangePositions;
 import io.cedarline.common.id.RoutingHash;
+import io.cedarline.shard.consumer.ConsumerStart;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -21,6 +22,9 @@ public final class FeedRecord {
   /** The trim floors of replicas that had logged the consumer at {@link #creationNanos}. */
   public final List<RangePositions.Entry> trimFloors = new ArrayList<>();
 
+  /** Whether its start time was refused. A request that got no answer may still have created it. */
+  public boolean refused;
+
   private final Supplier<List<JsonNode>> output;
   private final List<ObservedEvent> events = new ArrayList<>();
 
@@ -36,11 +40,27 @@ public final class FeedRecord {
   }
 
   boolean isSubscribedTo(ObservedEvent event) {
+    if (event.isFromSnapshot()) {
+      return spec.start().equals(ConsumerStart.SNAPSHOT);
+    }
     return spec.origins().stream().anyMatch(origin -> origin.getApiName().equals(event.origin()));
   }
 
+  /** Returns whether the start selects {@code event}, even if it precedes the creation. */
+  boolean isSelectedByStart(ObservedEvent event) {
+    return switch (spec.start().kind()) {
+      case EARLIEST -> wasRetainedAtCreation(event);
+      case TIME -> event.timestampMillis() >= spec.start().value();
+      case NOW, SNAPSHOT, SEQUENCE -> false;
+    };
+  }
+
+  boolean startsAtCreation() {
+    return List.of(ConsumerStart.NOW, ConsumerStart.SNAPSHOT).contains(spec.start());
+  }
+
   /** Returns whether the event's shard certainly retained it when it logged this consumer. */
-  boolean wasRetainedAtCreation(ObservedEvent event) {
+  private boolean wasRetainedAtCreation(ObservedEvent event) {
     return event.documentId() != null
         && trimFloors.stream()
             .anyMatch(

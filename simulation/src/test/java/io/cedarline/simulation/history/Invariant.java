@@ -21,6 +21,11 @@ public enum Invariant {
   EVENTS_MATCH_OPERATIONS,
   /** A consumer that opted in gets a marker per split, and a copy per document and operation. */
   OPTED_IN_EVENTS_ARE_COMPLETE,
+  /**
+   * A snapshot has each document once, in the state that directly precedes the feed's first edit of
+   * it.
+   */
+  SNAPSHOT_PRECEDES_EDITS_EXACTLY,
   /** At rest, all replicas of a shard hold the same documents, outcomes and search entries. */
   REPLICAS_CONVERGE,
   /**

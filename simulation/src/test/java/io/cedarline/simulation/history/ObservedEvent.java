@@ -33,6 +33,10 @@ public record ObservedEvent(
     return operation.equals("marker") && origin.equals(expectedOrigin);
   }
 
+  public boolean isFromSnapshot() {
+    return origin.equals("snapshot");
+  }
+
   public boolean isFromClient() {
     return origin.equals("client");
   }

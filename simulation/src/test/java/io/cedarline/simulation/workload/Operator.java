@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.cluster.ClusterNode;
 import io.cedarline.cluster.feed.ConsumerSpec;
+import io.cedarline.cluster.feed.ConsumerStatus;
 import io.cedarline.cluster.state.ClusterState;
 import io.cedarline.cluster.state.IndexMetadata;
 import io.cedarline.cluster.state.NodeMetadata;
@@ -17,8 +18,10 @@ import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.id.RangePositions;
 import io.cedarline.common.json.Json;
+import io.cedarline.feed.FeedErrors;
 import io.cedarline.feed.SinkConfig;
 import io.cedarline.shard.ShardReplica;
+import io.cedarline.shard.consumer.ConsumerStart;
 import io.cedarline.shard.consumer.FeedState;
 import io.cedarline.shard.event.Origin;
 import io.cedarline.simulation.cluster.Environment;
@@ -38,7 +41,7 @@ public final class Operator {
   private static final String OTHER_INDEX = "other";
   private static final int COPY_COUNT = 3;
   private static final int MAX_SHARD_COUNT = 8;
-  private static final int MAX_CONSUMER_COUNT = 6;
+  private static final int MAX_CONSUMER_COUNT = 8;
 
   private final Environment environment;
   private final History history;
@@ -61,6 +64,8 @@ public final class Operator {
         .put("idempotency.retention", outcomeRetention)
         .put("expiry.field", DocumentChecker.EXPIRY_FIELD)
         .put("expiry.interval", "2s")
+        // A small window makes a snapshot take many steps, so that faults fall between them.
+        .put("feed.snapshot_window_bytes", environment.pick(1000, 4000, 1 << 20) + "b")
         .put("feed.retention_bytes", environment.pick(0, 0, 2000, 1 << 20) + "b");
     environment.call(
         node -> node.getIndices().createIndex(INDEX, body, REQUEST_TIMEOUT),
@@ -84,42 +89,87 @@ public final class Operator {
   /** Creates the audit consumer, and a push and a pull consumer with the default origin. */
   public void createInitialConsumers() {
     // A rebuild can log its marker before the first consumer exists.
-    createConsumer(List.of(Origin.values()), true, environment.getRandom().nextBoolean());
-    createConsumer(List.of(Origin.CLIENT), false, true);
-    createConsumer(List.of(Origin.CLIENT), false, false);
+    createConsumer(
+        Origin.SELECTABLE, ConsumerStart.EARLIEST, environment.getRandom().nextBoolean());
+    createConsumer(List.of(Origin.CLIENT), ConsumerStart.NOW, true);
+    createConsumer(List.of(Origin.CLIENT), ConsumerStart.NOW, false);
   }
 
   public void createRandomConsumer() {
+    ConsumerStart recentTime =
+        ConsumerStart.ofTime(environment.getEpochMillis() - environment.pick(0, 300, 3000));
+    createRandomConsumer(
+        environment.pickFrom(List.of(ConsumerStart.NOW, ConsumerStart.EARLIEST, recentTime)));
+  }
+
+  public void createSnapshotConsumer() {
+    createRandomConsumer(ConsumerStart.SNAPSHOT);
+  }
+
+  /**
+   * A consumer with a start time has a sink, which drains it even if its creation seemed refused.
+   */
+  private void createRandomConsumer(ConsumerStart start) {
     if (history.feeds.size() < MAX_CONSUMER_COUNT) {
       List<Origin> origins =
-          List.of(Origin.CLIENT, environment.pickFrom(List.of(Origin.values()))).stream()
+          List.of(Origin.CLIENT, environment.pickFrom(Origin.SELECTABLE)).stream()
               .distinct()
               .toList();
       createConsumer(
-          origins, environment.getRandom().nextBoolean(), environment.getRandom().nextBoolean());
+          origins,
+          start,
+          start.kind() == ConsumerStart.Kind.TIME || environment.getRandom().nextBoolean());
     }
   }
 
-  private void createConsumer(List<Origin> origins, boolean startsAtEarliest, boolean pushes) {
+  private void createConsumer(List<Origin> origins, ConsumerStart start, boolean pushes) {
     String name = (pushes ? "push-" : "pull-") + history.feeds.size();
     SinkConfig sink = pushes ? new SinkConfig("http://sink.invalid", name) : null;
     List<JsonNode> pulled = new ArrayList<>();
     FeedRecord feed =
         new FeedRecord(
-            new ConsumerSpec(name, INDEX, origins, startsAtEarliest, true, sink),
+            new ConsumerSpec(name, INDEX, origins, start, true, sink),
             environment.getScheduler().getNanoTime(),
             pushes ? environment.getSink().getTopic(name)::getEvents : () -> pulled);
     history.feeds.add(feed);
     environment.callUntilSuccess(
-        node -> node.getFeed().createConsumer(feed.spec, REQUEST_TIMEOUT),
-        _ -> {
-          environment.trace("created consumer {}", feed);
+        node -> requestConsumer(node, feed.spec),
+        isCreated -> {
+          environment.trace(
+              "{} consumer {} from {}", isCreated ? "created" : "refused", feed, start);
+          feed.refused |= !isCreated;
           feed.creationNanos = environment.getScheduler().getNanoTime();
           recordTrimFloors(feed);
           if (!pushes) {
             new PullConsumer(environment, feed, pulled).readNextPage();
           }
         });
+  }
+
+  /** Completes with false if the start time is trimmed, or ahead of the node's clock. */
+  private static CompletableFuture<Boolean> requestConsumer(ClusterNode node, ConsumerSpec spec) {
+    return node.getFeed()
+        .createConsumer(spec, REQUEST_TIMEOUT)
+        .thenApply(_ -> true)
+        .exceptionallyCompose(
+            failure ->
+                FeedErrors.describeFailure(failure).contains("[start]")
+                        && spec.start().kind() == ConsumerStart.Kind.TIME
+                    ? CompletableFuture.completedFuture(false)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  /** Deletes a consumer whose start time was trimmed between its validation and its creation. */
+  public void deleteIfStartWasTrimmed(ConsumerStatus status) {
+    String name = status.config().name();
+    if (status.state() == ConsumerStatus.State.FAILED
+        && status.config().registration().start().kind() == ConsumerStart.Kind.TIME
+        && status.lastError().contains("[start]")) {
+      environment.trace("deleting consumer {}: {}", name, status.lastError());
+      history.feeds.forEach(feed -> feed.refused |= feed.spec.name().equals(name));
+      environment.call(
+          node -> node.getFeed().deleteConsumer(name, REQUEST_TIMEOUT), _ -> {}, _ -> {});
+    }
   }
 
   /** A floor only rises, so each is at or above the start of an {@code earliest} consumer. */
@@ -221,7 +271,7 @@ public final class Operator {
 
   public void pauseOrResumeConsumer() {
     FeedRecord feed = environment.pickFrom(history.feeds);
-    if (feed.isCreated() && feed.spec.sink() != null) {
+    if (feed.isCreated() && !feed.refused && feed.spec.sink() != null) {
       setPaused(feed.spec.name(), environment.getRandom().nextBoolean());
     }
   }

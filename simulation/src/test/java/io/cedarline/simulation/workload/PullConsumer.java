@@ -12,6 +12,7 @@ import io.cedarline.feed.pull.PullResult;
 import io.cedarline.simulation.cluster.Environment;
 import io.cedarline.simulation.history.FeedRecord;
 import io.cedarline.simulation.history.Invariant;
+import io.cedarline.simulation.history.ObservedEvent;
 import java.time.Duration;
 import java.util.List;
 
@@ -25,6 +26,7 @@ final class PullConsumer {
   private final Duration maxPause;
   private String cursor;
   private String committedCursor;
+  private boolean hasCaughtUp;
 
   PullConsumer(Environment environment, FeedRecord feed, List<JsonNode> output) {
     this.output = output;
@@ -45,7 +47,16 @@ final class PullConsumer {
   }
 
   private void storePage(PullResult page) {
-    page.events().forEach(json -> output.add(Json.parseObject(json, ErrorType.INTERNAL, "event")));
+    for (byte[] json : page.events()) {
+      output.add(Json.parseObject(json, ErrorType.INTERNAL, "event"));
+      check(
+          !hasCaughtUp || !ObservedEvent.parse(output.getLast()).isFromSnapshot(),
+          Invariant.SNAPSHOT_PRECEDES_EDITS_EXACTLY,
+          "{} got {} after it had caught up",
+          feed,
+          output.getLast());
+    }
+    hasCaughtUp |= page.caughtUp();
     cursor = page.cursor();
     if (!cursor.equals(committedCursor) && environment.getRandom().nextBoolean()) {
       environment.call(
