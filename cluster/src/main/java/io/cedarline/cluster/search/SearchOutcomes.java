@@ -46,9 +46,13 @@ public final class SearchOutcomes {
           if (failure == null) {
             indices.forEach(index -> getAdders(index).successes.increment());
           } else if (isClusterFailure(failure, context.getElapsedTime(), indices.size())) {
-            indices.forEach(index -> getAdders(index).failures.increment());
+            indices.forEach(this::countFailure);
           }
         });
+  }
+
+  void countFailure(IndexDefinition index) {
+    getAdders(index).failures.increment();
   }
 
   private Adders getAdders(IndexDefinition index) {

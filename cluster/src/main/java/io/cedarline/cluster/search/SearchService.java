@@ -175,10 +175,26 @@ public final class SearchService {
         options,
         memory,
         clock.getNanoTime(),
+        () -> countRefusal(resolver, request),
         context -> {
           counters.add(NodeCounter.SEARCHES, 1);
           return resolveAndSearch(resolver, context);
         });
+  }
+
+  /** Health must see the searches that are refused before their indices are resolved. */
+  private void countRefusal(
+      Function<ClusterState, List<IndexMetadata>> resolver, SearchRequest request) {
+    if (request.pointInTime() != null) {
+      return;
+    }
+    try {
+      resolver
+          .apply(metadata.getState())
+          .forEach(index -> outcomes.countFailure(index.definition()));
+    } catch (CedarlineException _) {
+      // The search names no existing index.
+    }
   }
 
   private CompletableFuture<Reply<ForwardedSearch.Response>> serveForwardedSearch(
@@ -189,6 +205,7 @@ public final class SearchService {
             new SearchOptions(null, false, true, cancelled.watch(forwarded.searchId())),
             memory,
             clock.getNanoTime() - forwarded.elapsedNanos(),
+            () -> {},
             context -> {
               memory.reserve(JsonMemory.estimateTreeBytes(forwarded.search().json()));
               return dispatcher.serveSearch(
@@ -204,6 +221,7 @@ public final class SearchService {
       SearchOptions options,
       MemoryReservation memory,
       long startNanos,
+      Runnable refusalListener,
       Function<SearchContext, CompletableFuture<T>> search) {
     long searchId = lastSearchId.incrementAndGet();
     ReplicaSelector selector =
@@ -211,6 +229,7 @@ public final class SearchService {
     CedarlineException refusal = permits.acquirePermit();
     if (refusal != null) {
       counters.add(NodeCounter.SEARCHES_SHED, 1);
+      refusalListener.run();
       return CompletableFuture.failedFuture(refusal);
     }
 

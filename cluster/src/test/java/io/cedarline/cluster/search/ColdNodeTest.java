@@ -150,6 +150,10 @@ class ColdNodeTest {
             search ->
                 assertThat(search.exceptionNow()).hasMessageContaining("all nodes are warming up"));
 
+    assertThat(coordinator.service.getOutcomes().drainCounts(_ -> true).values())
+        .extracting(SearchOutcomes.Counts::failureCount)
+        .containsExactly(10L);
+
     searches.removeIf(CompletableFuture::isDone);
     cluster.nodes.forEach(node -> cluster.installViews(node, 1, 0, false));
     cluster.scheduler.runFor(Duration.ofSeconds(1));
