@@ -27,8 +27,13 @@ final class SearchAdmission {
   /** The same for a standing queue. */
   private static final Duration STANDING_DELAY = Duration.ofMillis(500);
 
-  /** The allowed wait falls by the age of the queue, divided by this. */
-  private static final int QUEUE_AGE_DIVISOR = 10;
+  /**
+   * A standing queue also has at most this length, because each search in it holds a connection.
+   */
+  private static final int MAX_STANDING_COUNT = 512;
+
+  /** The bound moves from that of a new queue to that of a standing one during this time. */
+  private static final Duration STANDING_AGE = Duration.ofSeconds(5);
 
   /** Until the oldest search has waited this long, the throughput is not yet known. */
   private static final Duration MIN_SHEDDING_DELAY = ConcurrencyLimit.INTERVAL.multipliedBy(2);
@@ -86,11 +91,14 @@ final class SearchAdmission {
   }
 
   private boolean isQueueFull(long nowNanos) {
-    long allowedNanos =
-        Math.max(
-            STANDING_DELAY.toNanos(),
-            BURST_DELAY.toNanos() - (nowNanos - queueStartNanos) / QUEUE_AGE_DIVISOR);
-    boolean isLong = waiters.size() >= limit.estimateCompletionCount(allowedNanos);
+    double burstCount = limit.estimateCompletionCount(BURST_DELAY.toNanos());
+    double standingCount =
+        Math.min(MAX_STANDING_COUNT, limit.estimateCompletionCount(STANDING_DELAY.toNanos()));
+    double ageShare = Math.min(1, (double) (nowNanos - queueStartNanos) / STANDING_AGE.toNanos());
+    boolean isLong = waiters.size() >= burstCount + ageShare * (standingCount - burstCount);
+    if (isLong && ageShare == 1) {
+      return true;
+    }
     return hasWaited(isLong ? MIN_SHEDDING_DELAY : BURST_DELAY, nowNanos);
   }
 

@@ -144,6 +144,19 @@ class SearchOverloadTest {
     }
   }
 
+  @Test
+  void standingQueueOfAFastCoordinatorIsShort() {
+    setServiceTime(SERVICE_TIME.dividedBy(20));
+    List<CompletableFuture<SearchResponse>> searches = new ArrayList<>();
+    SearchOptions localRow = new SearchOptions("_local", false, false, () -> false);
+    for (int i = 0; i < 24_000; i++) {
+      searches.add(cluster.startSearch(cluster.nodes.getFirst(), bodies.get(), localRow));
+      cluster.scheduler.runFor(SERVICE_TIME.dividedBy(30));
+    }
+
+    assertThat(searches.stream().filter(search -> !search.isDone())).hasSizeBetween(512, 700);
+  }
+
   @ParameterizedTest
   @CsvSource({"1, 800", "6, 800", "6, 400"})
   void stallsAtHalfOfSaturationShedNothing(int stalledNodeCount, int stallMillis) {
