@@ -70,7 +70,7 @@ class RolloverTest {
     assertThat(findSearchableIds(cluster.nodes.getNode(0), 2)).isEmpty();
 
     store.setMergeCount(mergesEnd ? 0 : 1);
-    cluster.nodes.runFor(mergesEnd ? Duration.ofSeconds(1) : Duration.ofMinutes(10));
+    cluster.nodes.runFor(mergesEnd ? Duration.ofSeconds(1) : Duration.ofMinutes(30));
 
     assertThat(findSearchableIds(cluster.nodes.getNode(0), 2)).isNotEmpty();
     cluster.awaitSearchableIds(2, ids);

@@ -39,6 +39,9 @@ final class LuceneSearchIndex implements SearchIndex {
   /** Each thread writes a segment of its own, which costs more than it gains below this size. */
   private static final int MIN_DOCUMENTS_PER_THREAD = 4096;
 
+  /** Half of the merge policy's largest segment, so that it can still merge two of them. */
+  private static final long FULL_MERGE_SEGMENT_BYTES = 5L << 29;
+
   private final SearchIndexId id;
   private final Path path;
   private final Lock commitLock;
@@ -297,6 +300,16 @@ final class LuceneSearchIndex implements SearchIndex {
   @Override
   public void startMerges(int maxSegmentCount) {
     LuceneCalls.run(id, () -> writer.forceMerge(maxSegmentCount, false));
+  }
+
+  @Override
+  public void startFullMerge() {
+    long byteCount = LuceneCalls.call(id, this::measureCommittedBytes);
+    startMerges(Math.toIntExact(1 + byteCount / FULL_MERGE_SEGMENT_BYTES));
+  }
+
+  private long measureCommittedBytes() throws IOException {
+    return SizedMergePolicy.measureBytes(SegmentInfos.readLatestCommit(writer.getDirectory()));
   }
 
   @Override

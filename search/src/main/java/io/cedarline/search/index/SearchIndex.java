@@ -74,6 +74,9 @@ public interface SearchIndex extends AutoCloseable {
   /** Starts throttled background merges down to {@code maxSegmentCount}, without waiting. */
   void startMerges(int maxSegmentCount);
 
+  /** Starts throttled background merges into the fewest segments of a size that is still merged. */
+  default void startFullMerge() {}
+
   /** Returns the number of merges that are running, or waiting for their turn. */
   int countMerges();
 

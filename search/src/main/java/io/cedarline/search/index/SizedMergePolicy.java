@@ -28,13 +28,18 @@ final class SizedMergePolicy extends TieredMergePolicy {
     setForceMergeDeletesPctAllowed(0);
   }
 
-  @Override
-  public MergeSpecification findMerges(
-      MergeTrigger trigger, SegmentInfos segments, MergeContext context) throws IOException {
+  static long measureBytes(SegmentInfos segments) throws IOException {
     long byteCount = 0;
     for (SegmentCommitInfo segment : segments) {
       byteCount += segment.sizeInBytes();
     }
+    return byteCount;
+  }
+
+  @Override
+  public MergeSpecification findMerges(
+      MergeTrigger trigger, SegmentInfos segments, MergeContext context) throws IOException {
+    long byteCount = measureBytes(segments);
     setFloorSegmentMB(
         Math.clamp(FLOOR_SHARE * byteCount / (1 << 20), MIN_FLOOR_MEGABYTES, MAX_FLOOR_MEGABYTES));
     setDeletesPctAllowed(

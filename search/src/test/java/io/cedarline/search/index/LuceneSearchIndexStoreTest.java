@@ -231,6 +231,26 @@ class LuceneSearchIndexStoreTest extends SearchIndexStoreContract {
 
   @Test
   @Timeout(120)
+  void fullMergeJoinsSegmentsThatTheMergePolicyWouldLeave() {
+    try (SearchIndex index = store.open(ID)) {
+      for (int i = 1; i <= 3; i++) {
+        index.upsert(SCHEMA, "d" + i, i, i, 1, "{}".getBytes(UTF_8));
+        index.commit(i, new byte[0]);
+      }
+
+      index.startFullMerge();
+      while (index.countMerges() > 0) {
+        Thread.onSpinWait();
+      }
+
+      SearchReader reader = index.refresh();
+      assertThat(reader.getLuceneReader().leaves()).hasSize(1);
+      reader.release();
+    }
+  }
+
+  @Test
+  @Timeout(120)
   void largeMergePausesForThePacerAndEndsWhenItsIndexCloses() throws InterruptedException {
     CountDownLatch paused = new CountDownLatch(1);
     store =

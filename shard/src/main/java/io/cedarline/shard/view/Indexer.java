@@ -237,6 +237,10 @@ final class Indexer implements AutoCloseable {
     }
   }
 
+  void startFullMerge() {
+    index.startFullMerge();
+  }
+
   int countMerges() {
     return index.countMerges();
   }

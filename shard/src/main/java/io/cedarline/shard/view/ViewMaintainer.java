@@ -46,7 +46,7 @@ final class ViewMaintainer {
 
   /** Under heavy writes, the merges of a rollover's generation may never all have ended. */
   private static final long MAX_MERGE_POLL_COUNT =
-      Duration.ofMinutes(10).dividedBy(MERGE_POLL_INTERVAL);
+      Duration.ofMinutes(30).dividedBy(MERGE_POLL_INTERVAL);
 
   /** Proof that the replica had applied everything that was committed before {@code nanoTime}. */
   record Confirmation(long nanoTime, Duration maxStaleness, Duration maxCacheAge) {
@@ -97,6 +97,7 @@ final class ViewMaintainer {
   private long appliedByteCount;
   private long indexedByteCount;
   private long remainingMergePollCount = MAX_MERGE_POLL_COUNT;
+  private boolean fullMergeStarted;
   private boolean reopenRequested;
   private boolean siblingFilterPrepared;
   private boolean viewStarted;
@@ -262,7 +263,7 @@ final class ViewMaintainer {
       runPreparation(indexer -> indexer.catchUp(progress.logIndex() + CATCH_UP_ENTRY_COUNT));
     } else if (!progress.warm() && !isPending()) {
       worker.run(Indexer::warmNextSegment);
-    } else if (!progress.warm() && requests.isEmpty()) {
+    } else if (!progress.warm() && requests.isEmpty() && !isCommitDue(progress)) {
       prepareSwitch();
     } else if (!siblingFilterPrepared) {
       prepareSiblingFilter();
@@ -289,6 +290,12 @@ final class ViewMaintainer {
    * the active one before its first view: merged, and then with the same resident data.
    */
   private void prepareSwitch() {
+    if (!fullMergeStarted) {
+      // The merge policy would start this merge only once refreshes have added segments.
+      fullMergeStarted = true;
+      worker.run(Indexer::startFullMerge);
+      return;
+    }
     if (remainingMergePollCount == 0) {
       worker.runPaced(Indexer::continueGenerationWarmUp);
       return;
