@@ -10,6 +10,11 @@
   </parent>
   <artifactId>cedarline-search</artifactId>
 
+  <properties>
+    <!-- Later modules wait for these tests, so there is one test process for every eight cores. -->
+    <forkCount>0.125C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.cedarline</groupId>
