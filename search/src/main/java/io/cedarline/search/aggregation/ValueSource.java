@@ -7,6 +7,7 @@ import io.cedarline.search.mapping.NumberFieldType;
 import io.cedarline.search.mapping.NumericFieldType;
 import io.cedarline.search.resident.KeywordColumn;
 import io.cedarline.search.resident.KeywordRows;
+import io.cedarline.search.resident.NumberArray;
 import io.cedarline.search.resident.NumericColumn;
 import io.cedarline.search.resident.NumericRows;
 import io.cedarline.search.resident.PerSegment;
@@ -180,9 +181,9 @@ final class ValueSource {
     return run;
   }
 
-  private ValueRun readNumbers(long[] values, NumericFieldType type) {
+  private ValueRun readNumbers(NumberArray values, NumericFieldType type) {
     for (int i = 0; i < run.count; i++) {
-      run.codes[i] = values[run.positions[i]];
+      run.codes[i] = values.get(run.positions[i]);
     }
     if (type.isIntegral()) {
       for (int i = 0; i < run.count; i++) {

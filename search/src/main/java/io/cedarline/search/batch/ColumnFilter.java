@@ -4,6 +4,7 @@ import io.cedarline.search.column.ColumnCondition;
 import io.cedarline.search.column.GeoBox;
 import io.cedarline.search.column.GeoCircle;
 import io.cedarline.search.column.ValuePredicate;
+import io.cedarline.search.resident.NumberArray;
 import io.cedarline.search.resident.NumericColumn;
 import io.cedarline.search.resident.NumericRows;
 import io.cedarline.search.resident.PerSegment;
@@ -83,7 +84,7 @@ final class ColumnFilter implements Filter {
     if (numbers.offsets() != null) {
       return selectByAnyValue(predicate, numbers, batch.count, slots);
     }
-    long[] values = numbers.values();
+    NumberArray values = numbers.values();
     int[] rows = numbers.rows();
     return switch (predicate) {
       case ValuePredicate.Range range -> selectInRange(range, values, rows, batch.count, slots);
@@ -102,11 +103,11 @@ final class ColumnFilter implements Filter {
 
   /** Without a call or a branch in the loop, the cache misses overlap. */
   private static int selectInRange(
-      ValuePredicate.Range range, long[] values, int[] rows, int count, int[] slots) {
+      ValuePredicate.Range range, NumberArray values, int[] rows, int count, int[] slots) {
     long width = range.maximum() - range.minimum();
     int slotCount = 0;
     for (int slot = 0; slot < count; slot++) {
-      long distance = values[rows[slot]] - range.minimum();
+      long distance = values.get(rows[slot]) - range.minimum();
       // The borrow of the unsigned subtraction width - distance.
       long borrow = (~width & distance) | (~(width ^ distance) & (width - distance));
       slots[slotCount] = slot;
@@ -115,20 +116,21 @@ final class ColumnFilter implements Filter {
     return slotCount;
   }
 
-  private static int selectInBox(GeoBox box, long[] values, int[] rows, int count, int[] slots) {
+  private static int selectInBox(
+      GeoBox box, NumberArray values, int[] rows, int count, int[] slots) {
     int slotCount = 0;
     for (int slot = 0; slot < count; slot++) {
       slots[slotCount] = slot;
-      slotCount += box.countIfInside(values[rows[slot]]);
+      slotCount += box.countIfInside(values.get(rows[slot]));
     }
     return slotCount;
   }
 
   private static int retainSlots(
-      ValuePredicate predicate, long[] values, int[] rows, int[] slots, int slotCount) {
+      ValuePredicate predicate, NumberArray values, int[] rows, int[] slots, int slotCount) {
     int retainedCount = 0;
     for (int i = 0; i < slotCount; i++) {
-      if (predicate.test(values[rows[slots[i]]])) {
+      if (predicate.test(values.get(rows[slots[i]]))) {
         slots[retainedCount++] = slots[i];
       }
     }
@@ -140,7 +142,7 @@ final class ColumnFilter implements Filter {
     int slotCount = 0;
     for (int slot = 0; slot < count; slot++) {
       for (int i = numbers.getStart(slot); i < numbers.getEnd(slot); i++) {
-        if (predicate.test(numbers.values()[i])) {
+        if (predicate.test(numbers.values().get(i))) {
           slots[slotCount++] = slot;
           break;
         }

@@ -3,6 +3,7 @@ package io.cedarline.search.batch;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.search.column.ValueBounds;
 import io.cedarline.search.compile.FieldFunction;
+import io.cedarline.search.resident.NumberArray;
 import io.cedarline.search.resident.NumericColumn;
 import io.cedarline.search.resident.NumericRows;
 import io.cedarline.search.resident.PerSegment;
@@ -62,18 +63,18 @@ record ColumnFunction(FieldFunction function, PerSegment<NumericColumn> columns)
   }
 
   /**
-   * A document without values gets another's. The loop only reads, so that its cache misses
+   * A document without values gets an arbitrary one. The loop only reads, so that its cache misses
    * overlap.
    */
   private static long[] readFirstValues(
       NumericRows numbers, Batch batch, int[] slots, int slotCount) {
     long[] stored = batch.scratch.storedValues;
-    long[] values = numbers.values();
+    NumberArray values = numbers.values();
     int[] offsets = numbers.offsets();
     int[] rows = numbers.rows();
     for (int i = 0; i < slotCount; i++) {
       int row = rows[slots[i]];
-      stored[i] = values[offsets == null ? row : Math.min(offsets[row], values.length - 1)];
+      stored[i] = values.get(offsets == null ? row : offsets[row]);
     }
     return stored;
   }
@@ -82,10 +83,10 @@ record ColumnFunction(FieldFunction function, PerSegment<NumericColumn> columns)
     int start = numbers.getStart(slot);
     int count = numbers.getEnd(slot) - start;
     if (count <= 1) {
-      return count == 0 ? function.missingValue() : function.decode(numbers.values()[start]);
+      return count == 0 ? function.missingValue() : function.decode(numbers.values().get(start));
     }
     double[] decoded = new double[count];
-    Arrays.setAll(decoded, i -> function.decode(numbers.values()[start + i]));
+    Arrays.setAll(decoded, i -> function.decode(numbers.values().get(start + i)));
     return function.mode().reduce(decoded, count);
   }
 

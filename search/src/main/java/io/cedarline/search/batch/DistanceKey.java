@@ -2,6 +2,7 @@ package io.cedarline.search.batch;
 
 import io.cedarline.search.column.GeoBox;
 import io.cedarline.search.query.MultiValueMode;
+import io.cedarline.search.resident.NumberArray;
 import io.cedarline.search.resident.NumericColumn;
 import io.cedarline.search.resident.NumericRows;
 import io.cedarline.search.resident.PerSegment;
@@ -41,7 +42,7 @@ final class DistanceKey implements SortKeys.NumericKey {
   @Override
   public void readKeys(Segment segment, int[] documents, float[] scores, int count, long[] keys) {
     NumericRows numbers = Objects.requireNonNull(columns.get(segment)).readRows(documents, count);
-    long[] points = numbers.values();
+    NumberArray points = numbers.values();
     if (numbers.offsets() != null) {
       for (int i = 0; i < count; i++) {
         keys[i] = toKey(reduceDistances(points, numbers.getStart(i), numbers.getEnd(i)));
@@ -51,17 +52,17 @@ final class DistanceKey implements SortKeys.NumericKey {
     int[] rows = numbers.rows();
     // Reading all points first lets the cache misses overlap.
     for (int i = 0; i < count; i++) {
-      keys[i] = points[rows[i]];
+      keys[i] = points.get(rows[i]);
     }
     for (int i = 0; i < count; i++) {
       keys[i] = toKey(measureDistance(keys[i]));
     }
   }
 
-  private double reduceDistances(long[] points, int start, int end) {
+  private double reduceDistances(NumberArray points, int start, int end) {
     distances = ArrayUtil.grow(distances, end - start);
     for (int i = start; i < end; i++) {
-      distances[i - start] = measureDistance(points[i]);
+      distances[i - start] = measureDistance(points.get(i));
     }
     return start == end ? Double.POSITIVE_INFINITY : clause.mode().reduce(distances, end - start);
   }

@@ -32,6 +32,8 @@ interface GroupReader {
 
   private static @Nullable Long readLowestValue(NumericColumn column, int doc) {
     NumericRows numbers = column.readRows(new int[] {doc}, 1);
-    return numbers.getStart(0) == numbers.getEnd(0) ? null : numbers.values()[numbers.getStart(0)];
+    return numbers.getStart(0) == numbers.getEnd(0)
+        ? null
+        : numbers.values().get(numbers.getStart(0));
   }
 }

@@ -20,12 +20,9 @@ public record ValueBounds(
     private int maxLowBits = Integer.MIN_VALUE;
     private boolean hasMissing;
 
-    /** Adds a document whose values are those from {@code start} to {@code end}, exclusive. */
-    public void addDocument(long[] values, int start, int end) {
-      hasMissing |= start == end;
-      for (int i = start; i < end; i++) {
-        addValue(values[i]);
-      }
+    /** Adds a document without values. */
+    public void addMissing() {
+      hasMissing = true;
     }
 
     public void addValue(long value) {

@@ -11,10 +11,11 @@ import org.jspecify.annotations.Nullable;
 /** The keyword doc values of one field of one segment, as codes in a flat array. Immutable. */
 final class ArrayKeywordColumn implements KeywordColumn {
   private final TermDictionary dictionary;
-  private final CodeArray codes;
+  private final PackedArray codes;
   private final int @Nullable [] offsets;
 
-  private ArrayKeywordColumn(TermDictionary dictionary, CodeArray codes, int @Nullable [] offsets) {
+  private ArrayKeywordColumn(
+      TermDictionary dictionary, PackedArray codes, int @Nullable [] offsets) {
     this.dictionary = dictionary;
     this.codes = codes;
     this.offsets = offsets;
@@ -27,15 +28,19 @@ final class ArrayKeywordColumn implements KeywordColumn {
     boolean dense = ordinals.hasOneValuePerDocument();
     int[] codesByOrdinal = ordinals.codes();
     int codeCount = dictionary.getSize();
-    int codeBytes = CodeArray.getCodeBytes(codeCount);
-    reserver.accept(codeBytes * source.cost() + (dense ? 0 : (long) Integer.BYTES * maxDoc));
+
+    reserver.accept(
+        PackedArray.computeSizeBytes(source.cost(), codeCount)
+            + (dense ? 0 : (long) Integer.BYTES * maxDoc));
     int[] codes = new int[(int) source.cost()];
     int[] offsets = dense ? null : new int[maxDoc + 1];
     int valueCount = 0;
     for (int doc = source.nextDoc(); doc != NO_MORE_DOCS; doc = source.nextDoc()) {
       int end = Math.addExact(valueCount, source.docValueCount());
       if (end > codes.length) {
-        codes = Arrays.copyOf(codes, Offsets.grow(codes.length, end, codeBytes, reserver));
+        int capacity = Math.max(end, codes.length + codes.length / 4);
+        reserver.accept(PackedArray.computeSizeBytes(capacity - codes.length, codeCount));
+        codes = Arrays.copyOf(codes, capacity);
       }
       while (valueCount < end) {
         codes[valueCount++] = codesByOrdinal[(int) source.nextOrd()];
@@ -45,7 +50,7 @@ final class ArrayKeywordColumn implements KeywordColumn {
       }
     }
     return new ArrayKeywordColumn(
-        dictionary, CodeArray.copyOf(codes, valueCount, codeCount), Offsets.fillGaps(offsets));
+        dictionary, PackedArray.copyOf(codes, valueCount, codeCount), Offsets.fillGaps(offsets));
   }
 
   @Override

@@ -14,58 +14,53 @@ import org.jspecify.annotations.Nullable;
 
 /** The numeric doc values of one field of one segment, in flat arrays. Immutable. */
 final class ArrayNumericColumn implements NumericColumn {
-  private final long[] values;
+  private final NumberArray values;
   private final int @Nullable [] offsets;
   private final long[] sample;
   private final ValueBounds bounds;
 
-  private ArrayNumericColumn(long[] values, int @Nullable [] offsets, int valueCount) {
+  private ArrayNumericColumn(
+      NumberArray values, int @Nullable [] offsets, NumericStatistics statistics) {
     this.values = values;
     this.offsets = offsets;
-    sample = new long[Math.min(SAMPLE_SIZE, valueCount)];
-    Arrays.setAll(sample, i -> values[(int) ((long) i * valueCount / sample.length)]);
-    ValueBounds.Builder builder = new ValueBounds.Builder();
-    int documentCount = offsets == null ? valueCount : offsets.length - 1;
-    for (int doc = 0; doc < documentCount; doc++) {
-      builder.addDocument(values, getOffset(doc), getOffset(doc + 1));
-    }
-    bounds = builder.build();
+    long valueCount = statistics.valueCount();
+    sample = new long[(int) Math.min(SAMPLE_SIZE, valueCount)];
+    Arrays.setAll(sample, i -> values.get((int) (i * valueCount / sample.length)));
+    bounds = statistics.bounds();
   }
 
   static ArrayNumericColumn load(LeafReader reader, String field, LongConsumer reserver)
       throws IOException {
     int maxDoc = reader.maxDoc();
-    SortedNumericDocValues source = DocValues.getSortedNumeric(reader, field);
-    // Lucene's doc values report their exact number of documents as their cost.
-    boolean dense = DocValues.unwrapSingleton(source) != null && source.cost() == maxDoc;
-    int capacity = (int) source.cost();
+    NumericStatistics statistics = NumericStatistics.compute(reader, field);
+    boolean dense = !statistics.bounds().hasMissing() && statistics.valueCount() == maxDoc;
+    long minimum = statistics.bounds().minimum();
+    long step = statistics.step();
+    long maxStepCount = (statistics.bounds().maximum() - minimum) / step;
     reserver.accept(
-        (long) Long.BYTES * (capacity + SAMPLE_SIZE) + (dense ? 0 : (long) Integer.BYTES * maxDoc));
-    long[] values = new long[capacity];
+        PackedArray.computeSizeBytes(statistics.valueCount(), maxStepCount)
+            + (long) Long.BYTES * SAMPLE_SIZE
+            + (dense ? 0 : (long) Integer.BYTES * maxDoc));
+    PackedArray.Builder stepCounts = new PackedArray.Builder(statistics.valueCount(), maxStepCount);
     int[] offsets = dense ? null : new int[maxDoc + 1];
+    SortedNumericDocValues source = DocValues.getSortedNumeric(reader, field);
     int valueCount = 0;
     for (int doc = source.nextDoc(); doc != NO_MORE_DOCS; doc = source.nextDoc()) {
-      int end = Math.addExact(valueCount, source.docValueCount());
-      if (end > values.length) {
-        values = Arrays.copyOf(values, Offsets.grow(values.length, end, Long.BYTES, reserver));
-      }
-      while (valueCount < end) {
-        values[valueCount++] = source.nextValue();
+      for (int i = source.docValueCount(); i > 0; i--, valueCount++) {
+        long distance = source.nextValue() - minimum;
+        stepCounts.add(step == 1 ? distance : distance / step);
       }
       if (offsets != null) {
-        offsets[doc + 1] = end;
+        offsets[doc + 1] = valueCount;
       }
     }
-    return new ArrayNumericColumn(values, Offsets.fillGaps(offsets), valueCount);
+    return new ArrayNumericColumn(
+        new NumberArray(stepCounts.build(), minimum, step), Offsets.fillGaps(offsets), statistics);
   }
 
   @Override
   public NumericRows readRows(int[] documents, int count) {
     return new NumericRows(values, offsets, documents);
-  }
-
-  private int getOffset(int doc) {
-    return offsets == null ? doc : offsets[doc];
   }
 
   @Override

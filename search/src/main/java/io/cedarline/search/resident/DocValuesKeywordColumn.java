@@ -45,7 +45,7 @@ final class DocValuesKeywordColumn implements KeywordColumn {
       throw new UncheckedIOException(e);
     }
     return new KeywordRows(
-        CodeArray.wrap(buffer.codes),
+        PackedArray.copyOf(buffer.codes, buffer.offsets[count], getDictionary().getSize()),
         hasOneValuePerDocument() ? null : buffer.offsets,
         buffer.rows);
   }

@@ -35,10 +35,11 @@ final class DocValuesNumericColumn implements NumericColumn {
     try {
       int singleCount = count == 0 ? 0 : readSingleValues(documents, count);
       if (singleCount == count) {
-        return new NumericRows(buffer.numbers, null, buffer.rows);
+        return new NumericRows(NumberArray.copyOf(buffer.numbers, count), null, buffer.rows);
       }
       readValueLists(documents, singleCount, count);
-      return new NumericRows(buffer.numbers, buffer.offsets, buffer.rows);
+      return new NumericRows(
+          NumberArray.copyOf(buffer.numbers, buffer.offsets[count]), buffer.offsets, buffer.rows);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -75,7 +75,9 @@ public final class KdTree implements Accountable {
     private record Axis(NumericRows column, int shift) {
       long readKey(int index) {
         int offset = column.getStart(index);
-        return offset == column.getEnd(index) ? Long.MIN_VALUE : column.values()[offset] << shift;
+        return offset == column.getEnd(index)
+            ? Long.MIN_VALUE
+            : column.values().get(offset) << shift;
       }
     }
 
@@ -140,8 +142,14 @@ public final class KdTree implements Accountable {
       for (NumericRows column : columns) {
         ValueBounds.Builder builder = new ValueBounds.Builder();
         for (int i = start; i < end; i++) {
-          builder.addDocument(
-              column.values(), column.getStart(indices[i]), column.getEnd(indices[i]));
+          int firstPosition = column.getStart(indices[i]);
+          int endPosition = column.getEnd(indices[i]);
+          if (firstPosition == endPosition) {
+            builder.addMissing();
+          }
+          for (int position = firstPosition; position < endPosition; position++) {
+            builder.addValue(column.values().get(position));
+          }
         }
         bounds.add(builder.build());
       }

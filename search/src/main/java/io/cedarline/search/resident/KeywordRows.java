@@ -6,11 +6,11 @@ import org.jspecify.annotations.Nullable;
 public final class KeywordRows implements RowLayout {
   private static final int RUN_LENGTH = 256;
 
-  private final CodeArray codes;
+  private final PackedArray codes;
   private final int @Nullable [] offsets;
   private final int[] rows;
 
-  KeywordRows(CodeArray codes, int @Nullable [] offsets, int[] rows) {
+  KeywordRows(PackedArray codes, int @Nullable [] offsets, int[] rows) {
     this.codes = codes;
     this.offsets = offsets;
     this.rows = rows;
@@ -27,12 +27,12 @@ public final class KeywordRows implements RowLayout {
   }
 
   public int getCode(int position) {
-    return codes.getCode(position);
+    return (int) codes.get(position);
   }
 
   /** Replaces the first {@code count} of {@code positions} with the codes there. */
   public void replaceWithCodes(int[] positions, int count) {
-    codes.readCodes(positions, 0, count, positions);
+    codes.readInts(positions, 0, count, positions);
   }
 
   /** Increments {@code counts} at each code of the first {@code count} documents of the list. */
@@ -61,7 +61,7 @@ public final class KeywordRows implements RowLayout {
   }
 
   private void countRun(int[] positions, int start, int length, int[] run, int[] counts) {
-    codes.readCodes(positions, start, length, run);
+    codes.readInts(positions, start, length, run);
     for (int i = 0; i < length; i++) {
       counts[run[i]]++;
     }

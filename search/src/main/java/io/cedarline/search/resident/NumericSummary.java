@@ -46,20 +46,11 @@ final class NumericSummary {
   }
 
   private ValueBounds computeBounds(LeafReader reader) {
-    ValueBounds.Builder builder = new ValueBounds.Builder();
-    int documentCount = 0;
     try {
-      SortedNumericDocValues source = DocValues.getSortedNumeric(reader, field);
-      for (; source.nextDoc() != NO_MORE_DOCS; documentCount++) {
-        for (int i = source.docValueCount(); i > 0; i--) {
-          builder.addValue(source.nextValue());
-        }
-      }
+      return NumericStatistics.compute(reader, field).bounds();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    ValueBounds present = builder.build();
-    return documentCount < reader.maxDoc() ? present.computeUnion(ValueBounds.MISSING) : present;
   }
 
   private long[] readSample(LeafReader reader) {

@@ -20,19 +20,19 @@ public record ValueOrder(String field, boolean descending, boolean usesMaximum, 
   /** Writes the keys of the first {@code count} of {@code documents}. */
   public void readKeys(NumericColumn column, int[] documents, int count, long[] keys) {
     NumericRows numbers = column.readRows(documents, count);
-    long[] values = numbers.values();
+    NumberArray values = numbers.values();
     long mask = flip(0);
     if (numbers.offsets() == null) {
       int[] rows = numbers.rows();
       for (int i = 0; i < count; i++) {
-        keys[i] = values[rows[i]] ^ mask;
+        keys[i] = values.get(rows[i]) ^ mask;
       }
       return;
     }
     for (int i = 0; i < count; i++) {
       int start = numbers.getStart(i);
       int end = numbers.getEnd(i);
-      keys[i] = (start == end ? missingValue : values[usesMaximum ? end - 1 : start]) ^ mask;
+      keys[i] = (start == end ? missingValue : values.get(usesMaximum ? end - 1 : start)) ^ mask;
     }
   }
 

@@ -30,9 +30,11 @@ class ColumnEvictionTest {
     try (IndexWriter writer =
         new IndexWriter(new ByteBuffersDirectory(), new IndexWriterConfig())) {
       for (int i = 0; i < DOCUMENT_COUNT; i++) {
+        // The range of values makes each take eight bytes.
+        long offset = i == 0 ? 0 : Long.MIN_VALUE;
         writer.addDocument(
             IntStream.range(0, FIELD_COUNT)
-                .mapToObj(field -> new SortedNumericDocValuesField("field" + field, field))
+                .mapToObj(field -> new SortedNumericDocValuesField("field" + field, offset + field))
                 .toList());
       }
       shards.add(new ShardReader(DirectoryReader.open(writer), null));
@@ -57,7 +59,7 @@ class ColumnEvictionTest {
   private boolean tryReadColumn(int field) throws IOException {
     try (ResidentView view = cache.openView(new UUID(0, 1), List.copyOf(shards))) {
       NumericColumn column = view.getNumbers("field" + field).get(view.getSegments().getLast());
-      assertThat(column.readRows(new int[] {0}, 1).values()[0]).isEqualTo(field);
+      assertThat(column.readRows(new int[] {0}, 1).values().get(0)).isEqualTo(field);
       return column instanceof ArrayNumericColumn;
     }
   }

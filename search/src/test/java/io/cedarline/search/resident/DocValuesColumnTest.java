@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.apache.lucene.document.SortedNumericDocValuesField;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexWriter;
@@ -64,12 +65,49 @@ class DocValuesColumnTest {
       for (int count = 0; count < 100; count++) {
         int[] documents = random.ints(count + 1, 0, DOCUMENT_COUNT).toArray();
         Arrays.sort(documents, 0, count % 3 == 0 ? count / 2 : count);
-        NumericRows rows = column.readRows(documents, count);
-        for (int i = 0; i < count; i++) {
-          assertThat(Arrays.copyOfRange(rows.values(), rows.getStart(i), rows.getEnd(i)))
-              .isEqualTo(expected[documents[i]]);
-        }
+        assertValues(column.readRows(documents, count), documents, count, expected);
       }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "7, 1, 1",
+    "-300, 50, 1000",
+    "0, 1, 4294967297",
+    "-9223372036854775808, 3, 9",
+    "-9223372036854775808, 4611686018427387904, 4",
+    "0, -9223372036854775808, 2",
+    "9223372036854775807, -7, 100"
+  })
+  void residentColumnKeepsValuesOfAnyRangeAndStep(long base, long step, long stepLimit)
+      throws IOException {
+    long[][] expected = new long[DOCUMENT_COUNT][];
+    Arrays.setAll(
+        expected,
+        _ ->
+            random
+                .longs(random.nextInt(3), 0, stepLimit)
+                .map(i -> base + step * i)
+                .sorted()
+                .toArray());
+    try (DirectoryReader reader = createReader(expected)) {
+      NumericColumn column = openColumn(reader, 1 << 20);
+      int[] documents = IntStream.range(0, DOCUMENT_COUNT).toArray();
+
+      assertThat(column).isInstanceOf(ArrayNumericColumn.class);
+      assertValues(column.readRows(documents, DOCUMENT_COUNT), documents, DOCUMENT_COUNT, expected);
+    }
+  }
+
+  private static void assertValues(
+      NumericRows rows, int[] documents, int count, long[][] expected) {
+    for (int i = 0; i < count; i++) {
+      assertThat(
+              IntStream.range(rows.getStart(i), rows.getEnd(i))
+                  .mapToLong(rows.values()::get)
+                  .toArray())
+          .isEqualTo(expected[documents[i]]);
     }
   }
 }

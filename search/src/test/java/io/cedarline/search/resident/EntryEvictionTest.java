@@ -10,6 +10,7 @@ import org.apache.lucene.document.SortedNumericDocValuesField;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
+import org.apache.lucene.internal.hppc.BitMixer;
 import org.apache.lucene.store.ByteBuffersDirectory;
 import org.apache.lucene.util.Accountable;
 import org.apache.lucene.util.IOConsumer;
@@ -47,8 +48,8 @@ class EntryEvictionTest {
       for (int i = 0; i < 50_000; i++) {
         writer.addDocument(
             List.of(
-                new SortedNumericDocValuesField("busy", i),
-                new SortedNumericDocValuesField("idle", i)));
+                new SortedNumericDocValuesField("busy", BitMixer.mix64(i)),
+                new SortedNumericDocValuesField("idle", BitMixer.mix64(i))));
       }
       reader = DirectoryReader.open(writer);
     }

@@ -22,6 +22,7 @@ import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
 import org.apache.lucene.index.Term;
+import org.apache.lucene.internal.hppc.BitMixer;
 import org.apache.lucene.store.ByteBuffersDirectory;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IORunnable;
@@ -38,7 +39,7 @@ class ResidentCacheTest {
       for (int i = 0; i < DOCUMENT_COUNT; i++) {
         writer.addDocument(
             List.of(
-                new SortedNumericDocValuesField("price", i),
+                new SortedNumericDocValuesField("price", BitMixer.mix64(i)),
                 new SortedSetDocValuesField("tag", new BytesRef(termPrefix + i))));
       }
       return DirectoryReader.open(writer);
@@ -113,7 +114,7 @@ class ResidentCacheTest {
       for (int i = 0; i < 50_000; i++) {
         writer.addDocument(
             List.of(
-                new SortedNumericDocValuesField("price", i),
+                new SortedNumericDocValuesField("price", BitMixer.mix64(i)),
                 new TextField("title", i % 3 == 0 ? "red" : "blue", Field.Store.NO)));
       }
       return DirectoryReader.open(writer);
