@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Matches the documents that match every required filter and no excluded one. */
 final class AndFilter implements Filter {
@@ -28,6 +29,22 @@ final class AndFilter implements Filter {
 
   List<Filter> getExcluded() {
     return excluded;
+  }
+
+  /** Returns whether there is no clause, so that every document matches. */
+  boolean isEmpty() {
+    return required.isEmpty() && excluded.isEmpty();
+  }
+
+  /** Returns a conjunction of other clauses over the same segments. */
+  AndFilter withClauses(List<Filter> newRequired, List<Filter> newExcluded) {
+    return new AndFilter(newRequired, newExcluded, maxDoc);
+  }
+
+  AndFilter intersect(AndFilter other) {
+    return withClauses(
+        Stream.concat(required.stream(), other.required.stream()).toList(),
+        Stream.concat(excluded.stream(), other.excluded.stream()).toList());
   }
 
   /** Assumes that the filters are independent. */

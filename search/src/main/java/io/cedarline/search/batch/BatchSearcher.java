@@ -102,14 +102,13 @@ public final class BatchSearcher {
       BestCandidates best =
           new BestCandidates(new CandidateOrder(keys, view.getSegments()), hitCount, after, groups);
       TopHits hits = new TopHits(best, plan == null ? null : plan.scorer());
-      // A count reads positions in document order, which is faster than in the order of tiers.
-      long count =
-          filters.getPhrases().hasPhrases() && countLimit >= hitCount
-              ? countFiltered(filter, countLimit)
-              : -1;
+      MatchRecorder matches = countLimit >= hitCount ? recordMatches(filter, countLimit) : null;
+      long count = matches == null ? -1 : matches.getCount();
       AndFilter prefilter = plan == null ? filter : plan.prefilter();
       DocumentOrder order = keys.getFirst().findOrder();
-      if (filters.getLuceneClauses().requiresDocumentOrder()) {
+      if (matches != null && matches.isComplete()) {
+        matches.replayMatches(hits);
+      } else if (filters.getLuceneClauses().requiresDocumentOrder()) {
         scanSegments(chooseCover(filter, Long.MAX_VALUE), prefilter, hits);
       } else if (order != null) {
         searchByValue(filter, prefilter, order, hits, hitCount);
@@ -189,6 +188,14 @@ public final class BatchSearcher {
       recordFallback(e);
       return OptionalLong.empty();
     }
+  }
+
+  private MatchRecorder recordMatches(AndFilter filter, int limit) throws IOException {
+    List<SetFilter> cover = chooseCover(filter, limit);
+    MatchRecorder recorder =
+        new MatchRecorder(limit, AndFilter.countDocuments(cover), view.getMaxDoc());
+    scanSegments(cover, filter, recorder);
+    return recorder;
   }
 
   private long countFiltered(AndFilter filter, int limit) throws IOException {

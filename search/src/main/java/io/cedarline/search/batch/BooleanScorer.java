@@ -1,5 +1,6 @@
 package io.cedarline.search.batch;
 
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -7,9 +8,17 @@ import java.util.List;
  * in double precision and then rounded to a float.
  *
  * @param minimumOptionalCount how many optional clauses a document must match
+ * @param minRequiredScore a document with a lower sum of the required clauses may be left unmatched
  */
-record BooleanScorer(List<Scorer> required, List<Scorer> optional, int minimumOptionalCount)
+record BooleanScorer(
+    List<Scorer> required, List<Scorer> optional, int minimumOptionalCount, float minRequiredScore)
     implements Scorer {
+  /** Exceeds the relative error of the roundings in one score. */
+  private static final double ROUNDING_MARGIN = 1e-6;
+
+  BooleanScorer(List<Scorer> required, List<Scorer> optional, int minimumOptionalCount) {
+    this(required, optional, minimumOptionalCount, 0);
+  }
 
   @Override
   public void addScores(Batch batch, ScoreSums sums) {
@@ -25,15 +34,73 @@ record BooleanScorer(List<Scorer> required, List<Scorer> optional, int minimumOp
       return;
     }
     ScoreSums requiredSums = sumClauses(required, batch);
-    ScoreSums optionalSums = sumClauses(optional, batch);
-    for (int slot = 0; slot < batch.count; slot++) {
-      if (requiredSums.counts[slot] == required.size()
-          && optionalSums.counts[slot] >= minimumOptionalCount) {
-        sums.add(slot, (float) requiredSums.sums[slot] + (float) optionalSums.sums[slot]);
+    try (Selection selection = new Selection(batch)) {
+      int slotCount = 0;
+      for (int slot = 0; slot < batch.count; slot++) {
+        if (requiredSums.sums[slot] >= minRequiredScore
+            && requiredSums.counts[slot] == required.size()) {
+          selection.slots[slotCount++] = slot;
+        }
+      }
+      selection.retainSlots(slotCount);
+      if (!selection.isEmpty()) {
+        addTotalScores(selection, requiredSums, sums);
       }
     }
-    batch.scratch.release(optionalSums);
     batch.scratch.release(requiredSums);
+  }
+
+  private void addTotalScores(Selection selection, ScoreSums requiredSums, ScoreSums sums) {
+    ScoreSums optionalSums = sumClauses(optional, selection.batch);
+    for (int i = 0; i < selection.batch.count; i++) {
+      if (optionalSums.counts[i] >= minimumOptionalCount) {
+        int slot = selection.originalSlots[i];
+        sums.add(slot, (float) requiredSums.sums[slot] + (float) optionalSums.sums[i]);
+      }
+    }
+    selection.batch.scratch.release(optionalSums);
+  }
+
+  @Override
+  public Scorer simplify(ScoreLimits limits, float minScore) {
+    if (minScore == 0 || isSumOfTerms()) {
+      return this;
+    }
+    double slack = computeSlack(limits, minScore);
+    return new BooleanScorer(
+        simplifyClauses(required, limits, slack),
+        simplifyClauses(optional, limits, slack),
+        minimumOptionalCount,
+        computeMinClauseScore(new BooleanScorer(required, List.of(), 0), limits, slack));
+  }
+
+  private boolean isSumOfTerms() {
+    for (Scorer clause : required.isEmpty() ? optional : required) {
+      if (!(clause instanceof TermScorer || clause instanceof SynonymScorer)) {
+        return false;
+      }
+    }
+    return required.isEmpty() || optional.isEmpty();
+  }
+
+  private static List<Scorer> simplifyClauses(
+      List<Scorer> clauses, ScoreLimits limits, double slack) {
+    List<Scorer> simplified = new ArrayList<>(clauses.size());
+    for (Scorer clause : clauses) {
+      simplified.add(clause.simplify(limits, computeMinClauseScore(clause, limits, slack)));
+    }
+    return simplified;
+  }
+
+  /** Returns by how much a document may fall short of the bound, and reach {@code minScore}. */
+  double computeSlack(ScoreLimits limits, float minScore) {
+    return computeMaxScore(limits) * (1 + ROUNDING_MARGIN) + Float.MIN_NORMAL - minScore;
+  }
+
+  /** Returns the score that {@code clause} must reach, or 0 if the others can do without it. */
+  static float computeMinClauseScore(Scorer clause, ScoreLimits limits, double slack) {
+    double minScore = clause.computeMaxScore(limits) - slack;
+    return minScore > 0 && minScore <= MAX_SCORE ? (float) minScore : 0;
   }
 
   private static ScoreSums sumClauses(List<Scorer> clauses, Batch batch) {

@@ -37,13 +37,23 @@ record DisMaxScorer(List<Scorer> clauses, float tieBreaker) implements Scorer {
     if (tieBreaker > 0) {
       return this;
     }
-    List<Scorer> relevant = new ArrayList<>(clauses.size());
+    List<Scorer> essential = findEssentialClauses(limits, minScore);
+    return essential.size() == 1
+        ? essential.getFirst().simplify(limits, minScore)
+        : new DisMaxScorer(essential, 0);
+  }
+
+  /** Returns the clauses that can be the best one of a document that reaches {@code minScore}. */
+  List<Scorer> findEssentialClauses(ScoreLimits limits, float minScore) {
+    List<Scorer> essential = new ArrayList<>(clauses.size());
     for (Scorer clause : clauses) {
-      if (clause.computeMaxScore(limits) >= minScore) {
-        relevant.add(clause);
+      float maxScore = clause.computeMaxScore(limits);
+      if (maxScore >= minScore
+          || combine(maxScore, maxScore * (clauses.size() - 1.0)) >= minScore) {
+        essential.add(clause);
       }
     }
-    return relevant.size() == 1 ? relevant.getFirst() : new DisMaxScorer(relevant, 0);
+    return essential;
   }
 
   private float combine(double bestScore, double otherSum) {

@@ -52,18 +52,22 @@ record FunctionScorer(Scorer query, FunctionCombiner functions, Formula formula,
 
   @Override
   public Scorer simplify(ScoreLimits limits, float minScore) {
-    float maxQueryScore = Math.max(0, query.computeMaxScore(limits));
-    if (minScore == 0 || maxQueryScore == UNBOUNDED) {
-      return this;
-    }
-    Cutoff newCutoff =
-        new Cutoff(
-            formula.computeMinQueryScore(minScore, functions.computeMaxValue(limits)),
-            formula.computeMinValue(minScore, maxQueryScore),
-            functions.findRequiredFilters(
-                limits, value -> formula.computeScore(maxQueryScore, value) < minScore));
+    Cutoff newCutoff = computeCutoff(limits, minScore);
     return new FunctionScorer(
         query.simplify(limits, newCutoff.minQueryScore), functions, formula, newCutoff);
+  }
+
+  /** Returns what a document within {@code limits} needs to reach {@code minScore}. */
+  Cutoff computeCutoff(ScoreLimits limits, float minScore) {
+    float maxQueryScore = Math.max(0, query.computeMaxScore(limits));
+    if (minScore == 0 || maxQueryScore == UNBOUNDED) {
+      return Cutoff.NONE;
+    }
+    return new Cutoff(
+        formula.computeMinQueryScore(minScore, functions.computeMaxValue(limits)),
+        formula.computeMinValue(minScore, maxQueryScore),
+        functions.findRequiredFilters(
+            limits, value -> formula.computeScore(maxQueryScore, value) < minScore));
   }
 
   @Override

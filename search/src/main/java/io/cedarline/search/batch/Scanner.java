@@ -22,6 +22,7 @@ final class Scanner {
   private static final int DOCUMENTS_PER_TIMEOUT_CHECK = 1 << 16;
 
   private final Scratch scratch = Scratch.getForCurrentThread();
+  private final BranchScanner branchScanner = new BranchScanner(this);
   private final QueryTimeout timeout;
   private int uncheckedCount = DOCUMENTS_PER_TIMEOUT_CHECK;
   private boolean timedOut;
@@ -64,6 +65,11 @@ final class Scanner {
       int[] documents = Objects.requireNonNull(essential.getFirst().findSet(segment)).toArray();
       return scanArray(
           segment, documents, 0, documents.length, essential.getFirst(), null, filter, consumer);
+    }
+    Disjunction disjunction =
+        essential.size() == 1 ? null : branchScanner.findDisjunction(filter, essential);
+    if (disjunction != null && (sparse || disjunction.hasBranchFilters())) {
+      return branchScanner.scanBranches(segment, disjunction, count, consumer);
     }
     if (sparse) {
       int[] union = mergeSets(segment, essential, (int) count);
@@ -171,7 +177,8 @@ final class Scanner {
     return batch.count == 0 || consumer.consume(batch);
   }
 
-  private boolean isWithinTimeout(int documentCount) {
+  /** Accounts for {@code documentCount} candidates, and returns false after the timeout. */
+  boolean isWithinTimeout(int documentCount) {
     uncheckedCount += documentCount;
     if (uncheckedCount >= DOCUMENTS_PER_TIMEOUT_CHECK) {
       uncheckedCount = 0;

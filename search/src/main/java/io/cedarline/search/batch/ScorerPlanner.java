@@ -50,8 +50,18 @@ final class ScorerPlanner {
   /**
    * A query in two steps. A document matches if it passes {@code prefilter} and then {@code scorer}
    * matches it. Disjunctions are left to the scorer, which finds their matches as it scores them.
+   *
+   * @param baseFilter the part of {@code prefilter} that the scorer does not test again
    */
-  record Plan(AndFilter prefilter, Scorer scorer, List<KdTree.Dimension> dimensions) {}
+  record Plan(
+      AndFilter baseFilter, AndFilter prefilter, Scorer scorer, List<KdTree.Dimension> dimensions) {
+    /** Returns a prefilter for the documents within {@code limits} that reach {@code minScore}. */
+    AndFilter narrowPrefilter(ScoreLimits limits, float minScore) {
+      return prefilter.equals(baseFilter) && !(scorer instanceof FunctionScorer)
+          ? prefilter
+          : new CompetitiveFilters(baseFilter, limits).narrowFilter(scorer, minScore);
+    }
+  }
 
   ScorerPlanner(ResidentView view, FilterPlanner filters, FunctionPlanner functions) {
     this.view = view;
@@ -66,12 +76,10 @@ final class ScorerPlanner {
       List<Filter> required = new ArrayList<>();
       List<Filter> excluded = new ArrayList<>();
       Scorer scorer = planRequired(query, 1, required, excluded);
+      AndFilter baseFilter = filters.createConjunction(required, excluded);
       AndFilter prefilter =
-          Prefilters.addScoredClauses(
-              filters.createConjunction(required, excluded),
-              filters.planConjunction(query),
-              filters);
-      plan = new Plan(prefilter, scorer, functions.getDimensions());
+          Prefilters.addScoredClauses(baseFilter, filters.planConjunction(query), filters);
+      plan = new Plan(baseFilter, prefilter, scorer, functions.getDimensions());
       plans.put(query, plan);
     }
     return plan;

@@ -29,6 +29,10 @@ final class TermScorer implements Scorer {
     this.prefiltered = prefiltered;
   }
 
+  SetFilter getFilter() {
+    return filter;
+  }
+
   @Override
   public void addScores(Batch batch, ScoreSums sums) {
     Postings set = postings.get(batch.segment);

@@ -11,7 +11,6 @@ import io.cedarline.search.resident.Tiers;
 import io.cedarline.search.resident.ValueTiers;
 import io.cedarline.search.resident.ValueTiersKey;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -30,7 +29,7 @@ final class TierSearch {
   private final BitSet completedSegments = new BitSet();
   private final ResidentView view;
   private final Scanner scanner;
-  private final AndFilter filter;
+  private final ScorerPlanner.Plan plan;
   private final Scorer scorer;
   private final TopHits hits;
   private final PriorityQueue<Step> steps = new PriorityQueue<>();
@@ -54,7 +53,7 @@ final class TierSearch {
   TierSearch(ResidentView view, Scanner scanner, ScorerPlanner.Plan plan, TopHits hits) {
     this.view = view;
     this.scanner = scanner;
-    filter = plan.prefilter();
+    this.plan = plan;
     scorer = plan.scorer();
     this.hits = hits;
   }
@@ -206,7 +205,7 @@ final class TierSearch {
                         node.end(),
                         set,
                         tier,
-                        filter,
+                        narrowFilter(segment, set, tier),
                         hits)
                     : addNodes(segment, tree, node.children(), tier));
       }
@@ -238,25 +237,18 @@ final class TierSearch {
             && !hits.isCompetitive(step.segment, step.bestKey, step.secondKey));
   }
 
-  /** Adds the filters that competitive scores need, which a scan applies a word at a time. */
-  private AndFilter narrowFilter(Segment segment) {
-    if (scorer instanceof FunctionScorer
-        && scorer.simplify(new ScoreLimits(segment, 0, null), hits.getMinScore())
-            instanceof FunctionScorer pruned) {
-      List<Filter> required = new ArrayList<>(filter.getRequired());
-      required.addAll(pruned.cutoff().filters());
-      return new AndFilter(required, filter.getExcluded(), view.getMaxDoc());
-    }
-    return filter;
+  /** Returns a prefilter for the competitive documents that are accounted to {@code set}. */
+  private AndFilter narrowFilter(Segment segment, SetFilter set, ScoreLimits.@Nullable Tier tier) {
+    return plan.narrowPrefilter(new ScoreLimits(segment, set.coverRank, tier), hits.getMinScore());
   }
 
   private boolean completeSegment(Segment segment, List<SetFilter> cover) throws IOException {
     completedSegments.set(segment.index());
-    return scanner.scanSets(segment, cover, filter, hits);
+    return scanner.scanSets(segment, cover, plan.prefilter(), hits);
   }
 
   private boolean scanSet(Segment segment, SetFilter set) throws IOException {
-    return scanner.scanSets(segment, List.of(set), narrowFilter(segment), hits);
+    return scanner.scanSets(segment, List.of(set), narrowFilter(segment, set, null), hits);
   }
 
   private boolean scanTier(
@@ -269,7 +261,7 @@ final class TierSearch {
         tiers.getOffset(tier + 1),
         set,
         limits,
-        filter,
+        narrowFilter(segment, set, limits),
         hits);
   }
 }

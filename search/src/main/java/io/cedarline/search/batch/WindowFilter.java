@@ -40,7 +40,7 @@ final class WindowFilter {
 
   /** Returns whether {@link #narrow} leaves only matches. */
   boolean isExact() {
-    return remainder.getRequired().isEmpty() && remainder.getExcluded().isEmpty();
+    return remainder.isEmpty();
   }
 
   AndFilter getRemainder() {

@@ -48,9 +48,7 @@ public final class Postings extends DocumentSet {
             : null;
     minNorms = new short[Math.min(maxFrequency, TRACKED_FREQUENCY_COUNT)];
     Arrays.fill(minNorms, (short) NO_NORM);
-    for (int doc : documents) {
-      minNorms[0] = (short) Math.min(minNorms[0], column.getNorm(doc));
-    }
+    minNorms[0] = (short) column.computeMinNorm(documents);
     for (int i = 0; i < repeatedDocuments.length; i++) {
       int norm = column.getNorm(repeatedDocuments[i]);
       for (int level = Math.min(repeatedFrequencies[i], minNorms.length) - 1; level > 0; level--) {

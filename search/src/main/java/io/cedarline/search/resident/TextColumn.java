@@ -22,14 +22,28 @@ public final class TextColumn {
 
   private static final int SATURATED_FREQUENCY = Byte.MAX_VALUE;
 
+  private static final int MAX_NORM = 255;
+
+  /** Among more documents, some almost certainly have one of the lowest norms. */
+  private static final int MAX_COUNT_WITH_EXACT_MIN_NORM = 256;
+
   private final byte[] norms;
 
   /** Empty for a long field. Zero stands for one. */
   private final byte[] maxFrequencies;
 
+  /** The lowest norm of a document that has a term. */
+  private final int minNorm;
+
   private TextColumn(byte[] norms, byte[] maxFrequencies) {
     this.norms = norms;
     this.maxFrequencies = maxFrequencies;
+    // The norm of a document without terms is zero, which wraps around to the highest value.
+    int minPredecessor = MAX_NORM - 1;
+    for (byte norm : norms) {
+      minPredecessor = Math.min(minPredecessor, (norm - 1) & MAX_NORM);
+    }
+    minNorm = minPredecessor + 1;
   }
 
   static TextColumn load(LeafReader reader, String field, LongConsumer reserver)
@@ -84,6 +98,18 @@ public final class TextColumn {
   /** Returns Lucene's encoding of the field's length, from 0 to 255. */
   public int getNorm(int doc) {
     return Byte.toUnsignedInt(norms[doc]);
+  }
+
+  /** Returns a lower bound on the norms of {@code documents}, which all have a term. */
+  int computeMinNorm(int[] documents) {
+    if (documents.length > MAX_COUNT_WITH_EXACT_MIN_NORM) {
+      return minNorm;
+    }
+    int result = MAX_NORM;
+    for (int doc : documents) {
+      result = Math.min(result, getNorm(doc));
+    }
+    return result;
   }
 
   /** Returns an upper bound on how often any one term occurs in the field of {@code doc}. */
