@@ -35,6 +35,11 @@ final class SearchAdmission {
   /** The bound moves from that of a new queue to that of a standing one during this time. */
   private static final Duration STANDING_AGE = Duration.ofSeconds(5);
 
+  /**
+   * A queue that forms this soon after a refusal continues the last one, which a gap had emptied.
+   */
+  private static final Duration MAX_REFUSAL_GAP = Duration.ofSeconds(1);
+
   /** Until the oldest search has waited this long, the throughput is not yet known. */
   private static final Duration MIN_SHEDDING_DELAY = ConcurrencyLimit.INTERVAL.multipliedBy(2);
 
@@ -50,6 +55,7 @@ final class SearchAdmission {
   private final Queue<Waiter> waiters = new ArrayDeque<>();
   private int runningCount;
   private long queueStartNanos;
+  private long sheddingEndNanos;
   private boolean tickScheduled;
 
   SearchAdmission(Clock clock, EventLoop loop, NodeCounters counters) {
@@ -57,6 +63,7 @@ final class SearchAdmission {
     this.loop = loop;
     this.counters = counters;
     limit = new ConcurrencyLimit(clock.getNanoTime());
+    sheddingEndNanos = clock.getNanoTime();
   }
 
   /** Starts {@code search} once it is admitted, or fails with {@code REJECTED}. */
@@ -80,8 +87,9 @@ final class SearchAdmission {
       return CompletableFuture.completedFuture(Empty.INSTANCE);
     }
     if (waiters.isEmpty()) {
-      queueStartNanos = now;
+      queueStartNanos = now - sheddingEndNanos >= 0 ? now : queueStartNanos;
     } else if (isQueueFull(now)) {
+      sheddingEndNanos = now + MAX_REFUSAL_GAP.toNanos();
       return CompletableFuture.failedFuture(createRejection());
     }
     Waiter waiter = new Waiter(new CompletableFuture<>(), now);

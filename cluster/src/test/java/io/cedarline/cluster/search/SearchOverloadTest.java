@@ -145,13 +145,13 @@ class SearchOverloadTest {
   }
 
   @Test
-  void standingQueueOfAFastCoordinatorIsShort() {
+  void standingQueueOfAFastCoordinatorStaysShortAfterAGapInArrivals() {
     setServiceTime(SERVICE_TIME.dividedBy(20));
     List<CompletableFuture<SearchResponse>> searches = new ArrayList<>();
     SearchOptions localRow = new SearchOptions("_local", false, false, () -> false);
     for (int i = 0; i < 24_000; i++) {
       searches.add(cluster.startSearch(cluster.nodes.getFirst(), bodies.get(), localRow));
-      cluster.scheduler.runFor(SERVICE_TIME.dividedBy(30));
+      cluster.scheduler.runFor(i == 17_000 ? Duration.ofMillis(400) : SERVICE_TIME.dividedBy(30));
     }
 
     assertThat(searches.stream().filter(search -> !search.isDone())).hasSizeBetween(512, 700);
