@@ -115,6 +115,11 @@ final class NodeOptions {
   private @Nullable String heartbeatInterval;
 
   @Option(
+      names = "--low-search-priority",
+      description = "On Linux, searches yield the processors to writes and to other processes.")
+  private boolean lowSearchPriority;
+
+  @Option(
       names = "--sink-ca-certificate",
       paramLabel = "FILE",
       description = "More authorities to trust for https sinks, in PEM.")
@@ -153,6 +158,7 @@ final class NodeOptions {
         heartbeatInterval == null
             ? RaftConfig.TICK_INTERVAL
             : TimeValues.parse("heartbeat-interval", heartbeatInterval),
+        lowSearchPriority,
         listen.readSecurity(),
         sinkAuthorityFile == null ? List.of() : PemFiles.readCertificates(sinkAuthorityFile),
         listen.insecure);

@@ -5,6 +5,7 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandleProxies;
 import java.lang.invoke.MethodHandles;
+import java.util.concurrent.ThreadFactory;
 import java.util.function.IntUnaryOperator;
 
 /** Sets the operating system's priority of a thread, which {@link Thread#setPriority} does not. */
@@ -36,6 +37,16 @@ public final class ThreadPriority {
   }
 
   private ThreadPriority() {}
+
+  /** Returns a factory whose threads first lower their priority. */
+  static ThreadFactory withLowPriority(ThreadFactory threads) {
+    return task ->
+        threads.newThread(
+            () -> {
+              lowerCurrentThread();
+              task.run();
+            });
+  }
 
   /**
    * On Linux, permanently lowers the priority of the calling thread, and of the threads that it

@@ -8,6 +8,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
@@ -69,6 +70,14 @@ public final class ThreadedRuntime implements NodeRuntime, AutoCloseable {
   private volatile boolean closed;
 
   public ThreadedRuntime(int processorCount, BiConsumer<String, Throwable> fatalErrorHandler) {
+    this(processorCount, Set.of(), fatalErrorHandler);
+  }
+
+  /** The threads of {@code yieldingPools} always have a low priority. */
+  public ThreadedRuntime(
+      int processorCount,
+      Set<WorkerPool> yieldingPools,
+      BiConsumer<String, Throwable> fatalErrorHandler) {
     this.processorCount = processorCount;
     this.fatalErrorHandler = fatalErrorHandler;
     backgroundPacer = new BackgroundPacer(SYSTEM_CLOCK, counters, processorCount);
@@ -76,7 +85,9 @@ public final class ThreadedRuntime implements NodeRuntime, AutoCloseable {
       // Every core submits and takes searches, so their queue must not have a lock.
       BlockingQueue<Runnable> queue =
           pool == WorkerPool.SEARCH ? new LinkedTransferQueue<>() : new LinkedBlockingQueue<>();
-      pools.put(pool, createPool(pool.name(), computeThreadCount(pool), queue));
+      pools.put(
+          pool,
+          createPool(pool.name(), computeThreadCount(pool), queue, yieldingPools.contains(pool)));
     }
   }
 
@@ -95,16 +106,22 @@ public final class ThreadedRuntime implements NodeRuntime, AutoCloseable {
     return Thread.ofPlatform().daemon().stackSize(stackBytes).name(name + "-", 0).factory();
   }
 
-  private Executor createPool(String name, int threadCount, BlockingQueue<Runnable> queue) {
-    ExecutorService service =
+  private Executor createPool(
+      String name, int threadCount, BlockingQueue<Runnable> queue, boolean hasLowPriority) {
+    ThreadFactory threads = createThreadFactory(name);
+    ThreadPoolExecutor service =
         new ThreadPoolExecutor(
             threadCount,
             threadCount,
             0,
             TimeUnit.SECONDS,
             queue,
-            createThreadFactory(name),
+            hasLowPriority ? ThreadPriority.withLowPriority(threads) : threads,
             new ThreadPoolExecutor.DiscardPolicy());
+    if (!hasLowPriority) {
+      // A thread that starts on demand inherits the priority of the submitter.
+      service.prestartAllCoreThreads();
+    }
     services.add(service);
     return task -> service.execute(() -> runGuarded(name, task));
   }
@@ -146,14 +163,8 @@ public final class ThreadedRuntime implements NodeRuntime, AutoCloseable {
   }
 
   private Executor createLowPriorityPool(WorkerPool pool) {
-    Executor threads =
-        createPool(pool.name() + "-low", computeThreadCount(pool), new LinkedBlockingQueue<>());
-    return task ->
-        threads.execute(
-            () -> {
-              ThreadPriority.lowerCurrentThread();
-              task.run();
-            });
+    return createPool(
+        pool.name() + "-low", computeThreadCount(pool), new LinkedBlockingQueue<>(), true);
   }
 
   @Override

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -53,16 +54,19 @@ class ThreadedRuntimeTest {
   void lowPriorityThreadsLeaveThePriorityOfOthers() {
     int originalNiceValue = readNiceValue();
     assumeTrue(originalNiceValue < ThreadPriority.LOW_NICE_VALUE);
-    try (ThreadedRuntime runtime = new ThreadedRuntime(1, (_, _) -> {})) {
+    try (ThreadedRuntime runtime =
+        new ThreadedRuntime(1, Set.of(WorkerPool.SEARCH), (_, _) -> {})) {
       assertThat(
               Stream.of(
+                      runtime.getExecutor(WorkerPool.SEARCH),
                       runtime.getLowPriorityExecutor(WorkerPool.INDEXING),
                       runtime.getExecutor(WorkerPool.INDEXING))
                   .map(
                       pool ->
                           CompletableFuture.supplyAsync(ThreadedRuntimeTest::readNiceValue, pool)
                               .join()))
-          .containsExactly(ThreadPriority.LOW_NICE_VALUE, originalNiceValue);
+          .containsExactly(
+              ThreadPriority.LOW_NICE_VALUE, ThreadPriority.LOW_NICE_VALUE, originalNiceValue);
     }
   }
 

@@ -36,6 +36,7 @@ import io.cedarline.storage.log.LogStoreOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -88,7 +89,11 @@ public final class Node implements AutoCloseable {
             config.insecure(),
             Math.ceilDiv(processorCount, 2));
     DataDirectoryOwner.claimDirectory(config.dataDirectory(), config.name());
-    ThreadedRuntime runtime = new ThreadedRuntime(processorCount, Node::haltProcess);
+    ThreadedRuntime runtime =
+        new ThreadedRuntime(
+            processorCount,
+            config.lowSearchPriority() ? Set.of(WorkerPool.SEARCH) : Set.of(),
+            Node::haltProcess);
     ClusterConfig clusterConfig = createClusterConfig(config, runtime);
     Disk disk = new FileSystemDisk();
     LocalState.loadFeatureLevel(

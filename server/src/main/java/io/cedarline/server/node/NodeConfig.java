@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  *     this node
  * @param runtimeDirectory holds the restart marker; null selects {@link RuntimeDirectory}'s default
  * @param nativeMemoryBytes the memory outside the heap for the document store
+ * @param lowSearchPriority makes search threads yield to writes. Under overload it halves the p99
+ *     of edits, but costs 9% of the searches, so it is off by default. Set it where writes matter
+ *     more; see journal/search-admission.md
  * @param security null for no TLS and no authentication, on both ports
  * @param sinkAuthorities issuers that are trusted for sinks only
  */
@@ -42,6 +45,7 @@ public record NodeConfig(
     Duration deadNodeTimeout,
     long copyBytesPerSecond,
     Duration heartbeatInterval,
+    boolean lowSearchPriority,
     @Nullable ServerSecurity security,
     List<X509Certificate> sinkAuthorities,
     boolean insecure) {
