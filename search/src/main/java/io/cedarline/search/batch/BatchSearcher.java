@@ -8,8 +8,6 @@ import io.cedarline.search.resident.NotResidentException;
 import io.cedarline.search.resident.ResidentView;
 import io.cedarline.search.resident.Segment;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -159,9 +157,10 @@ public final class BatchSearcher {
             && (scoredCover.size() <= MAX_TIERED_SET_COUNT
                 || AndFilter.countDocuments(smallestCover) * MIN_WINDOW_COVER_RATIO
                     > view.getMaxDoc());
-    // Rare terms score high. Common ones come last, where they can be skipped.
-    List<SetFilter> cover = new ArrayList<>(usesScoredCover ? scoredCover : smallestCover);
-    cover.sort(Comparator.comparingLong(SetFilter::estimateCount));
+    List<SetFilter> cover =
+        scorers
+            .getCoverOrder()
+            .sortCover(usesScoredCover ? scoredCover : smallestCover, MAX_TIERED_SET_COUNT);
     for (int rank = 0; rank < cover.size(); rank++) {
       cover.get(rank).coverRank = rank;
     }

@@ -13,8 +13,7 @@ import org.apache.lucene.util.SmallFloat;
 final class ScoredField {
   private static final float K1 = 1.2f;
   private static final float B = 0.75f;
-  private static final int NORM_COUNT = 256;
-  static final int MAX_NORM = NORM_COUNT - 1;
+  private static final int NORM_COUNT = TextColumn.MAX_NORM + 1;
 
   private final String name;
   private final long documentCount;

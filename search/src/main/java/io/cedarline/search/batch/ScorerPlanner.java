@@ -41,6 +41,7 @@ final class ScorerPlanner {
   private final ResidentView view;
   private final FilterPlanner filters;
   private final FunctionPlanner functions;
+  private final CoverOrder coverOrder = new CoverOrder();
   private final Map<String, ScoredField> fields = new HashMap<>();
   private final IdentityHashMap<Query, Plan> plans = new IdentityHashMap<>(2);
 
@@ -83,6 +84,10 @@ final class ScorerPlanner {
       plans.put(query, plan);
     }
     return plan;
+  }
+
+  CoverOrder getCoverOrder() {
+    return coverOrder;
   }
 
   Filter planFilter(MinScoreQuery query) throws IOException {
@@ -270,8 +275,9 @@ final class ScorerPlanner {
     TermStates blended = query.getTermStates();
     long frequency = blended == null ? term.filter().estimateCount() : blended.docFreq();
     ScoredField field = getField(query.getTerm().field());
-    return new TermScorer(
-        term.filter(), term.postings(), field, boost * field.computeIdf(frequency), prefiltered);
+    float weight = boost * field.computeIdf(frequency);
+    coverOrder.addTerm(term.filter(), weight);
+    return new TermScorer(term.filter(), term.postings(), field, weight, prefiltered);
   }
 
   private Scorer planPhrase(Query query, float boost) throws IOException {
@@ -303,11 +309,14 @@ final class ScorerPlanner {
   private Scorer planSynonyms(SynonymQuery query, float boost) throws IOException {
     ScoredField field = getField(query.getField());
     long maxFrequency = 0;
+    List<FilterPlanner.ScoredTerm> synonyms = new ArrayList<>();
     for (Term term : query.getTerms()) {
-      maxFrequency = Math.max(maxFrequency, filters.planScoredTerm(term).filter().estimateCount());
+      synonyms.add(filters.planScoredTerm(term));
+      maxFrequency = Math.max(maxFrequency, synonyms.getLast().filter().estimateCount());
     }
-    return new SynonymScorer(
-        planGroup(query.getTerms(), field), field, boost * field.computeIdf(maxFrequency));
+    float weight = boost * field.computeIdf(maxFrequency);
+    coverOrder.addSynonyms(synonyms, weight);
+    return new SynonymScorer(planGroup(query.getTerms(), field), field, weight);
   }
 
   private TermGroup planGroup(List<Term> terms, ScoredField field) throws IOException {

@@ -1,5 +1,6 @@
 package io.cedarline.search.batch;
 
+import io.cedarline.search.resident.TextColumn;
 import java.util.List;
 
 /** Terms of one field whose occurrences count as those of one term. */
@@ -14,7 +15,7 @@ record TermGroup(List<TermScorer> terms) {
   }
 
   int computeMinNorm(ScoreLimits limits) {
-    int minNorm = ScoredField.MAX_NORM;
+    int minNorm = TextColumn.MAX_NORM;
     for (TermScorer term : terms) {
       minNorm = Math.min(minNorm, term.computeMinNorm(limits));
     }

@@ -112,7 +112,7 @@ final class TermScorer implements Scorer {
   int computeMinNorm(ScoreLimits limits) {
     Postings set = postings.get(limits.segment());
     return set == null
-        ? ScoredField.MAX_NORM
+        ? TextColumn.MAX_NORM
         : Math.max(set.getImpactNorm(0), getMinNorm(limits.tier()));
   }
 

@@ -15,10 +15,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Postings extends DocumentSet {
   /** Frequencies from here on share one entry of {@link #minNorms}. */
-  private static final int TRACKED_FREQUENCY_COUNT = 8;
+  private static final int TRACKED_FREQUENCY_COUNT = Long.BYTES;
 
   private static final int MIN_DENSITY_OF_FREQUENCY_ARRAY = 64;
-  private static final int NO_NORM = 256;
   private static final int[] NO_VALUES = new int[0];
 
   private final int[] repeatedDocuments;
@@ -28,8 +27,8 @@ public final class Postings extends DocumentSet {
   /** Each document's frequency less one; null unless repeats are common and fit a byte. */
   private final byte @Nullable [] extraFrequencies;
 
-  /** At index f, the lowest norm of the documents with a frequency above f. */
-  private final short[] minNorms;
+  /** In byte f, a lower bound on the norms of the documents with a frequency above f. */
+  private final long minNorms;
 
   private Postings(
       int[] documents,
@@ -40,21 +39,40 @@ public final class Postings extends DocumentSet {
     super(documents, maxDoc);
     this.repeatedDocuments = repeatedDocuments;
     this.repeatedFrequencies = repeatedFrequencies;
-    maxFrequency = Arrays.stream(repeatedFrequencies).max().orElse(1);
+    maxFrequency = findMaxFrequency(repeatedFrequencies);
     extraFrequencies =
         (long) repeatedDocuments.length * MIN_DENSITY_OF_FREQUENCY_ARRAY >= maxDoc
                 && maxFrequency <= 1 << Byte.SIZE
             ? spreadFrequencies(repeatedDocuments, repeatedFrequencies, maxDoc)
             : null;
-    minNorms = new short[Math.min(maxFrequency, TRACKED_FREQUENCY_COUNT)];
-    Arrays.fill(minNorms, (short) NO_NORM);
-    minNorms[0] = (short) column.computeMinNorm(documents);
+    minNorms = computeRepeatedMinNorms(column) | column.computeMinNorm(documents);
+  }
+
+  private static int findMaxFrequency(int[] frequencies) {
+    int maxFrequency = 1;
+    for (int frequency : frequencies) {
+      maxFrequency = Math.max(maxFrequency, frequency);
+    }
+    return maxFrequency;
+  }
+
+  /** Returns {@link #minNorms} with a first byte of zero. */
+  private long computeRepeatedMinNorms(TextColumn column) {
+    int[] levelNorms = new int[TRACKED_FREQUENCY_COUNT];
+    Arrays.fill(levelNorms, TextColumn.MAX_NORM);
     for (int i = 0; i < repeatedDocuments.length; i++) {
-      int norm = column.getNorm(repeatedDocuments[i]);
-      for (int level = Math.min(repeatedFrequencies[i], minNorms.length) - 1; level > 0; level--) {
-        minNorms[level] = (short) Math.min(minNorms[level], norm);
+      int level = Math.min(repeatedFrequencies[i], TRACKED_FREQUENCY_COUNT) - 1;
+      if (levelNorms[level] > column.getMinNorm()) {
+        levelNorms[level] = Math.min(levelNorms[level], column.getNorm(repeatedDocuments[i]));
       }
     }
+    long packed = 0;
+    int minNorm = TextColumn.MAX_NORM;
+    for (int level = TRACKED_FREQUENCY_COUNT - 1; level > 0; level--) {
+      minNorm = Math.min(minNorm, levelNorms[level]);
+      packed = (packed | minNorm) << Byte.SIZE;
+    }
+    return packed;
   }
 
   private static byte[] spreadFrequencies(int[] documents, int[] frequencies, int maxDoc) {
@@ -132,15 +150,15 @@ public final class Postings extends DocumentSet {
    * document has both a higher frequency and a lower norm than every pair.
    */
   public int getImpactCount() {
-    return minNorms.length;
+    return Math.min(maxFrequency, TRACKED_FREQUENCY_COUNT);
   }
 
   public int getImpactFrequency(int impact) {
-    return impact == minNorms.length - 1 ? maxFrequency : impact + 1;
+    return impact == TRACKED_FREQUENCY_COUNT - 1 ? maxFrequency : impact + 1;
   }
 
   public int getImpactNorm(int impact) {
-    return minNorms[impact];
+    return (int) (minNorms >>> (Byte.SIZE * impact)) & TextColumn.MAX_NORM;
   }
 
   @Override

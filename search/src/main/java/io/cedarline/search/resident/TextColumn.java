@@ -20,41 +20,60 @@ public final class TextColumn {
   /** Most longer texts repeat some word, so knowing which do would prune nothing. */
   private static final int MAX_SHORT_FIELD_TOKENS = 16;
 
-  private static final int SATURATED_FREQUENCY = Byte.MAX_VALUE;
-
-  private static final int MAX_NORM = 255;
+  public static final int MAX_NORM = 255;
 
   /** Among more documents, some almost certainly have one of the lowest norms. */
   private static final int MAX_COUNT_WITH_EXACT_MIN_NORM = 256;
 
-  private final byte[] norms;
+  private static final int PACKED_FLAG = 0x80;
+  private static final int PACKED_NORM_BITS = 5;
+  private static final int MAX_PACKED_NORM = (1 << PACKED_NORM_BITS) - 1;
+  private static final int MAX_PACKED_FREQUENCY = 4;
 
-  /** Empty for a long field. Zero stands for one. */
-  private final byte[] maxFrequencies;
+  /**
+   * Each document's norm. In a short field, a code with {@link #PACKED_FLAG} has the norm in its
+   * low five bits, and the highest frequency of any term, less one, in the next two.
+   */
+  private final byte[] codes;
 
-  /** The lowest norm of a document that has a term. */
+  /** The bits that are not the norm's in a code with {@link #PACKED_FLAG}; 0 in a long field. */
+  private final int packedBits;
+
   private final int minNorm;
 
-  private TextColumn(byte[] norms, byte[] maxFrequencies) {
-    this.norms = norms;
-    this.maxFrequencies = maxFrequencies;
+  /** Takes ownership of {@code norms}. */
+  private TextColumn(byte[] norms, Terms terms) throws IOException {
     // The norm of a document without terms is zero, which wraps around to the highest value.
     int minPredecessor = MAX_NORM - 1;
+    int usedBits = 0;
     for (byte norm : norms) {
       minPredecessor = Math.min(minPredecessor, (norm - 1) & MAX_NORM);
+      usedBits |= Byte.toUnsignedInt(norm);
     }
     minNorm = minPredecessor + 1;
+    boolean isShort =
+        terms.getSumTotalTermFreq() <= (long) MAX_SHORT_FIELD_TOKENS * terms.getDocCount()
+            && usedBits < PACKED_FLAG;
+    codes = norms;
+    packedBits = isShort ? MAX_NORM - MAX_PACKED_NORM : 0;
+    if (isShort) {
+      packFrequencies(codes, computeMaxFrequencies(terms, norms.length));
+    }
   }
 
   static TextColumn load(LeafReader reader, String field, LongConsumer reserver)
       throws IOException {
-    Terms terms = Terms.getTerms(reader, field);
-    boolean isShort =
-        terms.getSumTotalTermFreq() <= (long) MAX_SHORT_FIELD_TOKENS * terms.getDocCount();
-    reserver.accept((isShort ? 2L : 1L) * reader.maxDoc());
-    return new TextColumn(
-        loadNorms(reader, field),
-        isShort ? computeMaxFrequencies(terms, reader.maxDoc()) : new byte[0]);
+    reserver.accept(reader.maxDoc());
+    return new TextColumn(loadNorms(reader, field), Terms.getTerms(reader, field));
+  }
+
+  private static void packFrequencies(byte[] codes, byte[] maxFrequencies) {
+    for (int doc = 0; doc < codes.length; doc++) {
+      int frequency = Math.max(1, maxFrequencies[doc]);
+      if (codes[doc] <= MAX_PACKED_NORM && frequency <= MAX_PACKED_FREQUENCY) {
+        codes[doc] = (byte) (PACKED_FLAG + ((frequency - 1) << PACKED_NORM_BITS) + codes[doc]);
+      }
+    }
   }
 
   private static byte[] loadNorms(LeafReader reader, String field) throws IOException {
@@ -86,7 +105,7 @@ public final class TextColumn {
         for (int i = 0; i < buffer.size; i++) {
           if (buffer.features[i] > 1) {
             int doc = buffer.docs[i];
-            int frequency = Math.min((int) buffer.features[i], SATURATED_FREQUENCY);
+            int frequency = Math.min((int) buffer.features[i], Byte.MAX_VALUE);
             maxFrequencies[doc] = (byte) Math.max(maxFrequencies[doc], frequency);
           }
         }
@@ -97,7 +116,13 @@ public final class TextColumn {
 
   /** Returns Lucene's encoding of the field's length, from 0 to 255. */
   public int getNorm(int doc) {
-    return Byte.toUnsignedInt(norms[doc]);
+    int code = codes[doc];
+    return code & (MAX_NORM - ((code >> Byte.SIZE) & packedBits));
+  }
+
+  /** Returns the lowest norm of any document that has a term. */
+  int getMinNorm() {
+    return minNorm;
   }
 
   /** Returns a lower bound on the norms of {@code documents}, which all have a term. */
@@ -114,9 +139,9 @@ public final class TextColumn {
 
   /** Returns an upper bound on how often any one term occurs in the field of {@code doc}. */
   int getMaxFrequency(int doc) {
-    if (maxFrequencies.length == 0 || maxFrequencies[doc] == SATURATED_FREQUENCY) {
-      return UNBOUNDED_FREQUENCY;
-    }
-    return Math.max(1, maxFrequencies[doc]);
+    int frequencyBits = codes[doc] & packedBits;
+    return frequencyBits < PACKED_FLAG
+        ? UNBOUNDED_FREQUENCY
+        : ((frequencyBits - PACKED_FLAG) >> PACKED_NORM_BITS) + 1;
   }
 }
