@@ -6,6 +6,7 @@ import io.cedarline.search.batch.BatchSearcher;
 import io.cedarline.search.mapping.FieldType;
 import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.search.mapping.NestedPaths;
+import io.cedarline.search.resident.ColumnProjector;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -25,6 +26,7 @@ final class CollectionContext {
   private long reservedBytes;
   private long accountedBytes;
   private @Nullable BatchSearcher batchSearcher;
+  private @Nullable ColumnProjector projector;
   private SearchScope scope;
   private String level = NestedPaths.ROOT;
 
@@ -46,8 +48,14 @@ final class CollectionContext {
     return type;
   }
 
-  void setBatchSearcher(BatchSearcher searcher) {
+  void setBatchSearcher(BatchSearcher searcher, @Nullable ColumnProjector projector) {
     batchSearcher = searcher;
+    this.projector = projector;
+  }
+
+  /** Returns a projector for the documents in batches, which excludes nested ones, or null. */
+  @Nullable ColumnProjector findProjector() {
+    return projector;
   }
 
   /** Returns null unless the documents come from the batch engine. */

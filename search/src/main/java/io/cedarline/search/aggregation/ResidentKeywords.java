@@ -8,7 +8,6 @@ import io.cedarline.search.resident.ResidentView;
 import io.cedarline.search.resident.Segment;
 import io.cedarline.search.resident.TermDictionary;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.apache.lucene.index.LeafReaderContext;
@@ -17,7 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The resident codes of a keyword field in all segments of a search. Immutable. */
 final class ResidentKeywords {
-  private final List<KeywordColumn> columns;
+  private final String field;
+  private final List<Segment> segments;
+  private final PerSegment<KeywordColumn> columns;
   private final TermDictionary dictionary;
   private final @Nullable BytesRef missingTerm;
 
@@ -26,10 +27,16 @@ final class ResidentKeywords {
 
   private final int missingCode;
 
-  private ResidentKeywords(List<KeywordColumn> columns, @Nullable BytesRef missingTerm) {
+  private ResidentKeywords(
+      String field,
+      List<Segment> segments,
+      PerSegment<KeywordColumn> columns,
+      @Nullable BytesRef missingTerm) {
+    this.field = field;
+    this.segments = segments;
     this.columns = columns;
     this.missingTerm = missingTerm;
-    dictionary = columns.getFirst().getDictionary();
+    dictionary = getColumn(segments.getFirst()).getDictionary();
     int knownCode = missingTerm == null ? -1 : dictionary.findCode(missingTerm);
     spareCode = dictionary.getSize();
     missingCode = knownCode < 0 ? spareCode : knownCode;
@@ -38,23 +45,34 @@ final class ResidentKeywords {
   /** Returns null if a column does not fit, or while segments change over to a new dictionary. */
   static @Nullable ResidentKeywords load(
       ResidentView view, String field, @Nullable BytesRef missingTerm) throws IOException {
-    List<KeywordColumn> columns = new ArrayList<>();
     try {
-      PerSegment<KeywordColumn> loaded = view.getKeywords(field);
-      for (Segment segment : view.getSegments()) {
-        columns.add(Objects.requireNonNull(loaded.get(segment)));
-        if (!columns.getLast().getDictionary().equals(columns.getFirst().getDictionary())) {
-          return null;
-        }
-      }
+      ResidentKeywords keywords =
+          new ResidentKeywords(field, view.getSegments(), view.getKeywords(field), missingTerm);
+      return keywords.hasOneDictionary() ? keywords : null;
     } catch (NotResidentException _) {
       return null;
     }
-    return new ResidentKeywords(columns, missingTerm);
+  }
+
+  private boolean hasOneDictionary() {
+    return segments.stream()
+        .allMatch(segment -> getColumn(segment).getDictionary().equals(dictionary));
+  }
+
+  String getField() {
+    return field;
+  }
+
+  PerSegment<KeywordColumn> getColumns() {
+    return columns;
   }
 
   KeywordColumn getColumn(LeafReaderContext leaf) {
-    return columns.get(leaf.ord);
+    return getColumn(segments.get(leaf.ord));
+  }
+
+  private KeywordColumn getColumn(Segment segment) {
+    return Objects.requireNonNull(columns.get(segment));
   }
 
   int getCodeCount() {

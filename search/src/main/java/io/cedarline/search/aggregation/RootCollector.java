@@ -2,12 +2,14 @@ package io.cedarline.search.aggregation;
 
 import io.cedarline.search.batch.BatchCollector;
 import io.cedarline.search.batch.BatchSearcher;
+import io.cedarline.search.resident.ColumnProjector;
 import java.io.IOException;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.LeafCollector;
 import org.apache.lucene.search.Scorable;
 import org.apache.lucene.search.ScoreMode;
 import org.apache.lucene.util.IOFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Passes the matches of a query to aggregators without a parent. One thread owns an instance. */
 sealed class RootCollector implements BatchCollector permits AggregationCollector {
@@ -21,8 +23,8 @@ sealed class RootCollector implements BatchCollector permits AggregationCollecto
   }
 
   @Override
-  public void setBatchSearcher(BatchSearcher searcher) {
-    context.setBatchSearcher(searcher);
+  public void setBatchSearcher(BatchSearcher searcher, @Nullable ColumnProjector projector) {
+    context.setBatchSearcher(searcher, projector);
   }
 
   @Override

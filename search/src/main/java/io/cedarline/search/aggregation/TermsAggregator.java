@@ -90,10 +90,7 @@ final class TermsAggregator implements Aggregator {
             general.collectBatch(rows);
           } else {
             int[] counts = getKeywordCounts(rows.getSoleOwner(), keywords.getCodeCount());
-            keywords
-                .getColumn(leaf)
-                .readRows(rows.documents, rows.count)
-                .countCodes(rows.count, counts);
+            source.getBatchColumns().readCodes(keywords, leaf, rows).countCodes(rows.count, counts);
           }
         });
   }

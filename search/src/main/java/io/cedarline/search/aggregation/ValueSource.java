@@ -5,17 +5,12 @@ import io.cedarline.search.batch.BatchSearcher;
 import io.cedarline.search.mapping.FieldType;
 import io.cedarline.search.mapping.NumberFieldType;
 import io.cedarline.search.mapping.NumericFieldType;
-import io.cedarline.search.resident.KeywordColumn;
 import io.cedarline.search.resident.KeywordRows;
 import io.cedarline.search.resident.NumberArray;
-import io.cedarline.search.resident.NumericColumn;
 import io.cedarline.search.resident.NumericRows;
-import io.cedarline.search.resident.PerSegment;
-import io.cedarline.search.resident.ResidentView;
 import io.cedarline.search.resident.RowLayout;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Objects;
 import java.util.function.ToLongFunction;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.LeafReaderContext;
@@ -56,18 +51,19 @@ final class ValueSource {
   private final ValueFormat format;
   private final double missingNumber;
   private final ValueRun run;
+  private final BatchColumns columns;
   private int reservedCacheSize;
 
   /** All segments use these codes or none does, so the first to be opened decides. */
   private @Nullable ResidentKeywords keywords;
 
   private boolean hasLoadedKeywords;
-  private @Nullable PerSegment<NumericColumn> numberColumns;
 
   ValueSource(ValueOptions options, CollectionContext context) {
     this.options = options;
     this.context = context;
     run = new ValueRun(context);
+    columns = new BatchColumns(context);
     field = context.resolveField(options.field());
     FieldSummary summary = field == null ? null : FieldSummary.of(field);
     format = new ValueFormat(options, summary, context.getNowMillis());
@@ -78,6 +74,10 @@ final class ValueSource {
   /** Rounds {@code bound} as the field rounded its values, so that 0.1 equals a float's 0.1. */
   double roundToPrecision(double bound) {
     return field instanceof NumberFieldType number ? number.roundToPrecision(bound) : bound;
+  }
+
+  BatchColumns getBatchColumns() {
+    return columns;
   }
 
   ValueFormat getFormat() {
@@ -136,11 +136,10 @@ final class ValueSource {
     Aggregator.Leaf fallback = Aggregator.Leaf.openLazily(single);
     ResidentKeywords resident = findKeywords();
     if (resident != null) {
-      KeywordColumn column = resident.getColumn(leaf);
       return Aggregator.Leaf.withBatches(
           fallback,
           rows -> {
-            KeywordRows codes = column.readRows(rows.documents, rows.count);
+            KeywordRows codes = columns.readCodes(resident, leaf, rows);
             collectRuns(rows, codes, fallback, _ -> consumer.accept(readCodes(codes)));
           });
     }
@@ -148,16 +147,10 @@ final class ValueSource {
     if (searcher == null || !(field instanceof NumericFieldType type)) {
       return fallback;
     }
-    ResidentView view = searcher.getView();
-    if (numberColumns == null) {
-      numberColumns = view.getNumbers(type.getName());
-    }
-    NumericColumn column =
-        Objects.requireNonNull(numberColumns.get(view.getSegments().get(leaf.ord)));
     return Aggregator.Leaf.withBatches(
         fallback,
         rows -> {
-          NumericRows numbers = column.readRows(rows.documents, rows.count);
+          NumericRows numbers = columns.readNumbers(type.getName(), leaf, rows);
           collectRuns(
               rows, numbers, fallback, _ -> consumer.accept(readNumbers(numbers.values(), type)));
         });

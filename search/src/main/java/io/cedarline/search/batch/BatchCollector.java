@@ -1,8 +1,10 @@
 package io.cedarline.search.batch;
 
+import io.cedarline.search.resident.ColumnProjector;
 import java.io.IOException;
 import org.apache.lucene.search.Collector;
 import org.apache.lucene.search.LeafCollector;
+import org.jspecify.annotations.Nullable;
 
 /** A collector without scores that can take many documents at once, and read resident data. */
 public interface BatchCollector extends Collector {
@@ -12,6 +14,9 @@ public interface BatchCollector extends Collector {
     void collectBatch(int[] documents, int count) throws IOException;
   }
 
-  /** Called before the first segment, if batches will follow. */
-  void setBatchSearcher(BatchSearcher searcher);
+  /**
+   * Called before the first segment, if batches will follow. {@code projector} serves only their
+   * documents.
+   */
+  void setBatchSearcher(BatchSearcher searcher, @Nullable ColumnProjector projector);
 }

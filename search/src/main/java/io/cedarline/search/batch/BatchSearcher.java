@@ -217,8 +217,10 @@ public final class BatchSearcher {
       recordFallback(e);
       return OptionalLong.empty();
     }
+    ProjectionPlanner projections = new ProjectionPlanner(view, cover, hasTiers(cover));
+    AndFilter prefilter = projections.projectFilter(plan == null ? filter : plan.prefilter());
     if (collector instanceof BatchCollector batchCollector) {
-      batchCollector.setBatchSearcher(this);
+      batchCollector.setBatchSearcher(this, projections.findProjector(filter));
     }
     long matchCount = 0;
     for (Segment segment : view.getSegments()) {
@@ -227,7 +229,7 @@ public final class BatchSearcher {
               collector,
               searcher.getLeafContexts().get(segment.index()),
               plan == null ? null : plan.scorer());
-      scanner.scanSets(segment, cover, plan == null ? filter : plan.prefilter(), adapter);
+      scanner.scanSets(segment, cover, prefilter, adapter);
       matchCount += adapter.finish();
     }
     return OptionalLong.of(matchCount);

@@ -4,6 +4,7 @@ import io.cedarline.search.column.ColumnCondition;
 import io.cedarline.search.column.GeoBox;
 import io.cedarline.search.column.GeoCircle;
 import io.cedarline.search.column.ValuePredicate;
+import io.cedarline.search.resident.ColumnProjector;
 import io.cedarline.search.resident.NumberArray;
 import io.cedarline.search.resident.NumericColumn;
 import io.cedarline.search.resident.NumericRows;
@@ -27,10 +28,22 @@ final class ColumnFilter implements Filter {
 
   /** {@code query} and {@code condition} are two views of one object. */
   ColumnFilter(Query query, ColumnCondition condition, ResidentView view) throws IOException {
+    this(query, condition, view, view.getNumbers(condition.getField()));
+  }
+
+  private ColumnFilter(
+      Query query,
+      ColumnCondition condition,
+      ResidentView view,
+      PerSegment<NumericColumn> columns) {
     this.query = query;
     this.condition = condition;
     this.view = view;
-    columns = view.getNumbers(condition.getField());
+    this.columns = columns;
+  }
+
+  ColumnFilter projectColumns(ColumnProjector projector) throws IOException {
+    return new ColumnFilter(query, condition, view, projector.projectNumbers(getField(), columns));
   }
 
   /** Returns the predicate if it is a range of {@code field}, or else null. */

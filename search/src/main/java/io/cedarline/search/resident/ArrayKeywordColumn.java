@@ -67,4 +67,8 @@ final class ArrayKeywordColumn implements KeywordColumn {
   public KeywordRows readRows(int[] documents, int count) {
     return new KeywordRows(codes, offsets, documents);
   }
+
+  Projection buildProjection(int[] documents) {
+    return Projection.build(codes, offsets, documents);
+  }
 }

@@ -63,6 +63,15 @@ final class ArrayNumericColumn implements NumericColumn {
     return new NumericRows(values, offsets, documents);
   }
 
+  Projection buildProjection(int[] documents) {
+    return Projection.build(values.getStepCounts(), offsets, documents);
+  }
+
+  NumericRows readProjectedRows(Projection projection, int[] ranks) {
+    return new NumericRows(
+        values.withStepCounts(projection.elements()), projection.offsets(), ranks);
+  }
+
   @Override
   public ValueBounds getBounds() {
     return bounds;

@@ -21,6 +21,14 @@ public final class NumberArray {
     return new NumberArray(builder.build(), 0, 1);
   }
 
+  PackedArray getStepCounts() {
+    return stepCounts;
+  }
+
+  NumberArray withStepCounts(PackedArray otherStepCounts) {
+    return new NumberArray(otherStepCounts, minimum, step);
+  }
+
   public long get(int position) {
     return minimum + step * stepCounts.get(position);
   }

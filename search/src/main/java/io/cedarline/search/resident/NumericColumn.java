@@ -3,7 +3,8 @@ package io.cedarline.search.resident;
 import io.cedarline.search.column.ValueBounds;
 
 /** The numeric doc values of one field of one segment, whether or not they are in memory. */
-public sealed interface NumericColumn permits ArrayNumericColumn, DocValuesNumericColumn {
+public sealed interface NumericColumn
+    permits ArrayNumericColumn, DocValuesNumericColumn, ColumnProjector.Numbers {
   /**
    * Returns the values of the first {@code count} of {@code documents}. They are valid until {@code
    * documents} changes, or a column of the same {@link PerSegment} is read again.

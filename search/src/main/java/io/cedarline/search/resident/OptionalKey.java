@@ -16,6 +16,11 @@ interface OptionalKey<V extends Accountable> extends ResidentKey<V> {
     @Nullable V build(Segment segment, S set) throws IOException;
   }
 
+  /** Returns how often the data must have been requested before, even if memory is free. */
+  default int getMinReuseCount() {
+    return 0;
+  }
+
   /** Returns roughly the size of the data of a set with {@code documentCount} documents. */
   default long estimateValueBytes(int documentCount) {
     return (long) Integer.BYTES * documentCount;

@@ -85,6 +85,18 @@ final class PackedArray {
     return ((long) WORDS.get(bytes, (int) (bitOffset >>> 3)) >>> (bitOffset & 7)) & mask;
   }
 
+  int getSizeBytes() {
+    return bytes.length;
+  }
+
+  PackedArray copyElements(int[] positions) {
+    Builder builder = new Builder(positions.length, mask);
+    for (int position : positions) {
+      builder.add(get(position));
+    }
+    return builder.build();
+  }
+
   /** Writes the elements at {@code length} of {@code positions}, from {@code start}. */
   void readInts(int[] positions, int start, int length, int[] output) {
     for (int i = 0; i < length; i++) {

@@ -211,6 +211,9 @@ public final class ResidentCache {
       return readSlot(slot, group, loader);
     }
     long history = entries.recordMiss(entryKey);
+    if (UseHistory.countReuses(history) < key.getMinReuseCount()) {
+      return new Accountable[group.getSegments().size()];
+    }
     long byteCount = sizeEstimator.getAsLong();
     if (entries.hasFreeSpace(byteCount)
         || (UseHistory.countReuses(history) >= MIN_REUSES_TO_BUILD_UNDER_PRESSURE

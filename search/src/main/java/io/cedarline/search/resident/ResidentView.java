@@ -113,7 +113,7 @@ public final class ResidentView implements AutoCloseable {
     }
   }
 
-  private <V> PerSegment<V> mapSegments(Function<Segment, V> mapper) {
+  <V> PerSegment<V> mapSegments(Function<Segment, V> mapper) {
     return new PerSegment<>(segments.stream().map(mapper).toArray());
   }
 

@@ -3,6 +3,7 @@ package io.cedarline.search.resident;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -23,6 +24,9 @@ public final class TermDictionary {
   /** Searches wait for at most this many additions. */
   private static final int TERMS_PER_LOCK = 512;
 
+  private static final AtomicLong LAST_ID = new AtomicLong();
+
+  private final long id = LAST_ID.incrementAndGet();
   private final MemoryBudget budget;
   private final ReadWriteLock lock = new ReentrantReadWriteLock();
 
@@ -36,6 +40,11 @@ public final class TermDictionary {
   TermDictionary(MemoryBudget budget) {
     this.budget = budget;
     reserve(FIXED_BYTES);
+  }
+
+  /** Returns a positive number that no other dictionary of the process has. */
+  long getId() {
+    return id;
   }
 
   /** Returns a number above every code that has been assigned. */
