@@ -9,12 +9,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Passes the batches of one segment to a Lucene collector. */
 final class CollectorAdapter extends Scorable implements Scanner.Consumer {
+  /** Smaller batches are joined, because each aggregation has a fixed cost for a batch. */
+  private static final int MIN_BATCH_SIZE = 1024;
+
   private final Collector collector;
   private final LeafReaderContext leaf;
   private final @Nullable Scorer scorer;
   private @Nullable LeafCollector leafCollector;
   private float currentScore;
   private long matchCount;
+  private final Scratch scratch = Scratch.getForCurrentThread();
+  private final int[] pendingDocuments = scratch.acquireInts();
+  private int pendingCount;
 
   /** {@code scorer} is null unless the collector needs scores; it then decides the matches. */
   CollectorAdapter(Collector collector, LeafReaderContext leaf, @Nullable Scorer scorer) {
@@ -49,13 +55,27 @@ final class CollectorAdapter extends Scorable implements Scanner.Consumer {
     return true;
   }
 
-  private static void collectAll(LeafCollector target, Batch batch) throws IOException {
-    if (target instanceof BatchCollector.Leaf batchTarget) {
-      batchTarget.collectBatch(batch.documents, batch.count);
+  private void collectAll(LeafCollector target, Batch batch) throws IOException {
+    if (target instanceof BatchCollector.Leaf) {
+      if (pendingCount + batch.count > pendingDocuments.length) {
+        flushDocuments();
+      }
+      System.arraycopy(batch.documents, 0, pendingDocuments, pendingCount, batch.count);
+      pendingCount += batch.count;
+      if (pendingCount >= MIN_BATCH_SIZE) {
+        flushDocuments();
+      }
       return;
     }
     for (int slot = 0; slot < batch.count; slot++) {
       target.collect(batch.documents[slot]);
+    }
+  }
+
+  private void flushDocuments() throws IOException {
+    if (pendingCount > 0 && leafCollector instanceof BatchCollector.Leaf target) {
+      target.collectBatch(pendingDocuments, pendingCount);
+      pendingCount = 0;
     }
   }
 
@@ -69,6 +89,8 @@ final class CollectorAdapter extends Scorable implements Scanner.Consumer {
 
   /** Ends the segment, and returns its number of matches. */
   long finish() throws IOException {
+    flushDocuments();
+    scratch.release(pendingDocuments);
     // An aggregation may report values of segments without a match.
     if (leafCollector != null || collector instanceof BatchCollector) {
       openLeafCollector().finish();

@@ -40,23 +40,35 @@ final class Window {
   }
 
   void moveCandidatesTo(Batch batch) {
-    int[] documents = batch.documents;
     int count = 0;
-    for (int i = 0; i < wordCount; i++) {
-      int base = start + i * Long.SIZE;
-      long word = words[i];
-      int nextCount = count + Long.bitCount(word);
-      // Most words then take one iteration, which is predictable. The next word overwrites the
-      // excess.
-      while (word != 0) {
-        for (int step = 0; step < BITS_PER_ITERATION; step++) {
-          documents[count + step] = base + Long.numberOfTrailingZeros(word);
-          word &= word - 1;
-        }
-        count += BITS_PER_ITERATION;
+    for (int first = 0; first < wordCount; first += Long.SIZE) {
+      // A branch on each word would be unpredictable if about half of them are empty.
+      long nonEmptyWords = 0;
+      for (int i = 0; i < Long.SIZE; i++) {
+        long word = words[first + i];
+        nonEmptyWords |= (word | -word) >>> 63 << i;
       }
-      count = nextCount;
+      for (; nonEmptyWords != 0; nonEmptyWords &= nonEmptyWords - 1) {
+        count =
+            appendWord(first + Long.numberOfTrailingZeros(nonEmptyWords), batch.documents, count);
+      }
     }
     batch.setCount(count);
+  }
+
+  /** Returns the new count. The elements after it are overwritten too. */
+  private int appendWord(int index, int[] documents, int count) {
+    int base = start + index * Long.SIZE;
+    long word = words[index];
+    int position = count;
+    // Most words take one iteration, which is predictable.
+    do {
+      for (int step = 0; step < BITS_PER_ITERATION; step++) {
+        documents[position + step] = base + Long.numberOfTrailingZeros(word);
+        word &= word - 1;
+      }
+      position += BITS_PER_ITERATION;
+    } while (word != 0);
+    return count + Long.bitCount(words[index]);
   }
 }

@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 /** The codes of a list of documents. */
 public final class KeywordRows implements RowLayout {
   private static final int RUN_LENGTH = 256;
+  private static final int LEADING_VALUE_COUNT = 8;
 
   private final PackedArray codes;
   private final int @Nullable [] offsets;
@@ -37,46 +38,49 @@ public final class KeywordRows implements RowLayout {
 
   /** Increments {@code counts} at each code of the first {@code count} documents of the list. */
   public void countCodes(int count, int[] counts) {
-    // Reading a run before counting it lets the cache misses overlap.
+    if (offsets != null) {
+      countLists(offsets, count, counts);
+      return;
+    }
     int[] run = new int[Math.min(RUN_LENGTH, count)];
-    int[] positions = offsets == null ? run : new int[run.length];
-    int[] ends = offsets == null ? run : new int[run.length];
     for (int start = 0; start < count; start += RUN_LENGTH) {
-      int length = Math.min(RUN_LENGTH, count - start);
-      if (offsets == null) {
-        countRun(rows, start, length, run, counts);
-        continue;
-      }
-      for (int i = 0; i < length; i++) {
-        positions[i] = offsets[rows[start + i]] - 1;
-        ends[i] = offsets[rows[start + i] + 1];
-      }
-      // Counts all first values, then all second values, and so on, without a loop per document.
-      for (int listCount = advanceLists(positions, ends, length);
-          listCount > 0;
-          listCount = advanceLists(positions, ends, listCount)) {
-        countRun(positions, 0, listCount, run, counts);
-      }
+      countRun(rows, start, Math.min(RUN_LENGTH, count - start), run, counts);
     }
   }
 
+  private void countLists(int[] offsets, int count, int[] counts) {
+    int[] starts = new int[Math.min(RUN_LENGTH, count)];
+    int[] ends = new int[starts.length];
+    int[] positions = new int[LEADING_VALUE_COUNT * starts.length];
+    for (int first = 0; first < count; first += RUN_LENGTH) {
+      int length = Math.min(RUN_LENGTH, count - first);
+      for (int i = 0; i < length; i++) {
+        int row = rows[first + i];
+        starts[i] = offsets[row];
+        ends[i] = offsets[row + 1];
+      }
+      int positionCount = 0;
+      for (int i = 0; i < length; i++) {
+        int start = starts[i];
+        int end = ends[i];
+        // A loop of fixed length has no unpredictable branch. The next list overwrites the excess.
+        for (int step = 0; step < LEADING_VALUE_COUNT; step++) {
+          positions[positionCount + step] = start + step;
+        }
+        while (end - start > LEADING_VALUE_COUNT) {
+          counts[getCode(--end)]++;
+        }
+        positionCount += end - start;
+      }
+      countRun(positions, 0, positionCount, positions, counts);
+    }
+  }
+
+  /** Reading a run before counting it lets the cache misses overlap. */
   private void countRun(int[] positions, int start, int length, int[] run, int[] counts) {
     codes.readInts(positions, start, length, run);
     for (int i = 0; i < length; i++) {
       counts[run[i]]++;
     }
-  }
-
-  /** Increments each position, removes the lists that have ended, and returns how many remain. */
-  private static int advanceLists(int[] positions, int[] ends, int listCount) {
-    int remainingCount = 0;
-    for (int i = 0; i < listCount; i++) {
-      int position = positions[i] + 1;
-      int end = ends[i];
-      positions[remainingCount] = position;
-      ends[remainingCount] = end;
-      remainingCount += (position - end) >>> 31;
-    }
-    return remainingCount;
   }
 }
