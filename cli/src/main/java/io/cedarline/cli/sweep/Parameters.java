@@ -50,6 +50,12 @@ final class Parameters {
     }
   }
 
+  /** Keeps the first one to four letters of the last word. */
+  private String truncateLastWord(String text) {
+    int end = text.lastIndexOf(' ') + 1 + random.nextInt(1, 5);
+    return text.substring(0, Math.min(end, text.length()));
+  }
+
   private Object sampleValue(String name, JsonNode query) {
     Listing.Shop shop = sample.requireShop();
     return switch (name) {
@@ -59,6 +65,8 @@ final class Parameters {
       case "synonym_words" -> Synonyms.selectWords(sample.title(), random.nextInt(1, 4));
       case "phrase" -> sample.sampleTitlePhrase(random);
       case "phrase_prefix" -> sample.sampleTitlePhrase(random).replaceFirst(".$", "");
+      case "short_phrase_prefix" -> truncateLastWord(sample.sampleTitlePhrase(random));
+      case "word_prefix" -> truncateLastWord(sample.sampleTitlePhrase(random).split(" ", -1)[0]);
       case "brand" -> sample.brand();
       case "other_brand" -> sampleListing().brand();
       case "department" -> sample.requireAttributes().department();
