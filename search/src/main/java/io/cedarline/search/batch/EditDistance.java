@@ -1,11 +1,20 @@
 package io.cedarline.search.batch;
 
+import io.cedarline.search.resident.TermSignature;
 import java.util.Arrays;
+import org.apache.lucene.search.FuzzyQuery;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.UnicodeUtil;
 
-/** Measures how far terms are from the term of a fuzzy query, as Lucene's automata do. */
-final class EditDistance {
+/**
+ * Measures how far terms are from the term of a fuzzy query, as Lucene's automata do. One thread
+ * owns an instance.
+ */
+public final class EditDistance {
+  /** The cost of measuring a distance is quadratic in the length. */
+  private static final int MAX_TERM_BYTES = 128;
+
+  private final long signature;
   private final int[] target;
   private final int prefixLength;
   private final int maxEdits;
@@ -19,14 +28,24 @@ final class EditDistance {
   private int[] previousRow;
   private int[] olderRow;
 
-  EditDistance(String text, int prefixLength, int maxEdits, boolean allowsTranspositions) {
-    target = text.codePoints().toArray();
-    this.prefixLength = Math.min(prefixLength, target.length);
-    this.maxEdits = maxEdits;
-    this.allowsTranspositions = allowsTranspositions;
+  public EditDistance(FuzzyQuery query) {
+    signature = TermSignature.compute(query.getTerm().bytes());
+    target = query.getTerm().text().codePoints().toArray();
+    prefixLength = Math.min(query.getPrefixLength(), target.length);
+    maxEdits = query.getMaxEdits();
+    allowsTranspositions = query.getTranspositions();
     row = new int[target.length + 1];
     previousRow = new int[target.length + 1];
     olderRow = new int[target.length + 1];
+  }
+
+  public static boolean isSupported(FuzzyQuery query) {
+    return query.getTerm().bytes().length <= MAX_TERM_BYTES;
+  }
+
+  public boolean matchesTerm(BytesRef term) {
+    return TermSignature.mayBeWithin(signature, TermSignature.compute(term), maxEdits)
+        && !Float.isNaN(computeBoost(term));
   }
 
   /** Returns the boost that a fuzzy query gives {@code term}, or NaN if it does not match it. */

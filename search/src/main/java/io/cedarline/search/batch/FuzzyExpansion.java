@@ -55,9 +55,7 @@ record FuzzyExpansion(List<BoostedTerm> terms, int documentFrequency) {
       candidates.add(new BoostedTerm(term.bytes(), 1));
       return candidates;
     }
-    EditDistance distance =
-        new EditDistance(
-            term.text(), query.getPrefixLength(), query.getMaxEdits(), query.getTranspositions());
+    EditDistance distance = new EditDistance(query);
     for (TermDictionary dictionary : view.getVocabularies(term.field())) {
       for (BytesRef similar : dictionary.findSimilarTerms(term.bytes(), query.getMaxEdits())) {
         float boost = distance.computeBoost(similar);

@@ -33,9 +33,6 @@ import org.apache.lucene.search.Weight;
  */
 public final class ResidentIndexSearcher extends IndexSearcher
     implements FuzzyRewrite.Expander, TermStatisticsSource {
-  /** The cost of measuring a distance is quadratic in the length. */
-  private static final int MAX_TERM_BYTES = 128;
-
   private final ResidentView view;
   private final FilterPlanner filters;
   private final ScorerPlanner scorers;
@@ -64,7 +61,7 @@ public final class ResidentIndexSearcher extends IndexSearcher
 
   @Override
   public Optional<Query> expandFuzzyQuery(FuzzyQuery query, int maxTermCount) throws IOException {
-    if (query.getTerm().bytes().length > MAX_TERM_BYTES) {
+    if (!EditDistance.isSupported(query)) {
       return Optional.empty();
     }
     try {

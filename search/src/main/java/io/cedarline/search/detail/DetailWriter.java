@@ -1,11 +1,10 @@
 package io.cedarline.search.detail;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.json.Json;
+import io.cedarline.common.json.JsonMemory;
 import io.cedarline.common.runtime.MemoryReservation;
 import io.cedarline.search.compile.CompileContext;
 import io.cedarline.search.fetch.FieldReader;
@@ -15,14 +14,26 @@ import io.cedarline.search.mapping.NestedPaths;
 import io.cedarline.search.request.HitDetails;
 import io.cedarline.search.request.NestedHits;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the details of hits of one nesting level. One thread owns an instance. */
 final class DetailWriter {
+  /** Selecting more names from a source takes longer than parsing all of it. */
+  private static final int MAX_SELECTED_NAME_COUNT = 16;
+
   private final SourceFilter sourceFilter;
+  private final UnaryOperator<byte[]> outputSelector;
+
+  /** Selects the part of a root's source that the details are computed from. */
+  private final UnaryOperator<byte[]> inputSelector;
+
   private final FieldReader fieldReader;
   private final MemoryReservation memory;
   private final @Nullable Highlighter highlighter;
@@ -43,15 +54,31 @@ final class DetailWriter {
         nestedWriters.add(new NestedHitsWriter(context, hits, memory));
       }
     }
+    outputSelector = sourceFilter.createSelector();
+    Set<String> highlighted = highlighter == null ? Set.of() : highlighter.getFieldNames();
+    Set<String> names =
+        context
+            .schema()
+            .findSourceNames(
+                Stream.concat(fieldReader.getFieldNames().stream(), highlighted.stream()));
+    inputSelector =
+        nestedWriters.isEmpty() && names.size() <= MAX_SELECTED_NAME_COUNT
+            ? new SourceFilter(true, List.copyOf(names), List.of()).createSelector()
+            : UnaryOperator.identity();
   }
 
+  /** {@code json} must write to an {@link OutputStream}. */
   void writeRoot(JsonGenerator json, String id, int document, byte[] source) throws IOException {
-    byte[] filtered = sourceFilter.apply(source);
-    if (filtered != null) {
+    if (sourceFilter.enabled()) {
       json.writeFieldName("_source");
-      json.writeRawValue(new String(filtered, UTF_8));
+      // The generator takes raw values only as characters, so the bytes go past it.
+      json.writeRawValue("");
+      json.flush();
+      ((OutputStream) json.getOutputTarget()).write(outputSelector.apply(source));
     }
-    ObjectNode value = parseSource(source);
+    byte[] input = inputSelector.apply(source);
+    memory.reserve(source.length + JsonMemory.estimateTreeBytes(input));
+    ObjectNode value = parseSource(input);
     fieldReader.writeFields(json, id, value);
     writeHighlight(json, value);
     writeInnerHits(json, new HitObject(id, document, value, NestedPaths.ROOT, 0, null));
@@ -80,7 +107,15 @@ final class DetailWriter {
     Map<String, List<String>> fragments =
         highlighter == null ? Map.of() : highlighter.highlightSource(source, memory);
     if (!fragments.isEmpty()) {
-      json.writeObjectField("highlight", fragments);
+      json.writeObjectFieldStart("highlight");
+      for (Map.Entry<String, List<String>> field : fragments.entrySet()) {
+        json.writeArrayFieldStart(field.getKey());
+        for (String fragment : field.getValue()) {
+          json.writeString(fragment);
+        }
+        json.writeEndArray();
+      }
+      json.writeEndObject();
     }
   }
 

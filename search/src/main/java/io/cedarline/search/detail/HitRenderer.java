@@ -93,7 +93,6 @@ public final class HitRenderer {
                 new HitText(),
                 0,
                 json -> {
-                  memory.reserve(JsonMemory.estimateTreeBytes(source));
                   int document = needsDocumentNumbers ? findRoot(readerIndex, id) : -1;
                   json.writeStartObject();
                   writer.writeRoot(json, id, document, source);

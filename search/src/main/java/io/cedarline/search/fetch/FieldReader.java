@@ -12,9 +12,11 @@ import io.cedarline.search.mapping.FieldValueFormat.Style;
 import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.search.mapping.MetadataFields;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -23,7 +25,7 @@ import java.util.TreeMap;
  */
 public final class FieldReader {
   private final IndexSchema schema;
-  private final Map<String, FieldValueFormat> formats = new TreeMap<>();
+  private final Map<String, FieldValueFormat> formats = new HashMap<>();
   private boolean includesId;
 
   /** {@code level} is the path of the nested objects that the hits are, or the root's. */
@@ -53,6 +55,10 @@ public final class FieldReader {
           "[docvalue_fields] does not support the metadata field [" + name + "]");
     }
     includesId = true;
+  }
+
+  public Set<String> getFieldNames() {
+    return formats.keySet();
   }
 
   /** Writes {@code fields} into an object, unless no selected field has a value. */

@@ -8,12 +8,11 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import org.apache.lucene.search.Query;
+import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.highlight.SimpleHTMLEncoder;
-import org.apache.lucene.search.uhighlight.FieldOffsetStrategy;
-import org.apache.lucene.search.uhighlight.OffsetsEnum;
 import org.apache.lucene.search.uhighlight.Passage;
 import org.apache.lucene.search.uhighlight.PassageScorer;
+import org.jspecify.annotations.Nullable;
 
 /** Selects and formats the fragments of one field. One thread owns an instance. */
 final class FieldHighlighter {
@@ -21,7 +20,6 @@ final class FieldHighlighter {
   private static final int MAX_TEXT_LENGTH = 1_000_000;
 
   private static final int BYTES_PER_PASSAGE = 256;
-  private static final int BYTES_PER_MATCH = 24;
 
   /** Two bytes in a builder, and two in its string. */
   private static final int BYTES_PER_CHARACTER = 4;
@@ -35,15 +33,18 @@ final class FieldHighlighter {
       Comparator.comparingDouble((Passage passage) -> -passage.getScore()).thenComparing(BY_OFFSET);
   private static final PassageScorer SCORER = new PassageScorer();
 
-  private final String fieldName;
+  private final StringFieldType field;
+  private final BooleanQuery query;
   private final HighlightOptions options;
-  private final FieldOffsetStrategy matchFinder;
+  private final TokenMatcher tokenMatcher;
   private final FragmentBounds bounds;
+  private @Nullable MatchFinder matchFinder;
 
-  FieldHighlighter(StringFieldType field, HighlightOptions options, Query query) {
-    fieldName = field.getName();
+  FieldHighlighter(StringFieldType field, HighlightOptions options, BooleanQuery query) {
+    this.field = field;
+    this.query = query;
     this.options = options;
-    matchFinder = MatchFinder.createStrategy(field, query, options.requiresFieldMatch());
+    tokenMatcher = new TokenMatcher(field, query, options.requiresFieldMatch());
     bounds =
         new FragmentBounds(
             options, options.fragmentCount() == 0 || field instanceof KeywordFieldType);
@@ -52,18 +53,34 @@ final class FieldHighlighter {
   List<String> createFragments(List<String> values, MemoryReservation memory) throws IOException {
     String text = String.join(String.valueOf(MatchFinder.VALUE_SEPARATOR), values);
     QueryLimits.checkLimit(
-        "the length of the highlighted field [" + fieldName + "]", text.length(), MAX_TEXT_LENGTH);
+        "the length of the highlighted field [" + field.getName() + "]",
+        text.length(),
+        MAX_TEXT_LENGTH);
     bounds.setText(text);
     List<Passage> passages = selectPassages(findPassages(text, memory), text.length());
     if (passages.isEmpty() && options.noMatchSize() > 0) {
       passages = List.of(bounds.createOpening(options.noMatchSize()));
     }
-    memory.reserve(
-        BYTES_PER_CHARACTER * passages.stream().mapToLong(this::computeMaxFragmentLength).sum());
-    return passages.stream()
-        .map(passage -> formatPassage(passage, text))
-        .filter(fragment -> !fragment.isEmpty())
-        .toList();
+    List<String> fragments = new ArrayList<>(passages.size());
+    for (Passage passage : passages) {
+      memory.reserve(BYTES_PER_CHARACTER * computeMaxFragmentLength(passage));
+      String fragment = formatPassage(passage, text);
+      if (!fragment.isEmpty()) {
+        fragments.add(fragment);
+      }
+    }
+    return fragments;
+  }
+
+  private List<Match> findMatches(String text, MemoryReservation memory) throws IOException {
+    List<Match> matches = tokenMatcher.findMatches(text, memory);
+    if (matches != null) {
+      return matches;
+    }
+    if (matchFinder == null) {
+      matchFinder = new MatchFinder(field, query, options.requiresFieldMatch());
+    }
+    return matchFinder.findMatches(text, memory);
   }
 
   private List<Passage> findPassages(String text, MemoryReservation memory) throws IOException {
@@ -71,19 +88,16 @@ final class FieldHighlighter {
     if (text.isEmpty()) {
       return passages;
     }
-    try (OffsetsEnum matches = matchFinder.getOffsetsEnum(null, 0, text)) {
-      while (matches.nextPosition()) {
-        int start = matches.startOffset();
-        if (start >= text.length()) {
-          continue;
-        }
-        if (passages.isEmpty() || start >= passages.getLast().getEndOffset()) {
-          memory.reserve(BYTES_PER_PASSAGE);
-          passages.add(bounds.createPassage(start));
-        }
-        memory.reserve(BYTES_PER_MATCH);
-        passages.getLast().addMatch(start, matches.endOffset(), matches.getTerm(), matches.freq());
+    for (Match match : findMatches(text, memory)) {
+      int start = match.start();
+      if (start >= text.length()) {
+        continue;
       }
+      if (passages.isEmpty() || start >= passages.getLast().getEndOffset()) {
+        memory.reserve(BYTES_PER_PASSAGE);
+        passages.add(bounds.createPassage(start));
+      }
+      passages.getLast().addMatch(start, match.end(), match.label(), match.frequency());
     }
     return passages;
   }

@@ -28,7 +28,7 @@ final class HighlightedTerms extends QueryVisitor {
 
   private HighlightedTerms() {}
 
-  static Query compile(CompileContext context, QueryNode node) {
+  static BooleanQuery compile(CompileContext context, QueryNode node) {
     HighlightedTerms visitor = new HighlightedTerms();
     QueryCompiler.reportErrors(() -> new QueryCompiler(context).compile(node)).visit(visitor);
     BooleanQuery.Builder disjunction = new BooleanQuery.Builder();

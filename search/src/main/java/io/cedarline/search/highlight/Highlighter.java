@@ -13,11 +13,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.apache.lucene.search.Query;
+import java.util.Set;
+import org.apache.lucene.search.BooleanQuery;
 
 /** Highlights the fields of one hit after another. One thread owns an instance. */
 public final class Highlighter {
-  private record Target(StringFieldType field, HighlightOptions options, Query terms) {}
+  private record Target(StringFieldType field, HighlightOptions options, BooleanQuery terms) {}
 
   private final IndexSchema schema;
   private final Map<String, Target> targets = new LinkedHashMap<>();
@@ -28,9 +29,9 @@ public final class Highlighter {
   /** A field that several of {@code fieldOptions} name gets the last. */
   public Highlighter(CompileContext context, List<HighlightOptions> fieldOptions, QueryNode query) {
     schema = context.schema();
-    Map<QueryNode, Query> compiled = new HashMap<>();
+    Map<QueryNode, BooleanQuery> compiled = new HashMap<>();
     for (HighlightOptions options : fieldOptions) {
-      Query terms =
+      BooleanQuery terms =
           compiled.computeIfAbsent(
               Objects.requireNonNullElse(options.query(), query),
               node -> HighlightedTerms.compile(context, node));
@@ -40,6 +41,10 @@ public final class Highlighter {
         }
       }
     }
+  }
+
+  public Set<String> getFieldNames() {
+    return targets.keySet();
   }
 
   /** Returns the fragments of each field of {@code source} that has any. */

@@ -1,34 +1,53 @@
 package io.cedarline.search.highlight;
 
+import io.cedarline.common.runtime.MemoryReservation;
 import io.cedarline.search.mapping.MetadataFields;
 import io.cedarline.search.mapping.StringFieldType;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.uhighlight.FieldOffsetStrategy;
+import org.apache.lucene.search.uhighlight.OffsetsEnum;
 import org.apache.lucene.search.uhighlight.UHComponents;
 import org.apache.lucene.search.uhighlight.UnifiedHighlighter;
 
-/** Exposes the part of Lucene's highlighter that finds the offsets of matches in a text. */
+/**
+ * Exposes the part of Lucene's highlighter that finds the offsets of matches in a text, which it
+ * indexes. One thread owns an instance.
+ */
 final class MatchFinder extends UnifiedHighlighter {
   /** Separates the values of a field in one text. */
   static final char VALUE_SEPARATOR = MULTIVAL_SEP_CHAR;
 
-  private MatchFinder(Builder builder) {
-    super(builder);
+  private final FieldOffsetStrategy strategy;
+
+  MatchFinder(StringFieldType field, Query query, boolean requiresFieldMatch) {
+    super(
+        builderWithoutSearcher(field.getIndexAnalyzer())
+            .withWeightMatches(false)
+            .withFieldMatcher(createFieldMatcher(field, requiresFieldMatch)));
+    UHComponents components = getHighlightComponents(field.getName(), query, extractTerms(query));
+    strategy = getOffsetStrategy(getOptimizedOffsetSource(components), components);
   }
 
-  /** The result marks each term of a phrase by itself. One thread owns it. */
-  static FieldOffsetStrategy createStrategy(
-      StringFieldType field, Query query, boolean requiresFieldMatch) {
-    MatchFinder finder =
-        new MatchFinder(
-            builderWithoutSearcher(field.getIndexAnalyzer())
-                .withWeightMatches(false)
-                .withFieldMatcher(
-                    requiresFieldMatch
-                        ? field.getName()::equals
-                        : name -> !name.equals(MetadataFields.ID)));
-    UHComponents components =
-        finder.getHighlightComponents(field.getName(), query, extractTerms(query));
-    return finder.getOffsetStrategy(finder.getOptimizedOffsetSource(components), components);
+  /** Returns a test for the fields whose clauses are highlighted in {@code field}. */
+  static Predicate<String> createFieldMatcher(StringFieldType field, boolean requiresFieldMatch) {
+    return requiresFieldMatch ? field.getName()::equals : name -> !name.equals(MetadataFields.ID);
+  }
+
+  /** Each term of a phrase is a match by itself. */
+  List<Match> findMatches(String text, MemoryReservation memory) throws IOException {
+    List<Match> matches = new ArrayList<>();
+    try (OffsetsEnum offsets = strategy.getOffsetsEnum(null, 0, text)) {
+      while (offsets.nextPosition()) {
+        memory.reserve(Match.ESTIMATED_BYTES);
+        matches.add(
+            new Match(
+                offsets.startOffset(), offsets.endOffset(), offsets.getTerm(), offsets.freq()));
+      }
+    }
+    return matches;
   }
 }

@@ -24,7 +24,9 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.index.IndexableField;
 import org.apache.lucene.search.BooleanClause.Occur;
@@ -302,6 +304,13 @@ public final class IndexSchema {
                                     || keyword.isWithinLimit(text))
                         .toList()));
     return strings;
+  }
+
+  /** Returns the top-level names in a source under which all values of {@code fields} are. */
+  public Set<String> findSourceNames(Stream<String> fields) {
+    return Stream.concat(fields, mappings.copiedFields().stream())
+        .map(path -> path.split("\\.", 2)[0])
+        .collect(Collectors.toSet());
   }
 
   /** Returns the values that {@code source} gives each of {@code fields}, without parsing them. */

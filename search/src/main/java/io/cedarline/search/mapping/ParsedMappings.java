@@ -5,6 +5,8 @@ import io.cedarline.common.error.ErrorType;
 import io.cedarline.search.mapping.MappingNode.FieldMapping;
 import io.cedarline.search.mapping.MappingNode.ObjectMapping;
 import io.cedarline.search.parse.JsonOptions;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
@@ -12,11 +14,13 @@ import java.util.TreeMap;
  * A whole {@code mappings} object.
  *
  * @param fields the leaf fields and multi-fields by path
+ * @param copiedFields the paths of the fields that have {@code copy_to}
  */
 record ParsedMappings(
     ObjectMapping root,
     DynamicRules dynamicRules,
     NavigableMap<String, FieldType> fields,
+    List<String> copiedFields,
     NestedPaths nestedPaths) {
 
   static ParsedMappings parse(JsonNode canonicalMappings, MappingParser parser) {
@@ -33,17 +37,23 @@ record ParsedMappings(
     }
     parameters.rejectUnreadKeys();
     NavigableMap<String, FieldType> fields = new TreeMap<>();
-    addFields(root, fields);
-    return new ParsedMappings(root, dynamicRules, fields, new NestedPaths(root));
+    List<String> copiedFields = new ArrayList<>();
+    addFields(root, fields, copiedFields);
+    return new ParsedMappings(
+        root, dynamicRules, fields, List.copyOf(copiedFields), new NestedPaths(root));
   }
 
-  private static void addFields(MappingNode node, NavigableMap<String, FieldType> fields) {
+  private static void addFields(
+      MappingNode node, NavigableMap<String, FieldType> fields, List<String> copiedFields) {
     switch (node) {
       case ObjectMapping object ->
-          object.children().values().forEach(child -> addFields(child, fields));
+          object.children().values().forEach(child -> addFields(child, fields, copiedFields));
       case FieldMapping field -> {
         fields.put(field.type().getName(), field.type());
         field.multiFields().forEach(type -> fields.put(type.getName(), type));
+        if (!field.copyTargets().isEmpty()) {
+          copiedFields.add(field.type().getName());
+        }
       }
     }
   }

@@ -7,12 +7,12 @@ import org.apache.lucene.util.BytesRef;
  * character sets one bit, in the upper half if the same bit of the lower half is set already. An
  * edit therefore sets at most one bit and clears at most one.
  */
-final class TermSignature {
+public final class TermSignature {
   private static final int HALF_BITS = 32;
 
   private TermSignature() {}
 
-  static long compute(BytesRef term) {
+  public static long compute(BytesRef term) {
     long signature = 0;
     int hash = 0;
     int end = term.offset + term.length;
@@ -28,7 +28,7 @@ final class TermSignature {
     return signature;
   }
 
-  static boolean mayBeWithin(long first, long second, int maxEdits) {
+  public static boolean mayBeWithin(long first, long second, int maxEdits) {
     return Math.max(Long.bitCount(first & ~second), Long.bitCount(second & ~first)) <= maxEdits;
   }
 }

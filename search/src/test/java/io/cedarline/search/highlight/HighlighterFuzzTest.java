@@ -2,10 +2,13 @@ package io.cedarline.search.highlight;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.common.json.Json;
 import io.cedarline.search.compile.CompileContext;
+import io.cedarline.search.mapping.FieldType;
 import io.cedarline.search.mapping.IndexSchema;
+import io.cedarline.search.mapping.StringFieldType;
 import io.cedarline.search.mapping.TestSchemas;
 import io.cedarline.search.query.QueryParser;
 import java.io.IOException;
@@ -14,6 +17,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
 import org.apache.lucene.index.MultiReader;
+import org.apache.lucene.index.memory.MemoryIndex;
+import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.highlight.SimpleHTMLEncoder;
 import org.junit.jupiter.api.Test;
@@ -38,6 +43,15 @@ class HighlighterFuzzTest {
           "\uD83D\uDE00",
           "東京",
           "42");
+  private static final List<String> QUERY_TYPES =
+      List.of(
+          "match",
+          "match_phrase",
+          "match_phrase_prefix",
+          "match_bool_prefix",
+          "prefix",
+          "wildcard",
+          "fuzzy");
   private static final IndexSchema SCHEMA =
       TestSchemas.createSchema(
           """
@@ -54,6 +68,7 @@ class HighlighterFuzzTest {
           {'properties': {'text': {'type': 'text', 'analyzer': 'cjk', 'fields': {
             'grams': {'type': 'text', 'analyzer': 'grams'}, 'longer': {'type': 'text', 'analyzer': 'longer'},
             'parts': {'type': 'text', 'analyzer': 'parts'}, 'rules': {'type': 'text', 'analyzer': 'rules'},
+            'plain': {'type': 'text'}, 'stems': {'type': 'text', 'analyzer': 'english'},
             'whole': {'type': 'keyword', 'normalizer': 'lowercase'}}}}}
           """);
 
@@ -64,6 +79,60 @@ class HighlighterFuzzTest {
         .ints(random.nextInt(maxPieceCount + 1), 0, PIECES.size())
         .mapToObj(PIECES::get)
         .collect(Collectors.joining());
+  }
+
+  private ObjectNode createClause(String field) {
+    ObjectNode clause = Json.MAPPER.createObjectNode();
+    String type = QUERY_TYPES.get(random.nextInt(QUERY_TYPES.size()));
+    ObjectNode options = clause.putObject(type).putObject(field);
+    switch (type) {
+      case "prefix" -> options.put("value", createText(1));
+      case "wildcard" -> options.put("value", "*" + createText(1) + "?");
+      case "fuzzy" ->
+          options
+              .put("value", createText(2))
+              .put("fuzziness", random.nextInt(3))
+              .put("prefix_length", random.nextInt(3));
+      case "match_phrase" -> options.put("query", createText(4)).put("slop", random.nextInt(5) / 4);
+      default -> options.put("query", createText(3));
+    }
+    return clause;
+  }
+
+  @Test
+  void tokenMatchesEqualThoseOfLucene() throws IOException {
+    List<FieldType> fields = SCHEMA.findFields("*");
+    int comparedCount = 0;
+    for (int i = 0; i < 3000; i++) {
+      StringFieldType field = (StringFieldType) fields.get(random.nextInt(fields.size()));
+      MemoryIndex index = new MemoryIndex();
+      index.addField(field.getName(), createText(30), field.getIndexAnalyzer());
+      ObjectNode query = Json.MAPPER.createObjectNode();
+      ArrayNode clauses = query.putObject("bool").putArray("should");
+      for (int count = random.nextInt(1, 4); count > 0; count--) {
+        ObjectNode clause = createClause(count == 3 ? "text.plain" : field.getName());
+        if (field.hasPositions() || !clause.toString().contains("match_phrase")) {
+          clauses.add(clause);
+        }
+      }
+      BooleanQuery terms =
+          HighlightedTerms.compile(
+              new CompileContext(SCHEMA, index.createSearcher(), 0), QueryParser.parse(query));
+      boolean requiresFieldMatch = random.nextBoolean();
+      TokenMatcher matcher = new TokenMatcher(field, terms, requiresFieldMatch);
+      MatchFinder lucene = new MatchFinder(field, terms, requiresFieldMatch);
+      for (int j = 0; j < 8; j++) {
+        String text = createText(40);
+        List<Match> matches = matcher.findMatches(text, _ -> {});
+        if (matches != null) {
+          assertThat(matches)
+              .as("%s in %s", terms, text)
+              .isEqualTo(lucene.findMatches(text, _ -> {}));
+          comparedCount += matches.isEmpty() ? 0 : 1;
+        }
+      }
+    }
+    assertThat(comparedCount).isGreaterThan(5000);
   }
 
   @Test
