@@ -3,7 +3,6 @@ package io.cedarline.cluster.search;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.cedarline.cluster.search.SearchMessages.FetchItem;
-import io.cedarline.cluster.search.SearchMessages.ViewKey;
 import io.cedarline.common.runtime.NodeCounter;
 import io.cedarline.common.runtime.NodeCounters;
 import io.cedarline.common.runtime.NodeRuntime;
@@ -42,10 +41,6 @@ final class FetchCache {
   private final DocumentRing[] stripes;
   private final NodeCounters counters;
 
-  /** It starts at random, so that an id of an earlier process means nothing to this one. */
-  private final AtomicLong lastId;
-
-  private final LoadingCache<Object, Long> readerIds;
   private final LoadingCache<Object, Long> segmentIds;
   private final LoadingCache<SourceFilter, Long> filterIds;
 
@@ -55,15 +50,15 @@ final class FetchCache {
     Arrays.setAll(
         stripes,
         _ -> new DocumentRing((int) Math.min(maxBytes, STRIPE_BYTES), FetchCache::computeHash));
-    lastId = new AtomicLong(runtime.createRandom().nextLong());
+    AtomicLong lastFilterId = new AtomicLong();
     AtomicLong lastSegmentId = new AtomicLong();
-    readerIds = startCache().weakKeys().build(_ -> lastId.incrementAndGet());
+
     segmentIds = startCache().weakKeys().build(_ -> lastSegmentId.incrementAndGet());
     filterIds =
         startCache()
             .maximumWeight(MAX_FILTER_WEIGHT)
             .weigher((SourceFilter filter, Long _) -> weigh(filter))
-            .build(_ -> lastId.incrementAndGet());
+            .build(_ -> lastFilterId.incrementAndGet());
   }
 
   private static Caffeine<Object, Object> startCache() {
@@ -79,11 +74,6 @@ final class FetchCache {
         + Stream.concat(filter.includes().stream(), filter.excludes().stream())
             .mapToInt(pattern -> WEIGHT_PER_PATTERN + pattern.length())
             .sum();
-  }
-
-  /** Two views at one log index can number their documents differently, after a merge. */
-  ViewKey createViewKey(ShardView view) {
-    return new ViewKey(view.getShardId(), readerIds.get(view.getReader().getLuceneReader()));
   }
 
   /** Reads the filtered documents of {@code items}, with {@code store} for those that it lacks. */

@@ -72,7 +72,7 @@ final class NodeSearcher {
       QueryRequest request, long queueNanos, QueryTimeout timeout, MemoryAccount memory) {
     List<ShardView> views = new ArrayList<>();
     HitPlan plan = request.hitPlan();
-    List<ViewKey> retainedKeys = List.of();
+
     try {
       List<SearchTarget> targets = new ArrayList<>();
       List<HashRange> unservedRanges = new ArrayList<>();
@@ -131,9 +131,8 @@ final class NodeSearcher {
           (firstFetchedHit > 0
                   && (plan.firstFetchedHit() == HitPlan.FETCH_LATER || !unservedRanges.isEmpty()))
               || documents.stream().anyMatch(DocumentRead.Deferred.class::isInstance);
-      if (fetchFollows) {
-        retainedKeys = views.stream().map(fetchCache::createViewKey).toList();
-      }
+      List<ViewKey> retainedKeys =
+          fetchFollows ? views.stream().map(leases::renewLease).toList() : List.of();
       return new QueryResponse(
           result,
           unservedRanges,
@@ -144,13 +143,7 @@ final class NodeSearcher {
           queueNanos,
           cacheLifetimeNanos);
     } finally {
-      for (int i = 0; i < views.size(); i++) {
-        if (retainedKeys.isEmpty()) {
-          views.get(i).close();
-        } else {
-          leases.retain(retainedKeys.get(i), views.get(i));
-        }
-      }
+      views.forEach(ShardView::close);
     }
   }
 

@@ -104,7 +104,7 @@ public final class SearchService {
             memoryBytes / 16);
 
     pool = new MemoryPool("search memory", memoryBytes);
-    leases = new ViewLeases(clock, loop);
+    leases = new ViewLeases(clock, loop, runtime.createRandom().nextLong());
     pinnedViews =
         new PinnedViews(localNode, shards, new PinnedMemory(pool, memoryBytes / 2), clock, loop);
     executor =

@@ -8,10 +8,12 @@ import io.cedarline.shard.ShardView;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import org.apache.lucene.index.IndexReader;
 
 /**
  * Keeps views open between a query and its fetch. A lease belongs to a view, not to a search, and
@@ -21,6 +23,9 @@ import java.util.function.Function;
 final class ViewLeases {
   static final Duration LEASE_DURATION = Duration.ofSeconds(3);
 
+  /** An earlier renewal is skipped, so that queries on different cores only read a lease. */
+  private static final Duration MIN_RENEWAL_INTERVAL = Duration.ofMillis(10);
+
   private static final Duration SWEEP_INTERVAL = Duration.ofMillis(500);
 
   /** Beyond this, the coordinator's fetch fails and it repeats the query with an inline fetch. */
@@ -28,50 +33,62 @@ final class ViewLeases {
 
   private final Clock clock;
   private final EventLoop loop;
-  private final Map<ViewKey, Lease> leases = new ConcurrentHashMap<>();
+
+  /** Two views at one log index can number their documents differently, after a merge. */
+  private final Map<IndexReader, Lease> leasesByReader = new ConcurrentHashMap<>();
+
+  private final Map<ViewKey, Lease> leases = new LinkedHashMap<>();
+  private long lastReaderId;
   private boolean sweepScheduled;
   private boolean closed;
 
   private static final class Lease {
+    private final ViewKey key;
     private final ShardView view;
     private volatile long expiryNanos;
 
-    Lease(ShardView view) {
+    Lease(ViewKey key, ShardView view, long expiryNanos) {
+      this.key = key;
+      this.expiryNanos = expiryNanos;
       this.view = view;
     }
   }
 
-  ViewLeases(Clock clock, EventLoop loop) {
+  /** {@code firstReaderId} is random, so that a key of an earlier process matches no lease. */
+  ViewLeases(Clock clock, EventLoop loop, long firstReaderId) {
+    lastReaderId = firstReaderId;
     this.clock = clock;
     this.loop = loop;
   }
 
-  /** Takes over the caller's reference to {@code view}, and starts or extends its lease. */
-  void retain(ViewKey key, ShardView view) {
-    Lease lease = leases.get(key);
-    if (lease != null) {
-      // If the lease expires just now, the fetch fails, and the coordinator repeats the query.
-      lease.expiryNanos = clock.getNanoTime() + LEASE_DURATION.toNanos();
+  /** Starts or extends the lease of {@code view}, and returns its key for a fetch. */
+  ViewKey renewLease(ShardView view) {
+    IndexReader reader = view.getReader().getLuceneReader();
+    long expiryNanos = clock.getNanoTime() + LEASE_DURATION.toNanos();
+    Lease lease = leasesByReader.get(reader);
+    if (lease == null) {
+      return startLease(reader, view, expiryNanos);
     }
-    if (lease != null || !renewLease(key, view)) {
-      view.close();
+    // If the lease expires just now, the fetch fails, and the coordinator repeats the query.
+    if (expiryNanos - lease.expiryNanos > MIN_RENEWAL_INTERVAL.toNanos()) {
+      lease.expiryNanos = expiryNanos;
     }
+    return lease.key;
   }
 
-  /** Returns whether a new lease holds {@code view}. */
-  private synchronized boolean renewLease(ViewKey key, ShardView view) {
-    Lease lease = leases.get(key);
-    boolean created = lease == null;
-    if (lease == null) {
-      if (closed || leases.size() >= MAX_LEASE_COUNT) {
-        return false;
-      }
-      lease = new Lease(view);
+  private synchronized ViewKey startLease(IndexReader reader, ShardView view, long expiryNanos) {
+    Lease concurrent = leasesByReader.get(reader);
+    if (concurrent != null) {
+      return concurrent.key;
+    }
+    ViewKey key = new ViewKey(view.getShardId(), ++lastReaderId);
+    if (!closed && leases.size() < MAX_LEASE_COUNT) {
+      Lease lease = new Lease(key, view.share(), expiryNanos);
       leases.put(key, lease);
+      leasesByReader.put(reader, lease);
       scheduleSweep();
     }
-    lease.expiryNanos = clock.getNanoTime() + LEASE_DURATION.toNanos();
-    return created;
+    return key;
   }
 
   private synchronized void shareViews(List<ViewKey> keys, List<ShardView> views) {
@@ -129,6 +146,7 @@ final class ViewLeases {
         Lease lease = iterator.next();
         if (closed || now - lease.expiryNanos >= 0) {
           expired.add(lease.view);
+          leasesByReader.remove(lease.view.getReader().getLuceneReader());
           iterator.remove();
         }
       }
