@@ -308,3 +308,9 @@ eighths of it instead of three, so their limit in the test is still 75,000 bytes
 |---|---|
 | `ExhaustiveComparisonTest` | With scarce memory, navigation requests had to fall back to Lucene, and now must not. Every scarce run must also count a shortage, and no other run may. Seeds and sizes are the same. |
 | `ColumnEvictionTest`, `ResidentCacheTest` | A numeric column that does not fit no longer throws, so they check which class of column they get. The expected columns are the same. |
+
+## Forwarding repeated searches only
+
+| Test | Change |
+|---|---|
+| `SearchForwardingTest` | A coordinator no longer forwards a body that is new to it within its row. The set-up, and `hedgeOfForwardedSearchPaysForAllOfItsQueries`, first send each body once without the cache, so the same searches are forwarded as before. Assertions and limits are the same. |

@@ -153,6 +153,10 @@ final class ReplicaSelector {
         >>> (Long.SIZE - HASH_BITS);
   }
 
+  static boolean isSameRow(ClusterState state, NodeId first, NodeId second) {
+    return getRow(state.nodes().get(first)) == getRow(state.nodes().get(second));
+  }
+
   private static int getRow(@Nullable NodeMetadata node) {
     return node == null ? Integer.MAX_VALUE : node.row();
   }

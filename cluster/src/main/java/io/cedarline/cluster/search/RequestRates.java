@@ -18,6 +18,9 @@ final class RequestRates {
   private static final long WINDOW_NANOS = Duration.ofSeconds(1).toNanos();
   private static final int SLOT_COUNT = 4096;
 
+  /** A request is remembered for about this many others. */
+  private static final int RECENT_HASH_COUNT = 1 << 18;
+
   private record Window(
       long startNanos, boolean followsBusyWindow, AtomicInteger total, AtomicIntegerArray counts) {
     Window(long startNanos, boolean followsBusyWindow) {
@@ -25,8 +28,10 @@ final class RequestRates {
     }
   }
 
-  /** {@code isHot} is about one request, and {@code isBusy} about all. */
-  record Load(boolean isBusy, boolean isHot) {}
+  /** {@code isRepeated} and {@code isHot} are about one request, and {@code isBusy} about all. */
+  record Load(boolean isBusy, boolean isRepeated, boolean isHot) {}
+
+  private final AtomicIntegerArray recentHashes = new AtomicIntegerArray(RECENT_HASH_COUNT);
 
   private volatile Window window;
 
@@ -42,8 +47,11 @@ final class RequestRates {
           new Window(nowNanos, ageNanos < 2 * WINDOW_NANOS && current.total.get() >= MIN_BUSY_RATE);
       window = current;
     }
+    int previousHash =
+        recentHashes.getAndSet(Math.floorMod(requestHash, RECENT_HASH_COUNT), (int) requestHash);
     return new Load(
         current.total.incrementAndGet() >= MIN_BUSY_RATE || current.followsBusyWindow,
+        previousHash == (int) requestHash,
         current.counts.incrementAndGet(Math.floorMod(requestHash, SLOT_COUNT)) >= MIN_HOT_RATE);
   }
 }

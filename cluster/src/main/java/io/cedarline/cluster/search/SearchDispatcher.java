@@ -35,8 +35,11 @@ final class SearchDispatcher {
 
   private static final int MAX_INDEX_COUNT = 4096;
 
-  /** {@code nodeCount} estimates how many nodes the search asks. */
-  private record Owner(NodeId node, int nodeCount, boolean isReplicated) {}
+  /**
+   * {@code nodeCount} estimates how many nodes the search asks. Without replicas, all nodes form
+   * one row.
+   */
+  private record Owner(NodeId node, int nodeCount, boolean isReplicated, boolean isInLocalRow) {}
 
   private final NodeId localNode;
   private final ResultCache cache;
@@ -72,7 +75,7 @@ final class SearchDispatcher {
         usesCache
             && context.options().preference() == null
             && !context.options().allowPartialResults();
-    if (isShared && !load.isHot() && owner.isPresent() && !owner.get().node.equals(localNode)) {
+    if (isShared && owner.isPresent() && isWorthForwarding(owner.get(), load)) {
       return admission
           .runSearch(() -> forwardSearch(context, indices.getFirst(), owner.get(), operation))
           .thenApply(Result::response);
@@ -84,6 +87,16 @@ final class SearchDispatcher {
     return usesCache
         ? cache.search(context, indices, execution)
         : execution.get().thenApply(Result::response);
+  }
+
+  /**
+   * The owner seldom has the result of a request that is new to this node. Forwarding that one pays
+   * only if it goes to another row, for whose nodes this one has too few queries to batch.
+   */
+  private boolean isWorthForwarding(Owner owner, RequestRates.Load load) {
+    return !owner.node.equals(localNode)
+        && !load.isHot()
+        && (load.isRepeated() || !owner.isInLocalRow);
   }
 
   /** Answers a search that another node has admitted and forwarded. */
@@ -119,8 +132,7 @@ final class SearchDispatcher {
   }
 
   /** Returns the node that this search would ask for the shard of {@code hash}, if it asks many. */
-  private static Optional<Owner> findOwner(
-      SearchContext context, IndexDefinition index, long hash) {
+  private Optional<Owner> findOwner(SearchContext context, IndexDefinition index, long hash) {
     ClusterState state = context.metadata().getState();
     return state
         .findRoute(index.uuid(), hash)
@@ -140,7 +152,14 @@ final class SearchDispatcher {
                           state,
                           node -> context.client().isCold(node, index.uuid(), context.request()))
                       .chooseNode(route, _ -> true)
-                      .map(node -> new Owner(node, nodeCount, copyCount > 1));
+                      .map(
+                          node ->
+                              new Owner(
+                                  node,
+                                  nodeCount,
+                                  copyCount > 1,
+                                  copyCount == 1
+                                      || ReplicaSelector.isSameRow(state, node, localNode)));
             });
   }
 

@@ -27,6 +27,8 @@ class SearchForwardingTest {
   /** Each node sends two documents with its hits, so this never needs a fetch. */
   private static final String BODY = "{'sort':'rank','size':2}";
 
+  private static final SearchOptions UNCACHED = new SearchOptions(null, false, false, () -> false);
+
   private SearchCluster cluster;
   private List<SearchNode> row;
 
@@ -36,10 +38,12 @@ class SearchForwardingTest {
     cluster.nodes.forEach(node -> node.cacheLifetime = Duration.ofSeconds(1));
     cluster.scheduler.runFor(Duration.ofSeconds(5));
     row = cluster.nodes.subList(0, ROW_SIZE);
-    SearchOptions uncached = new SearchOptions(null, false, false, () -> false);
+
     for (int i = 0; i < RequestRates.MIN_BUSY_RATE; i++) {
-      row.forEach(node -> cluster.startSearch(node, "{'size':0}", uncached));
+      row.forEach(node -> cluster.startSearch(node, "{'size':0}", UNCACHED));
     }
+    // A coordinator forwards within its row only the requests that it has seen before.
+    row.forEach(node -> cluster.startSearch(node, BODY, UNCACHED));
     cluster.scheduler.runFor(Duration.ofMillis(100));
   }
 
@@ -79,6 +83,30 @@ class SearchForwardingTest {
   }
 
   @Test
+  void newSearchRunsOnItsCoordinatorUnlessItGoesToAnotherRow() {
+    for (SearchNode node : cluster.nodes) {
+      IntStream.range(0, RequestRates.MIN_BUSY_RATE)
+          .forEach(_ -> cluster.startSearch(node, "{'size':0}", UNCACHED));
+    }
+    cluster.scheduler.runFor(Duration.ofMillis(100));
+    int rowCount = cluster.nodes.size() / ROW_SIZE;
+
+    assertThat(countForwards("{'sort':'rank'}")).isZero();
+    assertThat(countForwards("{'sort':'rank'}")).isEqualTo(cluster.nodes.size() - rowCount);
+    // A search by score uses the same row from every coordinator.
+    assertThat(countForwards("{'size':1}")).isEqualTo(cluster.nodes.size() - ROW_SIZE);
+  }
+
+  /** Searches for {@code body} through every node. */
+  private long countForwards(String body) {
+    long initialCount = cluster.sumCounter(NodeCounter.SEARCHES_FORWARDED);
+    for (SearchNode node : cluster.nodes) {
+      cluster.scheduler.awaitResult(cluster.startSearch(node, body, SearchOptions.DEFAULT));
+    }
+    return cluster.sumCounter(NodeCounter.SEARCHES_FORWARDED) - initialCount;
+  }
+
+  @Test
   void refreshEndsTheResultForEveryCoordinator() {
     SearchNode replica = getNextNode(findOwner());
     row.forEach(node -> cluster.installViews(node, 1, 1, false));
@@ -99,8 +127,7 @@ class SearchForwardingTest {
   @Test
   void hedgeOfForwardedSearchPaysForAllOfItsQueries() {
     SearchNode owner = findOwner();
-    owner.runtime.pause();
-    List<CompletableFuture<SearchResponse>> searches =
+    List<String> bodies =
         IntStream.range(0, 600)
             .mapToObj("{'query':{'term':{'rank':%d}},'sort':'rank'}"::formatted)
             .filter(
@@ -113,6 +140,14 @@ class SearchForwardingTest {
                         .contains(
                             SearchDispatcher.computeRequestHash(
                                 SearchRequest.parse(TestSchemas.parseJson(body), 0))))
+            .toList();
+    bodies.stream()
+        .map(body -> cluster.startSearch(getNextNode(owner), body, UNCACHED))
+        .toList()
+        .forEach(cluster.scheduler::awaitResult);
+    owner.runtime.pause();
+    List<CompletableFuture<SearchResponse>> searches =
+        bodies.stream()
             .map(body -> cluster.startSearch(getNextNode(owner), body, SearchOptions.DEFAULT))
             .toList();
     cluster.scheduler.runFor(Duration.ofMillis(200));
