@@ -136,7 +136,13 @@ public final class BatchSearcher {
       throws IOException {
     List<SetFilter> cover = chooseCover(filter, hitCount);
     if (hasTiers(cover)) {
-      new ValueSearch(view, scanner, prefilter, hits).searchCover(cover, order);
+      new ValueSearch(
+              view,
+              scanner,
+              prefilter,
+              BloomPrefilter.tryCreate(view, filters, filter, cover),
+              hits)
+          .searchCover(cover, order);
     } else {
       scanSegments(cover, prefilter, hits);
     }
@@ -166,7 +172,8 @@ public final class BatchSearcher {
     }
     try {
       if (hasTiers(cover)) {
-        new TierSearch(view, scanner, plan, hits)
+        new TierSearch(
+                view, scanner, plan, BloomPrefilter.tryCreate(view, filters, filter, cover), hits)
             .searchByScore(cover, smallestCover, plan.dimensions(), filters);
         return;
       }
@@ -222,6 +229,7 @@ public final class BatchSearcher {
     if (collector instanceof BatchCollector batchCollector) {
       batchCollector.setBatchSearcher(this, projections.findProjector(filter));
     }
+    BloomPrefilter bloom = BloomPrefilter.tryCreate(view, filters, filter, cover);
     long matchCount = 0;
     for (Segment segment : view.getSegments()) {
       CollectorAdapter adapter =
@@ -229,7 +237,7 @@ public final class BatchSearcher {
               collector,
               searcher.getLeafContexts().get(segment.index()),
               plan == null ? null : plan.scorer());
-      scanner.scanSets(segment, cover, prefilter, adapter);
+      scanSegment(segment, cover, bloom, prefilter, adapter);
       matchCount += adapter.finish();
     }
     return OptionalLong.of(matchCount);
@@ -344,10 +352,25 @@ public final class BatchSearcher {
 
   private void scanSegments(List<SetFilter> cover, AndFilter filter, Scanner.Consumer consumer)
       throws IOException {
+    BloomPrefilter bloom = BloomPrefilter.tryCreate(view, filters, filter, cover);
     for (Segment segment : view.getSegments()) {
-      if (!scanner.scanSets(segment, cover, filter, consumer)) {
+      if (!scanSegment(segment, cover, bloom, filter, consumer)) {
         return;
       }
     }
+  }
+
+  private boolean scanSegment(
+      Segment segment,
+      List<SetFilter> cover,
+      @Nullable BloomPrefilter bloom,
+      AndFilter filter,
+      Scanner.Consumer consumer)
+      throws IOException {
+    int[] candidates = bloom == null ? null : bloom.findCandidates(segment);
+    return candidates == null
+        ? scanner.scanSets(segment, cover, filter, consumer)
+        : scanner.scanArray(
+            segment, candidates, 0, candidates.length, cover.getFirst(), null, filter, consumer);
   }
 }

@@ -351,6 +351,10 @@ final class FilterPlanner {
     return filter.getKey() instanceof SetKey.TermPostings key ? scoredTerms.get(key.term()) : null;
   }
 
+  int countScoredTerms() {
+    return scoredTerms.size();
+  }
+
   SetFilter planAllDocuments() throws IOException {
     if (allDocuments == null) {
       SetKey.AllDocuments key = new SetKey.AllDocuments();

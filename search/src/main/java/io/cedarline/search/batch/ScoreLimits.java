@@ -33,7 +33,7 @@ record ScoreLimits(Segment segment, int firstRank, @Nullable Tier tier, @Nullabl
   /**
    * The limits of a tier.
    *
-   * @param maxFieldFrequency bounds the frequency of every term of {@code field}
+   * @param maxFieldFrequency bounds the frequency of every other scored term of {@code field}
    */
   record Tier(
       SetFilter term,
@@ -41,7 +41,11 @@ record ScoreLimits(Segment segment, int firstRank, @Nullable Tier tier, @Nullabl
       int maxTermFrequency,
       int maxFieldFrequency,
       int minNorm,
-      int maxNorm) {}
+      int maxNorm) {
+    Tier withMaxFieldFrequency(int frequency) {
+      return new Tier(term, field, maxTermFrequency, frequency, minNorm, maxNorm);
+    }
+  }
 
   boolean excludes(SetFilter set) {
     return set.coverRank < firstRank || set.findSet(segment) == null;

@@ -17,6 +17,12 @@ final class Scratch {
   /** Holds column values between two loops. Nothing else may run between them. */
   final long[] storedValues = new long[Batch.CAPACITY];
 
+  /** Bitmaps of {@link BloomPrefilter}, which are valid during one of its calls. */
+  final long[] candidateWords = new long[BloomPrefilter.MAX_WORD_COUNT];
+
+  final long[] termWords = new long[BloomPrefilter.MAX_WORD_COUNT];
+  final long[] repetitionWords = new long[BloomPrefilter.MAX_WORD_COUNT];
+
   private final char[] slotTable = new char[Window.SIZE];
   private @Nullable Batch slotTableOwner;
 

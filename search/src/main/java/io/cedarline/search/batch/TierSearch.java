@@ -26,10 +26,17 @@ final class TierSearch {
   /** A smaller tier of a term is scanned whole, which saves building a tree for it. */
   private static final int MIN_SPLIT_TIER_SIZE = 1024;
 
+  /** A term with this many documents in a segment is prefiltered whole in about a microsecond. */
+  private static final int MAX_EAGERLY_PREFILTERED_COUNT = 8192;
+
+  /** Testing this many candidates costs less than bounding their tiers. */
+  private static final int MAX_UNORDERED_CANDIDATE_COUNT = 24;
+
   private final BitSet completedSegments = new BitSet();
   private final ResidentView view;
   private final Scanner scanner;
   private final ScorerPlanner.Plan plan;
+  private final @Nullable BloomPrefilter prefilter;
   private final Scorer scorer;
   private final TopHits hits;
   private final PriorityQueue<Step> steps = new PriorityQueue<>();
@@ -50,7 +57,13 @@ final class TierSearch {
     }
   }
 
-  TierSearch(ResidentView view, Scanner scanner, ScorerPlanner.Plan plan, TopHits hits) {
+  TierSearch(
+      ResidentView view,
+      Scanner scanner,
+      ScorerPlanner.Plan plan,
+      @Nullable BloomPrefilter prefilter,
+      TopHits hits) {
+    this.prefilter = prefilter;
     this.view = view;
     this.scanner = scanner;
     this.plan = plan;
@@ -116,13 +129,30 @@ final class TierSearch {
       if (term == null) {
         return expandTies(segment);
       }
+      int[] candidates =
+          prefilter != null && set.getCount(segment) <= MAX_EAGERLY_PREFILTERED_COUNT
+              ? prefilter.findCandidates(segment, MAX_UNORDERED_CANDIDATE_COUNT)
+              : null;
+      if (candidates != null) {
+        return scanner.scanArray(
+            segment, candidates, 0, candidates.length, set, null, plan.prefilter(), hits);
+      }
       if (tiersBySegment == null) {
-        tiersBySegment = view.getFrequencyTiers(term.term(), term.postings());
+        tiersBySegment =
+            prefilter != null
+                ? prefilter.getTiers()
+                : view.getFrequencyTiers(term.term(), term.postings());
       }
       FrequencyTiers tiers = tiersBySegment.get(segment);
       if (tiers == null) {
         return scanSet(segment, set);
       }
+      TierCursor cursor =
+          new TierCursor(
+              new TierCursor.Context(scanner, plan, hits, set),
+              segment,
+              tiers,
+              prefilter != null && prefilter.hasSlices(segment) ? prefilter : null);
       for (int i = 0; i < tiers.getTierCount(); i++) {
         int tier = i;
         boolean isSplit =
@@ -136,13 +166,24 @@ final class TierSearch {
                 tiers.getMaxFieldFrequency(tier),
                 tiers.getMinNorm(tier),
                 tiers.getMaxNorm(tier));
-        addScoreStep(
-            segment,
-            scorer.computeMaxScore(new ScoreLimits(segment, set.coverRank, limits)),
-            () ->
-                (isSplit && tryAddTree(segment, tier, limits))
-                    || scanTier(segment, set, tiers, tier, limits));
+        if (isSplit) {
+          addScoreStep(
+              segment,
+              scorer.computeMaxScore(new ScoreLimits(segment, set.coverRank, limits)),
+              () ->
+                  tryAddTree(segment, tier, limits) || scanTier(segment, set, tiers, tier, limits));
+        } else {
+          cursor.addTier(tier, limits);
+        }
       }
+      return addCursorStep(segment, cursor);
+    }
+
+    private boolean addCursorStep(Segment segment, TierCursor cursor) {
+      addScoreStep(
+          segment,
+          cursor.findMaxScore(),
+          () -> cursor.scanBestParts() && addCursorStep(segment, cursor));
       return true;
     }
 

@@ -28,9 +28,16 @@ final class ValueSearch {
   /** A smaller set is scanned where its leading tiers do not help, instead of getting others. */
   private static final int MIN_COUNT_FOR_EXTRA_TIERS = 2048;
 
+  /** Testing one document of a tier costs as much as prefiltering this many. */
+  private static final int PREFILTER_SPEEDUP = 64;
+
+  /** The fixed cost of scanning a tier, in documents. */
+  private static final int TIER_COST = 48;
+
   private final ResidentView view;
   private final Scanner scanner;
   private final AndFilter filter;
+  private final @Nullable BloomPrefilter prefilter;
   private final TopHits hits;
   private final PriorityQueue<Step> steps = new PriorityQueue<>();
 
@@ -61,7 +68,13 @@ final class ValueSearch {
   private record TieredSet(
       Segment segment, SetFilter set, ValueTiers tiers, KeyRange range, @Nullable Long tiedKey) {}
 
-  ValueSearch(ResidentView view, Scanner scanner, AndFilter filter, TopHits hits) {
+  ValueSearch(
+      ResidentView view,
+      Scanner scanner,
+      AndFilter filter,
+      @Nullable BloomPrefilter prefilter,
+      TopHits hits) {
+    this.prefilter = prefilter;
     this.view = view;
     this.scanner = scanner;
     this.filter = filter;
@@ -220,6 +233,14 @@ final class ValueSearch {
     if (tier == tiers.getTierCount()) {
       return scanSet(tiered.segment, tiered.set);
     }
+    int cost = TIER_COST + tiers.getOffset(tier + 1) - tiers.getOffset(tier);
+    int[] candidates =
+        prefilter != null && tiered.set.getCount(tiered.segment) / PREFILTER_SPEEDUP <= cost
+            ? prefilter.findCandidates(tiered.segment, cost)
+            : null;
+    if (candidates != null) {
+      return scanCandidates(tiered.segment, tiered.set, candidates);
+    }
     addTier(tiered, tier + 1);
     return scanner.scanArray(
         tiered.segment,
@@ -233,6 +254,14 @@ final class ValueSearch {
   }
 
   private boolean scanSet(Segment segment, SetFilter set) throws IOException {
-    return scanner.scanSets(segment, List.of(set), filter, hits);
+    int[] candidates = prefilter == null ? null : prefilter.findCandidates(segment);
+    return candidates == null
+        ? scanner.scanSets(segment, List.of(set), filter, hits)
+        : scanCandidates(segment, set, candidates);
+  }
+
+  private boolean scanCandidates(Segment segment, SetFilter set, int[] candidates)
+      throws IOException {
+    return scanner.scanArray(segment, candidates, 0, candidates.length, set, null, filter, hits);
   }
 }

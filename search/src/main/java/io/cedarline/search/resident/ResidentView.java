@@ -99,6 +99,10 @@ public final class ResidentView implements AutoCloseable {
     return new PerSegment<>(getColumns(Kind.TEXT, field));
   }
 
+  BloomColumn getBloomColumn(String field, Segment segment) throws IOException {
+    return (BloomColumn) getColumns(Kind.BLOOM, field)[segment.index()];
+  }
+
   /** Returns columns that read Lucene's files if only the field's terms fit in memory. */
   public PerSegment<KeywordColumn> getKeywords(String field) throws IOException {
     try {

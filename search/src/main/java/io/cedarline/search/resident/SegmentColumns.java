@@ -40,6 +40,7 @@ public final class SegmentColumns {
     /** Stands in for keywords that are evicted. */
     ORDINAL_CODES(16),
     TERM_FILTER(4),
+    BLOOM(1),
     /** A dictionary that holds every indexed term of the field, among others. */
     VOCABULARY(4);
 
@@ -185,6 +186,7 @@ public final class SegmentColumns {
       case KEYWORDS -> loadKeywords(reader, field, slot);
       case ORDINAL_CODES -> loadOrdinalCodes(reader, field, slot);
       case TERM_FILTER -> TermFilter.load(Terms.getTerms(reader, field), slot::reserve);
+      case BLOOM -> BloomColumn.load(reader, field, slot::reserve);
       case VOCABULARY -> loadVocabulary(reader, field, slot);
     };
   }

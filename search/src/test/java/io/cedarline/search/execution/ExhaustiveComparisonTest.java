@@ -50,6 +50,17 @@ class ExhaustiveComparisonTest {
 
   @ParameterizedTest
   @MethodSource("listSeeds")
+  void conjunctionEqualsExhaustiveEvaluation(int seed) {
+    compareRequests(
+        seed,
+        (random, catalog) -> new SkewedRequests(random, catalog).createConjunctionRequest(),
+        FALLBACK_LIMIT,
+        256 << 10,
+        true);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
   void rankedSearchEqualsExhaustiveEvaluation(int seed) {
     compareRequests(
         seed,

@@ -85,10 +85,21 @@ final class SkewedCatalog {
         .collect(Collectors.joining(" "));
   }
 
-  /** Words are close to each other, so that fuzzy queries expand to many. */
+  /** Returns words that are common enough to occur together, and to be repeated. */
+  String createCommonText(int wordCount) {
+    return IntStream.range(0, wordCount)
+        .mapToObj(index -> createWord(index == 0 ? 100 : 10))
+        .collect(Collectors.joining(" "));
+  }
+
   String createWord() {
+    return createWord(VOCABULARY_SIZE);
+  }
+
+  /** Words are close to each other, so that fuzzy queries expand to many. */
+  private String createWord(int vocabularySize) {
     StringBuilder word = new StringBuilder();
-    for (int rest = sampleRank(VOCABULARY_SIZE) + 30; rest > 0; rest /= LETTERS.length() - 1) {
+    for (int rest = sampleRank(vocabularySize) + 30; rest > 0; rest /= LETTERS.length() - 1) {
       word.append(LETTERS.charAt(rest % (LETTERS.length() - 1)));
     }
     return random.nextInt(50) == 0

@@ -65,6 +65,29 @@ final class SkewedRequests {
                 random.nextInt(8) == 0 ? createCollapse() : null));
   }
 
+  /** Returns a search for all of a few words of the short field, mostly by relevance. */
+  ObjectNode createConjunctionRequest() {
+    ObjectNode request = createRequest().put("size", pick(List.of(1, 3, 10, 24, 300), random));
+    if (random.nextBoolean()) {
+      request.put("track_total_hits", false).remove(List.of("aggs", "post_filter"));
+    }
+    request.set(
+        "query",
+        TestSchemas.parseJson(
+            """
+            {'bool': {'must': {'match': {'title': {'query': '%s', 'operator': 'and'}}},
+             'filter': %s, 'should': %s}}
+            """
+                .formatted(
+                    catalog.createCommonText(pick(List.of(1, 1, 2, 2, 2, 2, 3, 4), random)),
+                    createList(0, 1, this::createFilter),
+                    createList(
+                        0,
+                        random.nextInt(3) / 2,
+                        () -> "{'term':{'title':'%s'}}".formatted(catalog.createCommonText(1))))));
+    return request;
+  }
+
   private String createCollapse() {
     return "{'field':'%s'}"
         .formatted(pick(List.of("category", "tags", "price", "sizes", "rating"), random));

@@ -1,0 +1,220 @@
+package io.cedarline.search.batch;
+
+import io.cedarline.search.resident.BloomColumn;
+import io.cedarline.search.resident.BloomSlices;
+import io.cedarline.search.resident.FrequencyTiers;
+import io.cedarline.search.resident.PerSegment;
+import io.cedarline.search.resident.ResidentView;
+import io.cedarline.search.resident.Segment;
+import io.cedarline.search.resident.SetKey;
+import io.cedarline.search.resident.Tiers;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Discards most documents of a conjunction's leading term that lack one of its other terms in the
+ * same field, without reading the postings of those. The candidates that remain still need the
+ * exact test. The searching thread owns an instance.
+ */
+final class BloomPrefilter {
+  /** The most documents that one call of {@link #appendCandidates} tests. */
+  static final int MAX_RANGE_LENGTH = 8192;
+
+  /** A range that is not aligned touches one more word. */
+  static final int MAX_WORD_COUNT = MAX_RANGE_LENGTH / Long.SIZE + 1;
+
+  /** Sorting more candidates costs more than testing the discarded documents. */
+  private static final int MIN_SET_TO_CANDIDATE_RATIO = 4;
+
+  /** Selects candidates by whether one of the other terms may occur more than once in them. */
+  enum Repetition {
+    IGNORED,
+    POSSIBLE,
+    IMPOSSIBLE
+  }
+
+  private final Scratch scratch = Scratch.getForCurrentThread();
+  private final ResidentView view;
+  private final FilterPlanner.ScoredTerm lead;
+  private final boolean hasAllScoredTerms;
+  private final int[] hashes;
+  private final int[] repetitionHashes;
+  private @Nullable PerSegment<FrequencyTiers> tiers;
+  private @Nullable PerSegment<BloomSlices> slices;
+
+  private BloomPrefilter(
+      ResidentView view,
+      FilterPlanner.ScoredTerm lead,
+      List<BytesRef> others,
+      boolean hasAllScoredTerms) {
+    this.hasAllScoredTerms = hasAllScoredTerms;
+    this.view = view;
+    this.lead = lead;
+    hashes = new int[others.size()];
+    repetitionHashes = new int[others.size()];
+    for (int i = 0; i < hashes.length; i++) {
+      hashes[i] = BloomColumn.computeHash(others.get(i));
+      repetitionHashes[i] = BloomColumn.computeRepetitionHash(others.get(i));
+    }
+  }
+
+  /** Returns null unless {@code cover} is a term of a short field with other required terms. */
+  static @Nullable BloomPrefilter tryCreate(
+      ResidentView view, FilterPlanner planner, AndFilter filter, List<SetFilter> cover)
+      throws IOException {
+    FilterPlanner.ScoredTerm lead =
+        cover.size() == 1 ? planner.findScoredTerm(cover.getFirst()) : null;
+    if (lead == null) {
+      return null;
+    }
+    String field = lead.term().field();
+    List<BytesRef> others = new ArrayList<>();
+    for (Filter clause : filter.getRequired()) {
+      if (clause instanceof SetFilter set
+          && !set.equals(lead.filter())
+          && set.getKey() instanceof SetKey.TermPostings(Term term)
+          && term.field().equals(field)
+          && !others.contains(term.bytes())) {
+        others.add(term.bytes());
+      }
+    }
+    return others.isEmpty() || !BloomColumn.isSelective(view.getStatistics(field))
+        ? null
+        : new BloomPrefilter(view, lead, others, planner.countScoredTerms() == others.size() + 1);
+  }
+
+  /** Returns whether {@link Repetition} considers every scored term but the leading one. */
+  boolean hasAllScoredTerms() {
+    return hasAllScoredTerms;
+  }
+
+  /** Returns whether {@link #appendCandidates} supports {@code segment}. */
+  boolean hasSlices(Segment segment) throws IOException {
+    if (lead.filter().getCount(segment) < Tiers.MIN_DOCUMENT_COUNT) {
+      return false;
+    }
+    if (slices == null) {
+      slices = new BloomSlices.Key(lead.term()).getSlices(view, lead.postings(), getTiers());
+    }
+    return slices.get(segment) != null && getTiers().get(segment) != null;
+  }
+
+  PerSegment<FrequencyTiers> getTiers() throws IOException {
+    if (tiers == null) {
+      tiers = view.getFrequencyTiers(lead.term(), lead.postings());
+    }
+    return tiers;
+  }
+
+  /** As {@link #findCandidates(Segment, int)}, where the alternative is to scan the whole term. */
+  int @Nullable [] findCandidates(Segment segment) throws IOException {
+    return findCandidates(segment, lead.filter().getCount(segment) / MIN_SET_TO_CANDIDATE_RATIO);
+  }
+
+  /**
+   * Returns the ascending candidates of {@code segment}. Returns null if it has no slices, or seems
+   * to have more than {@code maxCount} candidates.
+   */
+  int @Nullable [] findCandidates(Segment segment, int maxCount) throws IOException {
+    if (!hasSlices(segment)) {
+      return null;
+    }
+    int documentCount = lead.filter().getCount(segment);
+    long limit = Math.min(maxCount, Batch.CAPACITY - MAX_RANGE_LENGTH);
+    int[] buffer = scratch.acquireInts();
+    int count = 0;
+    boolean isSelective = true;
+    for (int start = 0; start < documentCount && isSelective; start += MAX_RANGE_LENGTH) {
+      int end = Math.min(documentCount, start + MAX_RANGE_LENGTH);
+      int wordCount = testRange(segment, start, end, Repetition.IGNORED);
+      long nextCount = count;
+      for (int i = 0; i < wordCount; i++) {
+        nextCount += Long.bitCount(scratch.candidateWords[i]);
+      }
+      // Twice the proportional share of the limit ends the attempt early.
+      isSelective = nextCount <= limit && nextCount * documentCount <= 2 * limit * end;
+      if (isSelective && nextCount > count) {
+        count = appendDocuments(segment, start, wordCount, buffer, count);
+      }
+    }
+    int[] candidates = isSelective ? Arrays.copyOf(buffer, count) : null;
+    scratch.release(buffer);
+    if (candidates != null) {
+      Arrays.sort(candidates);
+    }
+    return candidates;
+  }
+
+  /**
+   * Appends the candidates at the positions from {@code start} to {@code end} of the term's tiers
+   * to the {@code count} documents in {@code target}, and returns the new count.
+   */
+  int appendCandidates(
+      Segment segment, int start, int end, Repetition repetition, int[] target, int count) {
+    return appendDocuments(
+        segment, start, testRange(segment, start, end, repetition), target, count);
+  }
+
+  /** Writes {@link Scratch#candidateWords}, and returns their number. */
+  private int testRange(Segment segment, int start, int end, Repetition repetition) {
+    BloomSlices source = Objects.requireNonNull(Objects.requireNonNull(slices).get(segment));
+    int firstWord = start / Long.SIZE;
+    int wordCount = Math.ceilDiv(end, Long.SIZE) - firstWord;
+    long[] candidates = scratch.candidateWords;
+    long[] matches = scratch.termWords;
+    source.testHash(hashes[0], firstWord, wordCount, candidates);
+    candidates[0] &= -1L << start;
+    candidates[wordCount - 1] &= -1L >>> -end;
+    for (int term = 1; term < hashes.length; term++) {
+      source.testHash(hashes[term], firstWord, wordCount, matches);
+      if (!intersectWords(candidates, matches, 0, wordCount)) {
+        return 0;
+      }
+    }
+    if (repetition != Repetition.IGNORED) {
+      long[] repeated = scratch.repetitionWords;
+      source.testHash(repetitionHashes[0], firstWord, wordCount, repeated);
+      for (int term = 1; term < hashes.length; term++) {
+        source.testHash(repetitionHashes[term], firstWord, wordCount, matches);
+        for (int i = 0; i < wordCount; i++) {
+          repeated[i] |= matches[i];
+        }
+      }
+      intersectWords(candidates, repeated, repetition == Repetition.POSSIBLE ? 0 : -1, wordCount);
+    }
+    return wordCount;
+  }
+
+  /** Returns whether a bit remains. An {@code inversion} of -1 complements {@code words}. */
+  private static boolean intersectWords(long[] target, long[] words, long inversion, int count) {
+    long union = 0;
+    for (int i = 0; i < count; i++) {
+      target[i] &= words[i] ^ inversion;
+      union |= target[i];
+    }
+    return union != 0;
+  }
+
+  private int appendDocuments(Segment segment, int start, int wordCount, int[] target, int count) {
+    int end = count;
+    for (int i = 0; i < wordCount; i++) {
+      int base = (start / Long.SIZE + i) * Long.SIZE;
+      for (long word = scratch.candidateWords[i]; word != 0; word &= word - 1) {
+        target[end++] = base + Long.numberOfTrailingZeros(word);
+      }
+    }
+    // A separate loop, without branches, overlaps the cache misses.
+    int[] documents =
+        Objects.requireNonNull(Objects.requireNonNull(tiers).get(segment)).getDocuments();
+    for (int i = count; i < end; i++) {
+      target[i] = documents[target[i]];
+    }
+    return end;
+  }
+}
