@@ -44,6 +44,35 @@ final class BucketOrdinals {
     return link != 0 ? link - 1 : addDirectOrdinal((int) code);
   }
 
+  /** Writes the ordinal of each value of {@code run}. */
+  void getOrAddOrdinals(ValueRun run, int[] ordinals) {
+    for (int i = 0; i < run.count; i++) {
+      if (run.soleOwner == 0) {
+        i = readDirectOrdinals(run.codes, i, run.count, ordinals);
+      }
+      if (i < run.count) {
+        ordinals[i] = getOrAddOrdinal(run.owners[i], run.codes[i]);
+      }
+    }
+  }
+
+  /** Returns the index of the first code without a direct slot. The loop has no call, for speed. */
+  private int readDirectOrdinals(long[] runCodes, int start, int end, int[] ordinals) {
+    int[] links = directSlots;
+    for (int i = start; i < end; i++) {
+      long code = runCodes[i];
+      if (code < 0 || code >= links.length || links[(int) code] == 0) {
+        return i;
+      }
+      ordinals[i] = links[(int) code] - 1;
+    }
+    return end;
+  }
+
+  int getSize() {
+    return size;
+  }
+
   private int addDirectOrdinal(int code) {
     if (code >= directSlots.length) {
       int length = Math.min(2 * code + 1, MAX_DIRECT_CODE_COUNT);

@@ -18,6 +18,7 @@ final class BucketTable {
 
   private static final int BYTES_PER_LISTED_ENTRY = 96;
   private static final int BYTES_PER_REPORTED_OBJECT = 96;
+  private static final int MAX_PENDING_ROW_COUNT = 256;
 
   /** Adds the documents of one segment to buckets. */
   final class Leaf {
@@ -54,6 +55,10 @@ final class BucketTable {
 
     /** Adds each row once to the bucket of each of its codes within the inclusive bounds. */
     void collectRun(ValueRun run, long minCode, long maxCode) throws IOException {
+      if (run.hasOneValuePerDocument && minCode == Long.MIN_VALUE && maxCode == Long.MAX_VALUE) {
+        collectEveryValue(run);
+        return;
+      }
       for (int i = 0; i < run.count; i++) {
         long code = run.codes[i];
         if (code >= minCode
@@ -63,6 +68,18 @@ final class BucketTable {
         }
       }
       flushRows();
+    }
+
+    /** Overwrites the positions of {@code run}, whose values have been read. */
+    private void collectEveryValue(ValueRun run) throws IOException {
+      int[] runOrdinals = run.positions;
+      ordinals.getOrAddOrdinals(run, runOrdinals);
+      ensureCapacity(ordinals.getSize());
+      long[] counts = documentCounts;
+      for (int i = 0; i < run.count; i++) {
+        counts[runOrdinals[i]]++;
+      }
+      childCollector.collectBatch(new Rows(run.documents, run.count, runOrdinals));
     }
 
     /** Adds ascending documents of one owner to one bucket. */
@@ -119,7 +136,7 @@ final class BucketTable {
     this.context = context;
     this.children = children.createAggregators(context);
     ordinals = new BucketOrdinals(context);
-    int pendingCapacity = children.members().isEmpty() ? 0 : ValueRun.LENGTH;
+    int pendingCapacity = children.members().isEmpty() ? 0 : MAX_PENDING_ROW_COUNT;
     context.reserveBytes(2L * Integer.BYTES * pendingCapacity);
     pendingDocuments = new int[pendingCapacity];
     pendingOrdinals = new int[pendingCapacity];
@@ -143,11 +160,15 @@ final class BucketTable {
   /** Creates the bucket unless it exists, and returns its ordinal. */
   int addBucket(int owner, long code) {
     int ordinal = ordinals.getOrAddOrdinal(owner, code);
-    if (ordinal == documentCounts.length) {
-      context.reserveBytes((long) Long.BYTES * ordinal);
-      documentCounts = Arrays.copyOf(documentCounts, 2 * ordinal);
-    }
+    ensureCapacity(ordinal + 1);
     return ordinal;
+  }
+
+  private void ensureCapacity(int bucketCount) {
+    while (bucketCount > documentCounts.length) {
+      context.reserveBytes((long) Long.BYTES * documentCounts.length);
+      documentCounts = Arrays.copyOf(documentCounts, 2 * documentCounts.length);
+    }
   }
 
   /** Returns the document count of each bucket of {@code owner}. */

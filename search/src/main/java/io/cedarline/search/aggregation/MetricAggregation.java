@@ -3,9 +3,7 @@ package io.cedarline.search.aggregation;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.search.aggregation.Partial.Statistics;
 import java.io.IOException;
-import java.util.DoubleSummaryStatistics;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.ToDoubleFunction;
 import org.apache.lucene.index.LeafReaderContext;
 import org.jspecify.annotations.Nullable;
@@ -13,47 +11,30 @@ import org.jspecify.annotations.Nullable;
 /** {@code stats}, {@code min}, {@code max}, {@code sum}, {@code avg} or {@code value_count}. */
 record MetricAggregation(String type, ValueOptions values) implements Aggregation {
   private static final List<String> NUMBER_STATISTICS = List.of("min", "max", "avg", "sum");
-  private static final int BYTES_PER_STATE = 64;
 
   @Override
   public Aggregator createAggregator(CollectionContext context) {
     ValueSource source = new ValueSource(values, context);
-    OwnerStates<DoubleSummaryStatistics> states =
-        new OwnerStates<>(context, BYTES_PER_STATE, DoubleSummaryStatistics::new);
+    StatisticsTable table = new StatisticsTable(context);
     boolean countsOnly = type.equals("value_count");
     return new Aggregator() {
       @Override
       public Leaf openLeaf(LeafReaderContext leaf) throws IOException {
-        return source.openBatches(leaf, () -> openSingleLeaf(leaf), this::addRun);
-      }
-
-      private void addRun(ValueRun run) {
-        if (run.soleOwner != Rows.MIXED_OWNERS) {
-          DoubleSummaryStatistics state = states.getOrCreate(run.soleOwner);
-          for (int i = 0; i < run.count; i++) {
-            state.accept(countsOnly ? 0 : run.numbers[i]);
-          }
-          return;
-        }
-        for (int i = 0; i < run.count; i++) {
-          states.getOrCreate(run.owners[i]).accept(countsOnly ? 0 : run.numbers[i]);
-        }
+        return source.openBatches(leaf, () -> openSingleLeaf(leaf), table::addRun);
       }
 
       private Leaf openSingleLeaf(LeafReaderContext leaf) throws IOException {
         ValueSource.Values numbers = source.openNumbers(leaf);
         return (doc, owner) -> {
           for (int i = numbers.advance(doc); i > 0; i--) {
-            states.getOrCreate(owner).accept(countsOnly ? 0 : numbers.nextDouble());
+            table.addNumber(owner, countsOnly ? 0 : numbers.nextDouble());
           }
         };
       }
 
       @Override
       public Partial buildPartial(int owner) {
-        DoubleSummaryStatistics state =
-            Objects.requireNonNullElseGet(states.find(owner), DoubleSummaryStatistics::new);
-        return new Statistics(state.getCount(), state.getSum(), state.getMin(), state.getMax());
+        return table.getStatistics(owner);
       }
     };
   }

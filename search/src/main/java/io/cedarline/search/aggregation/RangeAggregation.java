@@ -6,8 +6,10 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.search.parse.JsonOptions;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.apache.lucene.index.LeafReaderContext;
 import org.jspecify.annotations.Nullable;
@@ -39,20 +41,7 @@ record RangeAggregation(
   }
 
   /** The bounds of the range at {@code index} in the request; an open bound is infinite. */
-  private record Bounds(int index, double from, double to) {
-    int countNumbers(double[] numbers, int count) {
-      int insideCount = 0;
-      for (int i = 0; i < count; i++) {
-        insideCount += isBelow(numbers[i], to) & ~isBelow(numbers[i], from);
-      }
-      return insideCount;
-    }
-
-    /** Returns 1 or 0, without a branch. Adding zero turns a negative zero into zero. */
-    private static int isBelow(double number, double bound) {
-      return (int) (Double.doubleToRawLongBits((number - bound) + 0.0) >>> 63);
-    }
-  }
+  private record Bounds(int index, double from, double to) {}
 
   static RangeAggregation parse(String type, JsonOptions options, AggregationGroup children) {
     List<Range> ranges = options.getList("ranges", Range::parse);
@@ -105,6 +94,11 @@ record RangeAggregation(
                         source.roundToPrecision(bounds.from()),
                         source.roundToPrecision(bounds.to())))
             .toArray(Bounds[]::new);
+    RangeCounter counter =
+        new RangeCounter(
+            Arrays.stream(sortedBounds)
+                .flatMapToDouble(bounds -> DoubleStream.of(bounds.from(), bounds.to())),
+            source.isIntegral());
     return new Aggregator() {
       @Override
       public Leaf openLeaf(LeafReaderContext leaf) throws IOException {
@@ -117,9 +111,10 @@ record RangeAggregation(
         if (run.soleOwner != Rows.MIXED_OWNERS
             && run.hasOneValuePerDocument
             && !buckets.hasChildren()) {
+          counter.countRun(run);
           for (Bounds bounds : sortedBounds) {
             buckets.addDocuments(
-                run.soleOwner, bounds.index(), bounds.countNumbers(run.numbers, run.count));
+                run.soleOwner, bounds.index(), counter.getCount(bounds.from(), bounds.to()));
           }
           return;
         }

@@ -1,5 +1,6 @@
 package io.cedarline.search.aggregation;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,14 @@ final class Rows {
 
   int getOwner(int row) {
     return owners == null ? soleOwner : owners[row];
+  }
+
+  void copyOwners(int startRow, int length, int[] output) {
+    if (owners == null) {
+      Arrays.fill(output, 0, length, soleOwner);
+    } else {
+      System.arraycopy(owners, startRow, output, 0, length);
+    }
   }
 
   /** Writes each document once, and returns their number. */

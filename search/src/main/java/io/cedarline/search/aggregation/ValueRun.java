@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * in one run. The collecting thread owns an instance, and reuses it.
  */
 final class ValueRun {
-  static final int LENGTH = 256;
+  static final int LENGTH = 1024;
   private static final int BYTES_PER_VALUE = 3 * Integer.BYTES + Long.BYTES + Double.BYTES;
 
   private final CollectionContext context;
@@ -50,7 +50,7 @@ final class ValueRun {
   void divideBatch(
       Rows rows, int[] columnRows, int @Nullable [] offsets, IOConsumer<ValueRun> consumer)
       throws IOException {
-    ensureCapacity(LENGTH);
+    ensureCapacity(Math.min(LENGTH, rows.count));
     soleOwner = rows.getSoleOwner();
     hasOneValuePerDocument = offsets == null;
     for (int start = 0; start < rows.count; start += LENGTH) {
@@ -68,9 +68,7 @@ final class ValueRun {
     count = length;
     System.arraycopy(rows.documents, start, documents, 0, length);
     System.arraycopy(columnRows, start, positions, 0, length);
-    for (int i = 0; i < length; i++) {
-      owners[i] = rows.getOwner(start + i);
-    }
+    rows.copyOwners(start, length, owners);
   }
 
   private void expandRows(

@@ -76,6 +76,11 @@ final class ValueSource {
     return field instanceof NumberFieldType number ? number.roundToPrecision(bound) : bound;
   }
 
+  /** Returns whether the codes of a {@link ValueRun} are its numbers. */
+  boolean isIntegral() {
+    return field instanceof NumericFieldType type && type.isIntegral();
+  }
+
   BatchColumns getBatchColumns() {
     return columns;
   }
@@ -167,17 +172,12 @@ final class ValueSource {
   }
 
   private ValueRun readCodes(KeywordRows codes) {
-    codes.replaceWithCodes(run.positions, run.count);
-    for (int i = 0; i < run.count; i++) {
-      run.codes[i] = run.positions[i];
-    }
+    codes.readCodes(run.positions, run.count, run.codes);
     return run;
   }
 
   private ValueRun readNumbers(NumberArray values, NumericFieldType type) {
-    for (int i = 0; i < run.count; i++) {
-      run.codes[i] = values.get(run.positions[i]);
-    }
+    values.readValues(run.positions, run.count, run.codes);
     if (type.isIntegral()) {
       for (int i = 0; i < run.count; i++) {
         run.numbers[i] = (double) run.codes[i];

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** Passes the batches of one segment to a Lucene collector. */
 final class CollectorAdapter extends Scorable implements Scanner.Consumer {
   /** Smaller batches are joined, because each aggregation has a fixed cost for a batch. */
-  private static final int MIN_BATCH_SIZE = 1024;
+  private static final int MIN_BATCH_SIZE = 1536;
 
   private final Collector collector;
   private final LeafReaderContext leaf;

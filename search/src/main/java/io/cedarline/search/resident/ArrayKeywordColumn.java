@@ -27,10 +27,10 @@ final class ArrayKeywordColumn implements KeywordColumn {
     OrdinalCodes ordinals = OrdinalCodes.load(source, maxDoc, dictionary);
     boolean dense = ordinals.hasOneValuePerDocument();
     int[] codesByOrdinal = ordinals.codes();
-    int codeCount = dictionary.getSize();
+    long maxCode = dense ? dictionary.getSize() : PackedArray.alignToBytes(dictionary.getSize());
 
     reserver.accept(
-        PackedArray.computeSizeBytes(source.cost(), codeCount)
+        PackedArray.computeSizeBytes(source.cost(), maxCode)
             + (dense ? 0 : (long) Integer.BYTES * maxDoc));
     int[] codes = new int[(int) source.cost()];
     int[] offsets = dense ? null : new int[maxDoc + 1];
@@ -39,7 +39,7 @@ final class ArrayKeywordColumn implements KeywordColumn {
       int end = Math.addExact(valueCount, source.docValueCount());
       if (end > codes.length) {
         int capacity = Math.max(end, codes.length + codes.length / 4);
-        reserver.accept(PackedArray.computeSizeBytes(capacity - codes.length, codeCount));
+        reserver.accept(PackedArray.computeSizeBytes(capacity - codes.length, maxCode));
         codes = Arrays.copyOf(codes, capacity);
       }
       while (valueCount < end) {
@@ -50,7 +50,7 @@ final class ArrayKeywordColumn implements KeywordColumn {
       }
     }
     return new ArrayKeywordColumn(
-        dictionary, PackedArray.copyOf(codes, valueCount, codeCount), Offsets.fillGaps(offsets));
+        dictionary, PackedArray.copyOf(codes, valueCount, maxCode), Offsets.fillGaps(offsets));
   }
 
   @Override

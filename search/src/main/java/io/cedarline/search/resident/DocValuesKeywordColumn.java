@@ -45,7 +45,10 @@ final class DocValuesKeywordColumn implements KeywordColumn {
       throw new UncheckedIOException(e);
     }
     return new KeywordRows(
-        PackedArray.copyOf(buffer.codes, buffer.offsets[count], getDictionary().getSize()),
+        PackedArray.copyOf(
+            buffer.codes,
+            buffer.offsets[count],
+            PackedArray.alignToBytes(getDictionary().getSize())),
         hasOneValuePerDocument() ? null : buffer.offsets,
         buffer.rows);
   }

@@ -29,6 +29,14 @@ public final class NumberArray {
     return new NumberArray(otherStepCounts, minimum, step);
   }
 
+  /** Writes the values at the first {@code count} of {@code positions}. */
+  public void readValues(int[] positions, int count, long[] output) {
+    stepCounts.readElements(positions, 0, count, output);
+    for (int i = 0; i < count; i++) {
+      output[i] = minimum + step * output[i];
+    }
+  }
+
   public long get(int position) {
     return minimum + step * stepCounts.get(position);
   }

@@ -4,14 +4,23 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.BitUtil;
 
 /**
  * Unsigned integers of one width in bits. Unlike in Lucene's packed arrays, an element of any width
  * takes one unaligned load, without a branch or a virtual call. Immutable.
  */
 final class PackedArray {
-  private static final VarHandle WORDS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle WORDS = BitUtil.VH_LE_LONG;
+  private static final VarHandle INTS = BitUtil.VH_LE_INT;
+  private static final VarHandle CHARS =
+      MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.LITTLE_ENDIAN);
+
+  /** Reading this many elements before using them lets their cache misses overlap. */
+  private static final int RUN_LENGTH = 256;
+
+  /** So many bytes may be read from any element, or from the end of the last. */
+  private static final int LEADING_LIST_BYTES = 2 * Long.BYTES;
 
   /** A wider element can span nine bytes. */
   private static final int MAX_UNALIGNED_WIDTH = 57;
@@ -67,11 +76,11 @@ final class PackedArray {
   }
 
   static long computeSizeBytes(long capacity, long maxElement) {
-    return capacity * computeWidth(maxElement) / Byte.SIZE + Long.BYTES;
+    return capacity * computeWidth(maxElement) / Byte.SIZE + LEADING_LIST_BYTES;
   }
 
   /** Copies the first {@code length} of {@code elements}, from 0 to {@code maxElement}. */
-  static PackedArray copyOf(int[] elements, int length, int maxElement) {
+  static PackedArray copyOf(int[] elements, int length, long maxElement) {
     Builder builder = new Builder(length, maxElement);
     for (int i = 0; i < length; i++) {
       builder.add(elements[i]);
@@ -89,18 +98,127 @@ final class PackedArray {
     return bytes.length;
   }
 
+  /** Returns the {@code maxElement} for elements of one, two or four whole bytes. */
+  static long alignToBytes(long maxElement) {
+    return maxElement <= 0xFF ? 0xFF : maxElement <= 0xFFFF ? 0xFFFF : 0xFFFF_FFFFL;
+  }
+
+  /** Narrow elements get whole bytes in the copy, which take fewer instructions to read. */
   PackedArray copyElements(int[] positions) {
-    Builder builder = new Builder(positions.length, mask);
-    for (int position : positions) {
-      builder.add(get(position));
+    Builder builder =
+        new Builder(positions.length, width <= Character.SIZE ? alignToBytes(mask) : mask);
+    long[] run = new long[RUN_LENGTH];
+    for (int start = 0; start < positions.length; start += RUN_LENGTH) {
+      int length = Math.min(RUN_LENGTH, positions.length - start);
+      readElements(positions, start, length, run);
+      for (int i = 0; i < length; i++) {
+        builder.add(run[i]);
+      }
     }
     return builder.build();
   }
 
   /** Writes the elements at {@code length} of {@code positions}, from {@code start}. */
-  void readInts(int[] positions, int start, int length, int[] output) {
-    for (int i = 0; i < length; i++) {
-      output[i] = (int) get(positions[start + i]);
+  void readElements(int[] positions, int start, int length, long[] output) {
+    if (width == Character.SIZE) {
+      for (int i = 0; i < length; i++) {
+        output[i] = getChar(bytes, positions[start + i]);
+      }
+    } else {
+      for (int i = 0; i < length; i++) {
+        output[i] = get(positions[start + i]);
+      }
+    }
+  }
+
+  private static int getChar(byte[] bytes, int position) {
+    return (char) CHARS.get(bytes, position << 1);
+  }
+
+  /** Increments {@code counts} at the element of each of the first {@code count} positions. */
+  void countElements(int[] positions, int count, int[] counts) {
+    switch (width) {
+      case Byte.SIZE -> {
+        for (int i = 0; i < count; i++) {
+          counts[bytes[positions[i]] & 0xFF]++;
+        }
+      }
+      case Character.SIZE -> {
+        for (int i = 0; i < count; i++) {
+          counts[getChar(bytes, positions[i])]++;
+        }
+      }
+      default -> countInRuns(positions, count, counts);
+    }
+  }
+
+  private void countInRuns(int[] positions, int count, int[] counts) {
+    long[] run = new long[Math.min(RUN_LENGTH, count)];
+    for (int start = 0; start < count; start += RUN_LENGTH) {
+      int length = Math.min(RUN_LENGTH, count - start);
+      readElements(positions, start, length, run);
+      for (int i = 0; i < length; i++) {
+        counts[(int) run[i]]++;
+      }
+    }
+  }
+
+  /**
+   * Increments {@code counts} at each element of the first {@code rowCount} of {@code rows}, which
+   * start at their {@code offsets}. Elements must have whole bytes.
+   */
+  void countLists(int[] offsets, int[] rows, int rowCount, int[] counts) {
+    int elementBytes = width / Byte.SIZE;
+    int[] starts = new int[Math.min(RUN_LENGTH, rowCount)];
+    int[] ends = new int[starts.length];
+    byte[] joined = new byte[LEADING_LIST_BYTES * starts.length];
+    for (int first = 0; first < rowCount; first += RUN_LENGTH) {
+      int length = Math.min(RUN_LENGTH, rowCount - first);
+      int excess = 0;
+      for (int i = 0; i < length; i++) {
+        int row = rows[first + i];
+        starts[i] = offsets[row] * elementBytes;
+        ends[i] = offsets[row + 1] * elementBytes;
+        excess |= LEADING_LIST_BYTES - (ends[i] - starts[i]);
+      }
+      for (int i = 0; excess < 0 && i < length; i++) {
+        int leadingEnd = starts[i] + Math.min(LEADING_LIST_BYTES, ends[i] - starts[i]);
+        countRange(bytes, leadingEnd, ends[i], counts);
+        ends[i] = leadingEnd;
+      }
+      countRange(joined, 0, joinRanges(starts, ends, length, joined), counts);
+    }
+  }
+
+  /** A copy of fixed length has no unpredictable branch. The next range overwrites the excess. */
+  private int joinRanges(int[] starts, int[] ends, int rangeCount, byte[] joined) {
+    int byteCount = 0;
+    for (int i = 0; i < rangeCount; i++) {
+      int start = starts[i];
+      WORDS.set(joined, byteCount, (long) WORDS.get(bytes, start));
+      WORDS.set(joined, byteCount + Long.BYTES, (long) WORDS.get(bytes, start + Long.BYTES));
+      byteCount += ends[i] - start;
+    }
+    return byteCount;
+  }
+
+  private void countRange(byte[] source, int startByte, int endByte, int[] counts) {
+    switch (width) {
+      case Byte.SIZE -> {
+        for (int i = startByte; i < endByte; i++) {
+          counts[source[i] & 0xFF]++;
+        }
+      }
+      case Character.SIZE -> {
+        for (int i = startByte; i < endByte; i += Character.BYTES) {
+          counts[(char) CHARS.get(source, i)]++;
+        }
+      }
+      default -> {
+        for (int i = startByte; i < endByte; i += Integer.BYTES) {
+          counts[(int) INTS.get(source, i)]++;
+        }
+      }
     }
   }
 }
