@@ -1,14 +1,21 @@
 package io.cedarline.search.batch;
 
 import io.cedarline.search.resident.ResidentView;
+import io.cedarline.search.resident.SimilarTerms;
 import io.cedarline.search.resident.TermDictionary;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.apache.lucene.index.Term;
+import org.apache.lucene.internal.hppc.IntArrayList;
 import org.apache.lucene.search.FuzzyQuery;
 import org.apache.lucene.util.BytesRef;
 
@@ -19,51 +26,77 @@ import org.apache.lucene.util.BytesRef;
  * @param documentFrequency the highest of any of the terms, with which all of them are scored
  */
 record FuzzyExpansion(List<BoostedTerm> terms, int documentFrequency) {
-  private static final Comparator<BoostedTerm> BEST_FIRST =
-      Comparator.comparingDouble(BoostedTerm::boost).reversed().thenComparing(BoostedTerm::text);
-
   /** A term, and how similar it is to the query's. */
   record BoostedTerm(BytesRef text, float boost) {}
+
+  /** Candidates of one dictionary that have the same boost. */
+  private record CodeGroup(TermDictionary dictionary, float boost, IntArrayList codes) {}
 
   static FuzzyExpansion find(
       FuzzyQuery query, int maxTermCount, ResidentView view, FilterPlanner planner)
       throws IOException {
     List<BoostedTerm> terms = new ArrayList<>();
     long documentFrequency = 0;
-    for (BoostedTerm candidate : findCandidates(query, view)) {
+    NavigableMap<Float, List<CodeGroup>> groups = findCandidates(query, view);
+    for (Map.Entry<Float, List<CodeGroup>> entry : groups.descendingMap().entrySet()) {
       if (terms.size() == maxTermCount) {
         break;
       }
-      BytesRef text = BytesRef.deepCopyOf(candidate.text());
-      long frequency =
-          planner.planScoredTerm(new Term(query.getField(), text)).filter().estimateCount();
-      // The dictionary also has terms of other shards, and of segments that are gone.
-      if (frequency > 0) {
-        terms.add(new BoostedTerm(text, Math.max(0, candidate.boost())));
-        documentFrequency = Math.max(documentFrequency, frequency);
+      Iterator<BytesRef> candidates =
+          (entry.getKey() == 1 ? Set.of(query.getTerm().bytes()) : readTerms(entry.getValue()))
+              .iterator();
+      while (terms.size() < maxTermCount && candidates.hasNext()) {
+        Term term = new Term(query.getField(), candidates.next());
+        long frequency = planner.planScoredTerm(term).filter().estimateCount();
+        // The dictionary also has terms of other shards, and of segments that are gone.
+        if (frequency > 0) {
+          terms.add(new BoostedTerm(term.bytes(), Math.max(0, entry.getKey())));
+          documentFrequency = Math.max(documentFrequency, frequency);
+        }
       }
     }
     terms.sort(Comparator.comparing(BoostedTerm::text));
     return new FuzzyExpansion(terms, (int) documentFrequency);
   }
 
-  private static SortedSet<BoostedTerm> findCandidates(FuzzyQuery query, ResidentView view)
-      throws IOException {
-    SortedSet<BoostedTerm> candidates = new TreeSet<>(BEST_FIRST);
-    Term term = query.getTerm();
+  /** Returns the candidates by boost. Only the query's own term has a boost of 1. */
+  private static NavigableMap<Float, List<CodeGroup>> findCandidates(
+      FuzzyQuery query, ResidentView view) throws IOException {
+    NavigableMap<Float, List<CodeGroup>> candidates = new TreeMap<>();
+    candidates.put(1f, new ArrayList<>());
     if (query.getMaxEdits() == 0) {
-      candidates.add(new BoostedTerm(term.bytes(), 1));
       return candidates;
     }
-    EditDistance distance = new EditDistance(query);
-    for (TermDictionary dictionary : view.getVocabularies(term.field())) {
-      for (BytesRef similar : dictionary.findSimilarTerms(term.bytes(), query.getMaxEdits())) {
-        float boost = distance.computeBoost(similar);
-        if (!Float.isNaN(boost)) {
-          candidates.add(new BoostedTerm(similar, boost));
-        }
+    for (TermDictionary dictionary : view.getVocabularies(query.getField())) {
+      List<CodeGroup> groups = new ArrayList<>();
+      SimilarTerms.visitTerms(
+          view,
+          dictionary,
+          query,
+          (code, boost) -> getGroup(groups, dictionary, boost).codes.add(code));
+      for (CodeGroup group : groups) {
+        candidates.computeIfAbsent(group.boost, _ -> new ArrayList<>()).add(group);
       }
     }
     return candidates;
+  }
+
+  private static CodeGroup getGroup(
+      List<CodeGroup> groups, TermDictionary dictionary, float boost) {
+    for (CodeGroup group : groups) {
+      if (group.boost == boost) {
+        return group;
+      }
+    }
+    groups.add(new CodeGroup(dictionary, boost, new IntArrayList()));
+    return groups.getLast();
+  }
+
+  private static SortedSet<BytesRef> readTerms(List<CodeGroup> groups) {
+    SortedSet<BytesRef> terms = new TreeSet<>();
+    for (CodeGroup group : groups) {
+      group.dictionary.visitTerms(group.codes, (term, _) -> terms.add(term.clone()));
+    }
+    return terms;
   }
 }

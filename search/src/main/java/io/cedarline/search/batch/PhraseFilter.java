@@ -61,30 +61,35 @@ final class PhraseFilter implements Filter {
   ScoreSums computeFrequencies(Batch batch) {
     ScoreSums frequencies = batch.scratch.acquireSums(0);
     int[][] masks = new int[offsets.length <= MAX_MASKED_ELEMENT_COUNT ? offsets.length : 0][];
+    // Bit i is clear if a document lacks every alternative whose index is i modulo 32.
+    int[] termBits = batch.scratch.acquireInts();
+    Arrays.fill(termBits, 0, batch.count, masks.length == 0 ? -1 : 0);
     try {
       for (int element = 0; element < masks.length; element++) {
-        masks[element] = readMasks(batch, elements.get(element));
+        masks[element] = readMasks(batch, elements.get(element), termBits);
       }
       for (int slot = 0; slot < batch.count; slot++) {
         frequencies.sums[slot] =
             areComplete(masks, slot)
                 ? computeFromMasks(masks, slot)
-                : readFrequency(batch.segment, batch.documents[slot]);
+                : readFrequency(batch.segment, batch.documents[slot], termBits[slot]);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    batch.scratch.release(termBits);
     for (int[] buffer : masks) {
       batch.scratch.release(buffer);
     }
     return frequencies;
   }
 
-  private static int[] readMasks(Batch batch, List<TermPositions> terms) throws IOException {
+  private static int[] readMasks(Batch batch, List<TermPositions> terms, int[] termBits)
+      throws IOException {
     int[] masks = batch.scratch.acquireInts();
     Arrays.fill(masks, 0, batch.count, 0);
-    for (TermPositions term : terms) {
-      term.mergeMasks(batch, terms.size() == 1, masks);
+    for (int i = 0; i < terms.size(); i++) {
+      terms.get(i).mergeMasks(batch, terms.size() == 1, masks, 1 << i, termBits);
     }
     return masks;
   }
@@ -116,7 +121,7 @@ final class PhraseFilter implements Filter {
     return counter.computeFrequency();
   }
 
-  private float readFrequency(Segment segment, int doc) throws IOException {
+  private float readFrequency(Segment segment, int doc, int termBits) throws IOException {
     int knownBits = knownFrequencyBits.getOrDefault(segment.base() + doc, -1);
     if (knownBits >= 0) {
       return Float.intBitsToFloat(knownBits);
@@ -124,10 +129,13 @@ final class PhraseFilter implements Filter {
     for (int element = 0; element < offsets.length; element++) {
       IntArrayList positions = counter.positions[element];
       positions.clear();
-      for (TermPositions term : elements.get(element)) {
-        term.addPositions(segment, doc, positions);
+      List<TermPositions> terms = elements.get(element);
+      for (int i = 0; i < terms.size(); i++) {
+        if (terms.size() == 1 || (termBits >>> i & 1) != 0) {
+          terms.get(i).addPositions(segment, doc, positions);
+        }
       }
-      if (elements.get(element).size() > 1) {
+      if (terms.size() > 1) {
         positions.sort();
       }
     }

@@ -2,12 +2,16 @@ package io.cedarline.search.batch;
 
 import io.cedarline.common.runtime.MemoryReservation;
 import io.cedarline.search.compile.FuzzyRewrite;
+import io.cedarline.search.compile.PrefixExpander;
 import io.cedarline.search.compile.TermStatisticsSource;
 import io.cedarline.search.mapping.IndexSchema;
+import io.cedarline.search.resident.EditDistance;
 import io.cedarline.search.resident.NotResidentException;
+import io.cedarline.search.resident.PrefixTerms;
 import io.cedarline.search.resident.ResidentView;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import org.apache.lucene.index.LeafReaderContext;
@@ -16,6 +20,7 @@ import org.apache.lucene.index.TermStates;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.queries.spans.SpanQuery;
+import org.apache.lucene.search.AutomatonQuery;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.BoostQuery;
@@ -25,6 +30,7 @@ import org.apache.lucene.search.Query;
 import org.apache.lucene.search.ScoreMode;
 import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.search.Weight;
+import org.apache.lucene.util.BytesRef;
 
 /**
  * A Lucene searcher that expands fuzzy queries from resident data, to the query that Lucene would
@@ -32,7 +38,7 @@ import org.apache.lucene.search.Weight;
  * no other searcher may run a query that this one rewrote.
  */
 public final class ResidentIndexSearcher extends IndexSearcher
-    implements FuzzyRewrite.Expander, TermStatisticsSource {
+    implements FuzzyRewrite.Expander, PrefixExpander, TermStatisticsSource {
   private final ResidentView view;
   private final FilterPlanner filters;
   private final ScorerPlanner scorers;
@@ -69,6 +75,15 @@ public final class ResidentIndexSearcher extends IndexSearcher
           createQuery(query.getField(), FuzzyExpansion.find(query, maxTermCount, view, filters)));
     } catch (NotResidentException _) {
       return Optional.empty();
+    }
+  }
+
+  @Override
+  public Collection<BytesRef> expandPrefix(Term prefix, int maxCount) throws IOException {
+    try {
+      return PrefixTerms.findTerms(view, prefix, maxCount);
+    } catch (NotResidentException _) {
+      return PrefixExpander.readTerms(getIndexReader(), prefix, maxCount);
     }
   }
 
@@ -112,7 +127,11 @@ public final class ResidentIndexSearcher extends IndexSearcher
     Weight weight = super.createWeight(query, scoreMode, boost);
     // Some queries rewrite a clause only now, such as the negative one of a boosting query.
     resolveTerms();
-    return weight;
+    return !scoreMode.needsScores()
+            && MultiTermQueries.unwrap(query) instanceof AutomatonQuery pattern
+            && PatternWeight.isSupported(pattern)
+        ? new PatternWeight(weight, pattern, this, view)
+        : weight;
   }
 
   private void resolveTerms() throws IOException {

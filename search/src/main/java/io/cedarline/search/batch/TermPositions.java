@@ -58,9 +58,10 @@ final class TermPositions {
 
   /**
    * Merges the term's positions into the mask of each slot. If {@code isInAll}, every document has
-   * it.
+   * it. Otherwise sets {@code termBit} in the {@code termBits} of the slots that have the term.
    */
-  void mergeMasks(Batch batch, boolean isInAll, int[] slotMasks) throws IOException {
+  void mergeMasks(Batch batch, boolean isInAll, int[] slotMasks, int termBit, int[] termBits)
+      throws IOException {
     Postings set = term.postings().get(batch.segment);
     if (set == null) {
       return;
@@ -74,6 +75,9 @@ final class TermPositions {
       for (int i = 0; i < slotCount; i++) {
         slotMasks[slots[i]] = PositionMasks.INCOMPLETE;
       }
+    }
+    for (int i = 0; i < slotCount && !isInAll; i++) {
+      termBits[slots[i]] |= termBit;
     }
     batch.scratch.release(slots);
   }

@@ -2,6 +2,7 @@ package io.cedarline.search.compile;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -11,16 +12,12 @@ import java.util.TreeSet;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
 import org.apache.lucene.analysis.tokenattributes.TermToBytesRefAttribute;
-import org.apache.lucene.index.IndexReader;
-import org.apache.lucene.index.MultiTerms;
 import org.apache.lucene.index.Term;
-import org.apache.lucene.index.Terms;
-import org.apache.lucene.index.TermsEnum;
+import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.MatchNoDocsQuery;
 import org.apache.lucene.search.MultiPhraseQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.StringHelper;
 
 /** Creates a phrase whose last position matches the first indexed terms that extend it. */
 final class PhrasePrefixQueries {
@@ -28,13 +25,13 @@ final class PhrasePrefixQueries {
 
   /** {@code stream} must have at least one token. */
   static Query createQuery(
-      IndexReader reader, String field, TokenStream stream, int slop, int maxExpansions)
+      IndexSearcher searcher, String field, TokenStream stream, int slop, int maxExpansions)
       throws IOException {
     NavigableMap<Integer, List<Term>> positions = readPositions(field, stream);
     Map.Entry<Integer, List<Term>> last = positions.pollLastEntry();
     SortedSet<Term> expansions = new TreeSet<>();
     for (Term prefix : last.getValue()) {
-      addExpansions(reader, prefix, expansions, maxExpansions);
+      addExpansions(searcher, prefix, expansions, maxExpansions);
     }
     if (expansions.isEmpty()) {
       return MatchNoDocsQuery.INSTANCE;
@@ -61,19 +58,16 @@ final class PhrasePrefixQueries {
   }
 
   static void addExpansions(
-      IndexReader reader, Term prefix, SortedSet<Term> expansions, int maxExpansions)
+      IndexSearcher searcher, Term prefix, SortedSet<Term> expansions, int maxExpansions)
       throws IOException {
-    Terms terms = MultiTerms.getTerms(reader, prefix.field());
-    TermsEnum iterator = terms == null ? TermsEnum.EMPTY : terms.iterator();
-    if (iterator.seekCeil(prefix.bytes()) == TermsEnum.SeekStatus.END) {
-      return;
-    }
-    BytesRef term = iterator.term();
-    while (term != null
-        && StringHelper.startsWith(term, prefix.bytes())
-        && expansions.size() < maxExpansions) {
-      expansions.add(new Term(prefix.field(), term));
-      term = iterator.next();
+    Collection<BytesRef> terms =
+        searcher instanceof PrefixExpander expander
+            ? expander.expandPrefix(prefix, maxExpansions)
+            : PrefixExpander.readTerms(searcher.getIndexReader(), prefix, maxExpansions);
+    for (BytesRef term : terms) {
+      if (expansions.size() < maxExpansions) {
+        expansions.add(new Term(prefix.field(), term));
+      }
     }
   }
 }

@@ -187,7 +187,7 @@ class TextQueryBuilder extends QueryBuilder {
     SortedSet<Term> expansions = new TreeSet<>();
     try {
       PhrasePrefixQueries.addExpansions(
-          context.searcher().getIndexReader(), prefix, expansions, options.maxExpansions());
+          context.searcher(), prefix, expansions, options.maxExpansions());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -201,11 +201,7 @@ class TextQueryBuilder extends QueryBuilder {
   private Query analyzePhrasePrefix(TokenStream stream, int slop) throws IOException {
     return disablePruning(
         PhrasePrefixQueries.createQuery(
-            context.searcher().getIndexReader(),
-            field.getName(),
-            stream,
-            slop,
-            options.maxExpansions()));
+            context.searcher(), field.getName(), stream, slop, options.maxExpansions()));
   }
 
   /**

@@ -1,6 +1,6 @@
 package io.cedarline.search.highlight;
 
-import io.cedarline.search.batch.EditDistance;
+import io.cedarline.search.resident.EditDistance;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;

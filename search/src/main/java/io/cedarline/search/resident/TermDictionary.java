@@ -8,6 +8,8 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.IntConsumer;
+import java.util.function.ObjIntConsumer;
+import org.apache.lucene.internal.hppc.IntArrayList;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefHash;
@@ -112,29 +114,41 @@ public final class TermDictionary {
     return result;
   }
 
-  /** Returns every term within {@code maxEdits} of {@code term}, and some that are not. */
-  public List<BytesRef> findSimilarTerms(BytesRef term, int maxEdits) {
+  /** Passes the term of each code. The reference is reused, but its bytes never change. */
+  public void visitTerms(IntArrayList codes, ObjIntConsumer<BytesRef> visitor) {
+    BytesRef term = new BytesRef();
+    for (int start = 0; start < codes.size(); start += TERMS_PER_LOCK) {
+      Lock readLock = lock.readLock();
+      readLock.lock();
+      try {
+        for (int i = start; i < Math.min(codes.size(), start + TERMS_PER_LOCK); i++) {
+          visitor.accept(terms.get(codes.get(i), term), codes.get(i));
+        }
+      } finally {
+        readLock.unlock();
+      }
+    }
+  }
+
+  /** Returns the codes in a range whose terms pass {@link TermSignature#differsByAtMost}. */
+  public IntArrayList findCodes(
+      long signature, int maxMissing, int maxExtra, int startCode, int endCode) {
     long[] candidates;
-    int candidateCount;
     Lock readLock = lock.readLock();
     readLock.lock();
     try {
       // Existing elements never change, so they are read without the lock.
       candidates = signatures;
-      candidateCount = size;
     } finally {
       readLock.unlock();
     }
-    long signature = TermSignature.compute(term);
-    int[] codes = new int[64];
-    int count = 0;
-    for (int code = 0; code < candidateCount; code++) {
-      if (TermSignature.mayBeWithin(signature, candidates[code], maxEdits)) {
-        codes = ArrayUtil.grow(codes, count + 1);
-        codes[count++] = code;
+    IntArrayList codes = new IntArrayList();
+    for (int code = startCode; code < endCode; code++) {
+      if (TermSignature.differsByAtMost(signature, candidates[code], maxMissing, maxExtra)) {
+        codes.add(code);
       }
     }
-    return getTerms(codes, count);
+    return codes;
   }
 
   /** Call when no segment uses the dictionary any more. */
