@@ -163,7 +163,9 @@ final class RocksDocumentStore extends EncodedStore implements MemtableBudget.Me
             () -> {
               // A store that has failed does not flush, and must not pause the others.
               checkWritable();
-              return database.getLongProperty("rocksdb.num-immutable-mem-table") == 0
+              // Immutable memtables also wait for the next flush, which has not been requested.
+              return database.getLongProperty("rocksdb.mem-table-flush-pending") == 0
+                      && database.getLongProperty("rocksdb.num-running-flushes") == 0
                   ? 0
                   : database.getLongProperty("rocksdb.cur-size-all-mem-tables")
                       - database.getLongProperty("rocksdb.cur-size-active-mem-table");

@@ -26,8 +26,15 @@ import org.rocksdb.RocksDBException;
 public final class RocksEngine implements AutoCloseable {
   private static final long MIB = 1 << 20;
   private static final long MIN_UNPARTITIONED_CACHE_BYTES = 512 * MIB;
-  private static final int OVERLOAD_MEMTABLE_COUNT = 3;
-  private static final int STALL_MEMTABLE_COUNT = 16;
+
+  /**
+   * A flush merges up to this many memtables. An insert into a small one takes half the time,
+   * because it misses the processor's caches less often. See journal/small-memtables.md.
+   */
+  private static final int MEMTABLES_PER_FLUSH = 16;
+
+  private static final int OVERLOAD_MEMTABLE_COUNT = 3 * MEMTABLES_PER_FLUSH;
+  private static final int STALL_MEMTABLE_COUNT = 16 * MEMTABLES_PER_FLUSH;
   private static final int STALL_LEVEL0_FILE_COUNT = 48;
   private static final long STALL_PENDING_COMPACTION_BYTES = 64L << 30;
   private static final Disk DISK = new FileSystemDisk();
@@ -68,8 +75,11 @@ public final class RocksEngine implements AutoCloseable {
         new Options()
             .setCreateIfMissing(true)
             .setTableFormatConfig(tables)
+            .setWriteBufferSize(memtableBudget.getMaxMemtableBytes() / MEMTABLES_PER_FLUSH)
+            .setMemtablePrefixBloomSizeRatio(1.0 / 128)
+            .setMemtableWholeKeyFiltering(true)
             // The budget starts every flush, so RocksDB's own limit must not be reached.
-            .setWriteBufferSize(2 * memtableBudget.getMaxMemtableBytes())
+            .setMinWriteBufferNumberToMerge(2 * MEMTABLES_PER_FLUSH)
             .setMaxWriteBufferNumber(STALL_MEMTABLE_COUNT)
             .setCompressionType(CompressionType.LZ4_COMPRESSION)
             // A replica flushes small files, which a large base level would rewrite too often.

@@ -41,6 +41,21 @@ final class RocksDocumentStoreTest extends DocumentStoreContract {
   }
 
   @Test
+  void fullMemtablesWaitForOneFlushWithoutPausingWriters() {
+    // A quarter of the size at which the budget flushes, which fills several memtables.
+    for (int i = 0; i < 1000; i++) {
+      store.write(new StoreBatch().put(Table.DOCUMENTS, createKey(i, "a"), new byte[1000]));
+    }
+
+    assertThat(((RocksDocumentStore) store).getFlushingBytes()).isZero();
+    assertThat(store.isOverloaded()).isFalse();
+    assertThat(listTableFiles()).isEmpty();
+    assertThat(store.get(Table.DOCUMENTS, createKey(0, "a"))).hasSize(1000);
+    store.flush();
+    assertThat(listTableFiles()).hasSize(1);
+  }
+
+  @Test
   void damageThatACompactionFindsFailsOnlyItsOwnStore() {
     Path damagedDirectory = directory.resolve("damaged");
     try (DocumentStore damaged = openStore(damagedDirectory)) {
