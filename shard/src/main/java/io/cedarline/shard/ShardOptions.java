@@ -9,10 +9,20 @@ import java.time.Duration;
  *     bounds the replay after a crash
  * @param sweepInterval the least time between two removals of forgotten outcomes from the disk
  * @param minUsableDiskBytes a shard refuses client writes while a voter has less space than this
+ * @param minPrefetchDocumentCount a request with this many documents for one shard is read and
+ *     parsed on worker threads; for a smaller one, the hand-off costs more than it gains
  */
 public record ShardOptions(
-    Duration checkpointInterval, Duration sweepInterval, long minUsableDiskBytes) {
+    Duration checkpointInterval,
+    Duration sweepInterval,
+    long minUsableDiskBytes,
+    int minPrefetchDocumentCount) {
 
   public static final ShardOptions DEFAULT =
       new ShardOptions(Duration.ofSeconds(30), Duration.ofMinutes(5), 512L << 20);
+
+  public ShardOptions(
+      Duration checkpointInterval, Duration sweepInterval, long minUsableDiskBytes) {
+    this(checkpointInterval, sweepInterval, minUsableDiskBytes, 64);
+  }
 }

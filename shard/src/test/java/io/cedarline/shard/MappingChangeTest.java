@@ -6,11 +6,8 @@ import static io.cedarline.shard.ShardCluster.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarline.common.id.HashRange;
-import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.replication.testing.TestNode;
 import io.cedarline.search.index.SearchIndexId;
-import io.cedarline.search.mapping.IndexSchema;
-import io.cedarline.search.mapping.TestSchemas;
 import io.cedarline.shard.command.ShardCommand;
 import io.cedarline.shard.host.ShardHost;
 import io.cedarline.shard.store.StoreChange;
@@ -27,13 +24,6 @@ class MappingChangeTest {
   private static final String KEYWORD = "{'properties':{'tag':{'type':'keyword'}}}";
 
   private final ShardCluster cluster = new ShardCluster();
-
-  private void putMappings(String json) {
-    IndexDefinition current = cluster.getDefinition(1);
-    String merged = IndexSchema.of(current).mergeMappings(TestSchemas.parseJson(json));
-    IndexDefinition next = cluster.compareAndSet(current.withMappings(merged)).join();
-    cluster.execute(ROOT, new ShardCommand.UpdateDefinition(next));
-  }
 
   private void rebuildIndexOfFollower() {
     TestNode<ShardHost> node = cluster.getFollowerNode(ROOT);
@@ -70,9 +60,9 @@ class MappingChangeTest {
           """)
   void rebuiltIndexKeepsTheMappingsThatEachDocumentWasWrittenUnder(
       String firstMappings, String value, String change, String field) throws IOException {
-    putMappings(firstMappings);
+    cluster.putMappings(firstMappings);
     cluster.write(index("old", "1", "{'tag':" + value + "}"));
-    putMappings(change);
+    cluster.putMappings(change);
     cluster.write(index("new", "2", "{'tag':" + value + "}"));
     cluster.write(index("dynamic", "3", "{'other':1}"));
 
@@ -83,9 +73,9 @@ class MappingChangeTest {
 
   @Test
   void repairedDocumentKeepsTheMappingsThatItWasWrittenUnder() throws IOException {
-    putMappings("{'dynamic':false}");
+    cluster.putMappings("{'dynamic':false}");
     cluster.write(index("old", "1", "{'tag':'red'}"));
-    putMappings(KEYWORD);
+    cluster.putMappings(KEYWORD);
     cluster.write(index("new", "2", "{'tag':'red'}"));
     cluster.nodes.runFor(ShardCluster.CHECKPOINT_INTERVAL.multipliedBy(3));
     StoreBatch damage = new StoreBatch();

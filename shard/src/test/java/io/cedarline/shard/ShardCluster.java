@@ -134,6 +134,14 @@ final class ShardCluster {
             (current, next) -> next.version() == current.version() + 1 ? next : current));
   }
 
+  /** Merges {@code json} into the mappings of generation 1. */
+  void putMappings(String json) {
+    IndexDefinition current = getDefinition(1);
+    String merged = IndexSchema.of(current).mergeMappings(TestSchemas.parseJson(json));
+    IndexDefinition next = compareAndSet(current.withMappings(merged)).join();
+    execute(ROOT, new ShardCommand.UpdateDefinition(next));
+  }
+
   void setMetadataAvailable(boolean available) {
     metadataAvailable = available;
   }

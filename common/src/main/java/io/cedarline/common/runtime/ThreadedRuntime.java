@@ -96,6 +96,7 @@ public final class ThreadedRuntime implements NodeRuntime, AutoCloseable {
       case LOG -> 2;
       case READ -> Math.max(2, processorCount / 4);
       case INDEXING, ANALYSIS -> Math.max(2, processorCount);
+      case PREFETCH -> Math.max(2, processorCount / 2);
       case SEARCH -> processorCount;
       case STORE, BACKGROUND -> Math.max(4, processorCount / 4);
     };

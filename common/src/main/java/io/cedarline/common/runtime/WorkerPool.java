@@ -13,6 +13,8 @@ public enum WorkerPool {
    * #INDEXING}, so a pattern that passes here overflows on no replica, whether compiled or not.
    */
   ANALYSIS,
+  /** Reads, parses and validates the documents of large write requests. */
+  PREFETCH,
   /** Executes searches. */
   SEARCH,
   /** Opens and forks document stores. A split holds writes until then, so no copy may delay it. */

@@ -49,6 +49,7 @@ final class ClientEntryBuilder {
   private record Answer(RequestKey request, WriteOutcome outcome) {}
 
   private final LeaderLog log;
+  private final PrefetchResult prefetched;
   private final ShardState state;
   private final ReplicaCounts replicaCounts;
   private final long nowMillis;
@@ -73,6 +74,7 @@ final class ClientEntryBuilder {
    */
   ClientEntryBuilder(
       LeaderLog log,
+      PrefetchResult prefetched,
       long nowMillis,
       WriteOutcome.@Nullable Refused newFieldRefusal,
       long returnedSourceBytes,
@@ -80,6 +82,7 @@ final class ClientEntryBuilder {
     this.analysisChecks = analysisChecks;
     this.returnedSourceBytes = returnedSourceBytes;
     this.log = log;
+    this.prefetched = prefetched;
     this.state = log.getPendingState();
     this.replicaCounts = log.getReplicaCounts();
     this.nowMillis = nowMillis;
@@ -118,7 +121,7 @@ final class ClientEntryBuilder {
    * result can be incomplete only if {@link #findExtendedDefinition} finds one.
    */
   List<WriteOutcome> addDocument(TableKey documentKey, List<ClientMutation> mutations) {
-    currentValue = log.readValue(documentKey);
+    currentValue = log.readValue(documentKey, prefetched);
     byteCount += getCurrentSourceLength();
     long byteLimit = getByteCount() + MAX_BYTES_PER_DOCUMENT;
     Map<TableKey, Answer> answers = new HashMap<>();
@@ -164,7 +167,8 @@ final class ClientEntryBuilder {
     RequestKey request = new RequestKey(mutation.key(), mutation.fingerprint());
     TableKey outcomeKey = documentKey.toOutcomeKey(mutation.key());
     Answer known = answers.get(outcomeKey);
-    if (known == null && log.readValue(outcomeKey) instanceof StoredValue.Outcome stored) {
+    if (known == null
+        && log.readValue(outcomeKey, prefetched) instanceof StoredValue.Outcome stored) {
       known = new Answer(new RequestKey(mutation.key(), stored.fingerprint()), stored.outcome());
     }
     if (known != null) {
@@ -242,9 +246,12 @@ final class ClientEntryBuilder {
     long version;
     try {
       version = OperationEvaluator.assignVersion(mutation, currentValue);
-      effect =
-          OperationEvaluator.evaluate(
-              mutation, current, validator.getActiveSchema(), replicaCounts);
+      effect = prefetched.findPut(mutation, current, validator.getDefinitions());
+      if (effect == null) {
+        effect =
+            OperationEvaluator.evaluate(
+                mutation, current, validator.getActiveSchema(), replicaCounts);
+      }
       if (effect instanceof OperationEvaluator.Put put) {
         Consumer<IndexSchema> analysisCheck =
             schema ->
@@ -266,6 +273,8 @@ final class ClientEntryBuilder {
     return switch (effect) {
       case OperationEvaluator.Unchanged unchanged -> unchanged.outcome();
       case OperationEvaluator.Put put ->
+          addEvent(mutation, request, put.type(), version, put.source(), current);
+      case OperationEvaluator.ValidatedPut put ->
           addEvent(mutation, request, put.type(), version, put.source(), current);
       case OperationEvaluator.Remove _ ->
           addEvent(mutation, request, EventType.DELETE, version, null, current);

@@ -17,8 +17,7 @@ import org.jspecify.annotations.Nullable;
  * event loop.
  */
 public final class ClientRequest {
-  private record DocumentItems(
-      TableKey key, List<Integer> itemIndexes, List<ClientMutation> mutations) {}
+  record DocumentItems(TableKey key, List<Integer> itemIndexes, List<ClientMutation> mutations) {}
 
   private final List<DocumentItems> documents;
   private final WriteOutcome[] outcomes;
@@ -56,14 +55,17 @@ public final class ClientRequest {
     return byteCount;
   }
 
-  /** Evaluates the next documents that are not logged yet, until an entry is full. */
-  ClientEntryBuilder evaluateNextEntry(LeaderLog log, long nowMillis) {
+  /**
+   * Evaluates the next documents that are not logged yet, until an entry is full or {@code chunk}
+   * ends.
+   */
+  ClientEntryBuilder evaluateNextEntry(LeaderLog log, Prefetcher.ReadyChunk chunk, long nowMillis) {
     analysisChecks.beginEvaluation();
     ClientEntryBuilder builder =
         new ClientEntryBuilder(
-            log, nowMillis, newFieldRefusal, returnedSourceBytes, analysisChecks);
+            log, chunk.result(), nowMillis, newFieldRefusal, returnedSourceBytes, analysisChecks);
     evaluatedDocumentCount = loggedDocumentCount;
-    while (evaluatedDocumentCount < documents.size() && !builder.isFull()) {
+    while (evaluatedDocumentCount < chunk.endIndex() && !builder.isFull()) {
       DocumentItems items = documents.get(evaluatedDocumentCount++);
       List<WriteOutcome> itemOutcomes = builder.addDocument(items.key, items.mutations);
       for (int i = 0; i < itemOutcomes.size(); i++) {
@@ -87,6 +89,14 @@ public final class ClientRequest {
             }
           });
     }
+  }
+
+  List<DocumentItems> getDocuments() {
+    return documents;
+  }
+
+  int getLoggedDocumentCount() {
+    return loggedDocumentCount;
   }
 
   AnalysisChecks getAnalysisChecks() {

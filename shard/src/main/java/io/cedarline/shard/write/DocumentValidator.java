@@ -6,6 +6,7 @@ import io.cedarline.search.mapping.IndexSchema;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
 /**
@@ -24,6 +25,10 @@ public final class DocumentValidator {
     this.schemas = definitions.stream().map(IndexSchema::of).toList();
   }
 
+  List<IndexDefinition> getDefinitions() {
+    return definitions;
+  }
+
   /** Returns the first definition, with the fields added so far. */
   IndexSchema getActiveSchema() {
     return schemas.getFirst();
@@ -33,6 +38,14 @@ public final class DocumentValidator {
   boolean fitsWithoutNewFields(ObjectNode document, Consumer<IndexSchema> analysisCheck) {
     return schemas.stream()
         .allMatch(schema -> validateAgainst(schema, document, analysisCheck).isEmpty());
+  }
+
+  /**
+   * Returns whether {@code document} needs neither a new field nor an analysis check, or throws.
+   */
+  boolean fitsWithoutFurtherChecks(ObjectNode document) {
+    AtomicBoolean needsAnalysis = new AtomicBoolean();
+    return fitsWithoutNewFields(document, _ -> needsAnalysis.set(true)) && !needsAnalysis.get();
   }
 
   /**

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Appends one term's entries, and shows the shard as it will be once they are all applied. */
 public final class LeaderLog {
+  /** Beyond this, applied entries are released although that outdates prefetched values. */
+  private static final long MAX_RETAINED_BYTES = 4 << 20;
+
   private record PendingEntry(
       long index, int byteCount, List<StoreChange> changes, CompletableFuture<Long> applied) {}
 
@@ -34,7 +37,16 @@ public final class LeaderLog {
   private final ReplicaContext context;
   private final long term;
   private final Deque<PendingEntry> pendingEntries = new ArrayDeque<>();
+
+  /** Applied entries whose values stay in {@link #pendingValues}, to override prefetched ones. */
+  private final Deque<PendingEntry> retainedEntries = new ArrayDeque<>();
+
+  /** The latest value of every key that an entry after {@link #releasedIndex} changes. */
   private final Map<TableKey, PendingValue> pendingValues = new HashMap<>();
+
+  private long releasedIndex;
+  private long oldestPrefetchIndex = Long.MAX_VALUE;
+  private long retainedByteCount;
   private ShardState pendingState;
   private long pendingByteCount;
   private boolean cursorsLimited;
@@ -46,6 +58,7 @@ public final class LeaderLog {
     this.context = context;
     this.term = term;
     this.pendingState = context.getState();
+    this.releasedIndex = pendingState.appliedIndex();
   }
 
   public ShardState getPendingState() {
@@ -65,8 +78,20 @@ public final class LeaderLog {
 
   /** Returns the latest value of {@code key}, or null if it has none or its retention has ended. */
   @Nullable StoredValue readValue(TableKey key) {
+    return readValue(key, PrefetchResult.EMPTY);
+  }
+
+  /** Like {@link #readValue(TableKey)}, but takes an unchanged value from {@code prefetched}. */
+  @Nullable StoredValue readValue(TableKey key, PrefetchResult prefetched) {
     PendingValue pending = pendingValues.get(key);
-    StoredValue value = pending != null ? pending.value : key.readValue(context.store());
+    StoredValue value;
+    if (pending != null) {
+      value = pending.value;
+    } else if (prefetched.getAppliedIndex() >= releasedIndex) {
+      value = prefetched.readValue(key, context.store());
+    } else {
+      value = key.readValue(context.store());
+    }
     return value == null || pendingState.retention().isForgotten(key, value) ? null : value;
   }
 
@@ -147,7 +172,7 @@ public final class LeaderLog {
     splitProposed = records.contains(LogRecord.createSplit());
   }
 
-  /** Releases the entries up to {@code index}, whose changes the store now holds. */
+  /** Completes the entries up to {@code index}, whose changes the store now holds. */
   public void handleApplied(long index, long entryTerm) {
     if (entryTerm != term) {
       throw new IllegalStateException(
@@ -156,11 +181,32 @@ public final class LeaderLog {
     while (!pendingEntries.isEmpty() && pendingEntries.getFirst().index <= index) {
       PendingEntry entry = pendingEntries.removeFirst();
       pendingByteCount -= entry.byteCount;
+      retainedEntries.add(entry);
+      retainedByteCount += entry.byteCount;
+      releaseValues();
+      entry.applied.complete(entry.index);
+    }
+  }
+
+  /**
+   * Keeps values that were prefetched at {@code appliedIndex} or later usable, if memory allows.
+   */
+  void retainValuesAfter(long appliedIndex) {
+    oldestPrefetchIndex = appliedIndex;
+    releaseValues();
+  }
+
+  private void releaseValues() {
+    while (!retainedEntries.isEmpty()
+        && (retainedEntries.getFirst().index <= oldestPrefetchIndex
+            || retainedByteCount > MAX_RETAINED_BYTES)) {
+      PendingEntry entry = retainedEntries.removeFirst();
+      retainedByteCount -= entry.byteCount;
+      releasedIndex = entry.index;
       for (StoreChange change : entry.changes) {
         pendingValues.computeIfPresent(
             change.key(), (_, pending) -> pending.index == entry.index ? null : pending);
       }
-      entry.applied.complete(entry.index);
     }
   }
 

@@ -28,6 +28,9 @@ final class OperationEvaluator {
   /** Stores {@code source}, if {@code parsed} fits the mappings. */
   record Put(EventType type, byte[] source, ObjectNode parsed) implements Effect {}
 
+  /** Stores {@code source}, which fits the mappings. */
+  record ValidatedPut(EventType type, byte[] source) implements Effect {}
+
   record Remove() implements Effect {}
 
   record Unchanged(WriteOutcome outcome) implements Effect {}

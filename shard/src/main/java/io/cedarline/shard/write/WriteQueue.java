@@ -52,6 +52,7 @@ public final class WriteQueue {
   private final LeaderLog log;
   private final MappingRegistry mappingRegistry;
   private final BooleanSupplier indexingLags;
+  private final Prefetcher prefetcher;
   private final Deque<Item> items = new ArrayDeque<>();
 
   /** Requests that wait for new dynamic fields. They do not delay the others. */
@@ -74,6 +75,7 @@ public final class WriteQueue {
     this.log = log;
     this.mappingRegistry = mappingRegistry;
     this.indexingLags = indexingLags;
+    this.prefetcher = new Prefetcher(context, scope, log, this::scheduleDrain);
   }
 
   /** Queues {@code request}, or throws a 429 if the backlog is too old. */
@@ -87,6 +89,7 @@ public final class WriteQueue {
     }
 
     items.add(new ClientItem(request, now));
+    prefetcher.addRequest(request);
     scheduleDrain();
   }
 
@@ -111,7 +114,7 @@ public final class WriteQueue {
   private void drain() {
     int recordCount = 0;
     turnByteCount = 0;
-    while (!items.isEmpty()) {
+    while (!items.isEmpty() && !awaitsPrefetch(items.getFirst())) {
       if (!log.canAppend()
           || log.getPendingByteCount() > MAX_PENDING_BYTES
           || context.group().isLogOverloaded()
@@ -135,6 +138,10 @@ public final class WriteQueue {
     drainScheduled = false;
   }
 
+  private boolean awaitsPrefetch(Item item) {
+    return item instanceof ClientItem client && prefetcher.isPrefetching(client.request);
+  }
+
   private int appendBackgroundEntry(BackgroundItem item) {
     items.removeFirst();
     List<LogRecord> records = item.evaluator.get();
@@ -144,15 +151,18 @@ public final class WriteQueue {
 
   private int appendClientEntry(ClientItem item) {
     ClientRequest request = item.request;
-    ClientEntryBuilder builder = request.evaluateNextEntry(log, context.getEpochMillis());
+    ClientEntryBuilder builder =
+        request.evaluateNextEntry(log, prefetcher.getNextChunk(request), context.getEpochMillis());
     Optional<IndexDefinition> extended = builder.findExtendedDefinition();
     if (extended.isPresent()) {
       items.removeFirst();
+      prefetcher.removeChunks(request, request.getDocuments().size());
       awaitFields(item, extended.get());
     } else if (request.getAnalysisChecks().hasPending()) {
       startAnalysis(request.getAnalysisChecks());
     } else {
       request.markLogged(builder, log.append(builder.getRecords()));
+      prefetcher.removeChunks(request, request.getLoggedDocumentCount());
       if (request.isFullyLogged()) {
         items.removeFirst();
       }

@@ -50,13 +50,19 @@ public final class Environment {
     random = new SplittableRandom(~seed);
     RaftConfig raft = new RaftConfig(6, 10, pick(256, 4096, 1 << 20), pick(2048, 8 << 20));
     int machineCount = pick(3, 3, 4, 4, 5);
+    int minPrefetchDocumentCount =
+        seed % 3 == 1 ? 1 : ShardOptions.DEFAULT.minPrefetchDocumentCount();
     cluster =
         new SimulatedCluster(
             seed,
             new SimulatedCluster.Options(
                 machineCount,
                 new ReplicationSettings(pick(1, 2), raft, pick(50_000, 100 << 20)),
-                new ShardOptions(Duration.ofSeconds(pick(1, 3, 30)), Duration.ofMillis(500), 1),
+                new ShardOptions(
+                    Duration.ofSeconds(pick(1, 3, 30)),
+                    Duration.ofMillis(500),
+                    1,
+                    minPrefetchDocumentCount),
                 Duration.ofSeconds(pick(2, 3, 20)),
                 1 << 20));
     if (seed % 8 == 0) {
