@@ -39,6 +39,12 @@ final class LuceneSearchIndex implements SearchIndex {
   /** Each thread writes a segment of its own, which costs more than it gains below this size. */
   private static final int MIN_DOCUMENTS_PER_THREAD = 4096;
 
+  /** Under sustained load, each thread fills a segment of this size from several smaller parts. */
+  private static final int SUSTAINED_DOCUMENTS_PER_THREAD = 8192;
+
+  private static final int MAX_SUSTAINED_THREAD_COUNT = 8;
+  private static final int MIN_DOCUMENTS_PER_PART = 1024;
+
   /** Half of the merge policy's largest segment, so that it can still merge two of them. */
   private static final long FULL_MERGE_SEGMENT_BYTES = 5L << 29;
 
@@ -55,6 +61,9 @@ final class LuceneSearchIndex implements SearchIndex {
 
   /** The most threads that have added documents at once since the last flush. */
   private int bufferCount;
+
+  private long bufferedDocumentCount;
+  private long lastFlushDocumentCount;
 
   private LuceneSearchIndex(
       SearchIndexId id,
@@ -146,7 +155,8 @@ final class LuceneSearchIndex implements SearchIndex {
 
   @Override
   public void upsertAll(List<DocumentVersion> documents) {
-    int threadCount = Math.max(1, documents.size() / MIN_DOCUMENTS_PER_THREAD);
+    int threadCount = computeThreadCount(documents.size());
+    bufferedDocumentCount += documents.size();
     bufferCount = Math.max(bufferCount, threadCount);
     List<Callable<Boolean>> tasks = new ArrayList<>();
     for (int i = 0; i < threadCount; i++) {
@@ -162,6 +172,15 @@ final class LuceneSearchIndex implements SearchIndex {
     LuceneCalls.run(id, () -> helpers.invokeAll(tasks));
   }
 
+  private int computeThreadCount(int documentCount) {
+    long sustainedCount =
+        Math.min(
+            MAX_SUSTAINED_THREAD_COUNT, lastFlushDocumentCount / SUSTAINED_DOCUMENTS_PER_THREAD);
+    int minCount = Math.max(1, documentCount / MIN_DOCUMENTS_PER_THREAD);
+    int maxCount = Math.max(1, documentCount / MIN_DOCUMENTS_PER_PART);
+    return Math.clamp(sustainedCount, minCount, maxCount);
+  }
+
   /** A refresh or commit would flush the threads' buffers one after the other. */
   private void flushBuffersInParallel() throws IOException {
     if (bufferCount > 1) {
@@ -169,6 +188,8 @@ final class LuceneSearchIndex implements SearchIndex {
           Collections.<Callable<Boolean>>nCopies(bufferCount, writer::flushNextBuffer));
     }
     bufferCount = 0;
+    lastFlushDocumentCount = bufferedDocumentCount;
+    bufferedDocumentCount = 0;
   }
 
   @Override
