@@ -59,6 +59,7 @@ One entry for each design decision, with its options, measurements and failures.
 | [outcome-partitions](outcome-partitions.md) | Retiring outcomes by partition |
 | [overload-gaps](overload-gaps.md) | Four gaps in the limits |
 | [overload](overload.md) | Overload: bound what a request causes, and shed by delay |
+| [paced-tasks-on-three-nodes](paced-tasks-on-three-nodes.md) | A warm rollover, a low priority for paced work, and overlapping splits |
 | [partial-updates](partial-updates.md) | Merge updates as bytes |
 | [phrases-and-synonyms](phrases-and-synonyms.md) | Synonyms, phrases, and clauses without an operator |
 | [placement-controller](placement-controller.md) | A placement controller without state |

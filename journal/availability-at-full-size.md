@@ -151,6 +151,8 @@ While all nodes were down, the generator reached its limit of requests in flight
 idempotency key and version. Each document's versions are consecutive, and no event has another origin. No edit was left without a definite answer. The topics were read from the
 start while the run went on, and their first part was deleted once read. No node logged an error.
 
+[A later entry](paced-tasks-on-three-nodes.md) repeats the tasks and the overload, after changes.
+
 ## What to try next
 
 None of these is built.

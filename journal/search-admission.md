@@ -65,3 +65,52 @@ its two windows of 10 s, by one generator's count.
 - The least wait falls with the number of samples. On six nodes, two coordinators shed nothing while another shed
   everything; I take that to be the cause. Searches from before a decrease also caused further decreases.
   `ConcurrencyLimitTest` has both cases.
+
+## A limit that does not oscillate
+
+[At full size](availability-at-full-size.md), single seconds of an overload had 5,700 to 18,000 successes, over 1% of the refusals
+came after 1 s, and the first splits shed searches at half of saturation. `SearchOverloadTest` reproduced the uneven shedding, and
+lost 428 of 4,500 searches to stalls of 800 ms or less at half load.
+
+| Cause | Change |
+|---|---|
+| The limit fell by up to half, and grew by a tenth, whatever the nodes used. Such steps also keep the ratio between coordinators. | It moves halfway to a goal: the time that searches spent outside queues per unit of time, plus 15 ms of queue, plus twice the limit's square root. The goal does not depend on the backlog, so late samples do no harm. The square root favours small limits. |
+| Arrivals were refused once the oldest had waited 500 ms. At three times saturation the queue by then holds over a second of work. | The queue's length is bounded by the recent throughput: 1 s of it at first, and after 5 s, 500 ms or 512 searches. |
+| A node's queue of 1,000 lasts a third of a second at half load. | Up to 8,000, by the heap. The bound of 1 s stays. |
+| When all nodes slow down, each coordinator takes the peers that it has not used for idle. The test had 788 hedges for its first 450 searches. | At most four searches await hedges away from responsive nodes. |
+| A node's share halved in each round trip while it cleared a backlog. | Not while its delay falls by a quarter per round trip. |
+
+Three 8-core virtual machines on busy shared hosts, with 25 million listings each and 1,875 edits/s, whose quiet p99 is about 40 ms.
+[The method](paced-tasks-on-three-nodes.md#method) is that of the tasks. One run per row, in windows of 10 s. The changes were not measured singly.
+
+| Build | Offered/s | Successes/s, thousands | Worst over best | Search p50, ms | Edit p99, ms |
+|---|---|---|---|---|---|
+| Before; its one generator was saturated | 33,000 | 14.8–18.1 | 81% | 308–477 | 580–1,266 |
+| The new limit, with a queue of 500 ms | 38,500 | 15.4–18.1 | 85% | 580–609 | 230–1,782 |
+| And 512 searches | 27,500 | About 19–21 | About 90% | 91–241 | 110–189 |
+| The same, with search threads at nice 10 | 27,500 | About 18.5 | | 105–141 | 71 |
+| The same, at normal priority | 51,500 | 16.9–18.9 | 89% | 180–672 | 412–1,396 |
+| And no new burst allowance after a gap (final) | 51,500 | 15.1–18.0 | 84% | 219–580 | 1,149–1,539 |
+
+The rows at 27,500 double the count of one of two equal generators. Latency was normal 1 to 2 s after the load dropped.
+
+**At three times saturation both goals are missed, and this network cannot show whether the limit meets them.** Its tunnels drop packets
+at these rates. A refusal, which costs the node microseconds, took 5 to 15 ms at the median at 27,500/s, and mostly 160 to 480 ms at
+51,500/s, while each HTTP thread was under a third busy. The generators reached their limit of requests in flight, left up to a fifth
+unsent, and opened so many connections that nodes closed new ones, those for `/_metrics` included. The slowest write took 2.2 s.
+
+Shedding is still uneven where nodes differ in speed. At 27,500/s the three coordinators refused about 1,100, 1,000 and 4,500 of their
+9,100 searches a second. A coordinator on a slow node sends more of its searches to that node, and sees longer queues.
+
+**Search priority is a real trade-off.** Nice 10 keeps edits within twice their quiet p99 at 27,500/s, and costs about 9% of the query
+phases. It did not help reliably at 51,500/s. Searches would also yield to every other process, so it is the option
+`low-search-priority`, and off. The runs set the priority with `renice`.
+
+What failed:
+
+- The square root of the limit, instead of the concurrency in use. From the initial 3,000 it tolerated a second of queue.
+- Freeing a hedge's permit when its search ended. The oldest call is hedged just before it completes, so the storm went on.
+- Three drafts of new tests asked too much, and were changed before they were committed. A stall of all nodes for 800 ms of every 2 s sheds 1%;
+  the test has one every 3 s. Three seconds at 80% of the offered rate shed 6%, and that test was dropped. With one repeated query, every
+  search that avoids a node goes to the same other row, so the new tests vary it. In the first two, searches that avoid a slow node
+  mix rows and need more query phases. That cost remains.
