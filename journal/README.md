@@ -27,7 +27,7 @@ One entry for each design decision, with its options, measurements and failures.
 | [feed-hazards](feed-hazards.md) | Hazards of the feed under default settings |
 | [feed-lag](feed-lag.md) | Counting a consumer's lag |
 | [feed-speed](feed-speed.md) | Feed speed |
-- [A sink that is down for 21 million events](backlog-at-full-size.md)
+| [backlog-at-full-size](backlog-at-full-size.md) | A sink that is down for 21 million events |
 | [feed-start](feed-start.md) | Starting a consumer with a snapshot, or at a time |
 | [first-use](first-use.md) | What a first use found |
 | [format-versions](format-versions.md) | Format versions and upgrades |

@@ -24,7 +24,7 @@ A first attempt to drain by the clock was abandoned for that reason, before it r
 | `lag_events`, millions | 21.3 | 17.4 | 12.3 | 7.2 | 3.5 | 0.8 | 0 |
 
 The backlog fell by about 240,000 events/s at best, and 172,000 on average; the goal needs 300,000. The edits ended 4 s before the drain did.
-The falling rate suggests that shards finish one after another and that each has a limit of its own. No profile was taken.
+The falling rate fits a limit for each node, which has [one request of 2 MiB in flight](feed-speed.md). No profile was taken.
 
 | | Before the drain | During it |
 |---|---|---|
