@@ -308,6 +308,7 @@ eighths of it instead of three, so their limit in the test is still 75,000 bytes
 |---|---|
 | `ExhaustiveComparisonTest` | With scarce memory, navigation requests had to fall back to Lucene, and now must not. Every scarce run must also count a shortage, and no other run may. Seeds and sizes are the same. |
 | `ColumnEvictionTest`, `ResidentCacheTest` | A numeric column that does not fit no longer throws, so they check which class of column they get. The expected columns are the same. |
+| `ExhaustiveComparisonTest.searchEqualsExhaustiveEvaluation` | Its scarce budget is 768 KiB instead of 1 MiB. With [smaller postings](multi-field-text.md), 1 MiB no longer forced the fallback that it requires. |
 
 ## Forwarding repeated searches only
 

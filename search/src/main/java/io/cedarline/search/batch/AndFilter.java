@@ -52,9 +52,14 @@ final class AndFilter implements Filter {
   public long estimateCount() {
     double count = (double) maxDoc;
     for (Filter filter : required) {
-      count *= Math.min(1, (double) filter.estimateCount() / maxDoc);
+      count *= estimateShare(filter);
     }
     return (long) Math.ceil(count);
+  }
+
+  /** Returns an estimate of the fraction of all documents that match {@code clause}. */
+  double estimateShare(Filter clause) {
+    return Math.min(1, (double) clause.estimateCount() / maxDoc);
   }
 
   @Override

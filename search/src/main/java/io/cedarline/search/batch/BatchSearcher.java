@@ -111,7 +111,7 @@ public final class BatchSearcher {
       } else if (order != null) {
         searchByValue(filter, prefilter, order, hits, hitCount);
       } else if (plan != null && keys.getFirst().equals(SortKeys.Score.BEST_FIRST)) {
-        searchByScore(filter, plan, hits);
+        searchByScore(filter, plan, hits, matches != null);
       } else {
         scanSegments(chooseCover(filter, Long.MAX_VALUE), prefilter, hits);
       }
@@ -154,7 +154,8 @@ public final class BatchSearcher {
         && !materializedFilters.containsValue(cover.getFirst());
   }
 
-  private void searchByScore(AndFilter filter, ScorerPlanner.Plan plan, TopHits hits)
+  private void searchByScore(
+      AndFilter filter, ScorerPlanner.Plan plan, TopHits hits, boolean hasManyMatches)
       throws IOException {
     List<SetFilter> smallestCover = chooseCover(filter, Long.MAX_VALUE);
     List<SetFilter> scoredCover = filter.findCover(set -> filters.findScoredTerm(set) != null);
@@ -171,6 +172,15 @@ public final class BatchSearcher {
       cover.get(rank).coverRank = rank;
     }
     try {
+      int leadingSetCount = CoverOrder.countSetsOfFirstField(cover);
+      if (leadingSetCount < cover.size()) {
+        SelectiveScan scan = new SelectiveScan(view, scanner, plan, hits);
+        // The tiers of a single leading set have tight bounds, and are then as fast as a scan.
+        if ((!hasManyMatches && scan.tryMinScore(0))
+            || (leadingSetCount > 1 && scan.tryLeadingSets(leadingSetCount))) {
+          return;
+        }
+      }
       if (hasTiers(cover)) {
         new TierSearch(
                 view, scanner, plan, BloomPrefilter.tryCreate(view, filters, filter, cover), hits)

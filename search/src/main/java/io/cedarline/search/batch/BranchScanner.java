@@ -18,8 +18,18 @@ final class BranchScanner {
 
   private static final int MIN_WINDOWS_PER_RANGE = 4;
 
+  /** Later ranges of a segment are longer, up to this multiple of the first. */
+  private static final int MAX_RANGE_GROWTH = 4;
+
+  /** From one candidate in this many documents, several leads are united in windows. */
+  private static final int MIN_UNION_WINDOW_DENSITY = 512;
+
+  /** Probing a set for sparser candidates reads less memory than intersecting it with windows. */
+  private static final double MIN_INTERSECTED_DENSITY = 1.0 / 1024;
+
   private final Scanner scanner;
   private final Scratch scratch = Scratch.getForCurrentThread();
+  private final IntArrayList windowMatches = new IntArrayList();
   private final IntArrayList branchMatches = new IntArrayList();
   private IntArrayList matches = new IntArrayList();
   private IntArrayList mergeBuffer = new IntArrayList();
@@ -50,15 +60,18 @@ final class BranchScanner {
                 Math.ceilDiv(
                     (long) CANDIDATES_PER_RANGE * segment.maxDoc(), candidateCount * Window.SIZE));
     boolean continues = true;
-    for (long start = 0; start < segment.maxDoc() && continues; start += rangeLength) {
-      int end = (int) Math.min(start + rangeLength, segment.maxDoc());
+    int end = 0;
+    for (int rangeCount = 1; end < segment.maxDoc() && continues; rangeCount++) {
+      int start = end;
+      int growth = Math.min(Math.ceilDiv(rangeCount, 2 * MAX_RANGE_GROWTH), MAX_RANGE_GROWTH);
+      end = (int) Math.min(start + growth * rangeLength, segment.maxDoc());
       matches.elementsCount = 0;
       for (Disjunction.Branch branch : disjunction.branches()) {
-        addBranchMatches(segment, branch, (int) start, end);
+        addBranchMatches(segment, branch, start, end);
       }
       AndFilter remainder = disjunction.remainder();
       continues =
-          scanner.isWithinTimeout(CANDIDATES_PER_RANGE)
+          scanner.isWithinTimeout(growth * CANDIDATES_PER_RANGE)
               && scanner.scanArray(
                   segment, matches.buffer, 0, matches.size(), null, null, remainder, consumer);
     }
@@ -66,51 +79,67 @@ final class BranchScanner {
   }
 
   private void addBranchMatches(Segment segment, Disjunction.Branch branch, int start, int end) {
-    DocumentSet lead = branch.lead().findSet(segment);
-    if (lead == null) {
-      return;
-    }
-    branchMatches.elementsCount = 0;
     Batch batch = new Batch(segment, scratch, scratch.acquireInts());
-    batch.source = branch.lead();
-    if (lead.getExactWords() == null) {
-      collectFromArray(branch, lead, start, end, batch);
-    } else {
+    int minDensity =
+        branch.leads().size() == 1 || branch.filter().isEmpty()
+            ? Scanner.MIN_WINDOW_DENSITY
+            : MIN_UNION_WINDOW_DENSITY;
+    if (SetFilter.countAll(branch.leads(), segment) * minDensity >= segment.maxDoc()) {
       collectFromWindows(branch, start, end, batch);
+    } else {
+      for (SetFilter lead : branch.leads()) {
+        collectFromArray(lead, branch.filter(), start, end, batch);
+      }
     }
     scratch.release(batch.documents);
-    if (!branchMatches.isEmpty()) {
-      mergeBranchMatches();
-    }
   }
 
-  private void collectFromArray(
-      Disjunction.Branch branch, DocumentSet lead, int start, int end, Batch batch) {
-    int[] documents = lead.toArray();
-    int first = SortedInts.advance(documents, lead.findStart(start), start);
-    int limit = SortedInts.advance(documents, lead.findStart(end - 1), end);
+  private void collectFromArray(SetFilter lead, AndFilter filter, int start, int end, Batch batch) {
+    DocumentSet set = lead.findSet(batch.segment);
+    if (set == null) {
+      return;
+    }
+    batch.source = lead;
+    int[] documents = set.toArray();
+    int first = SortedInts.advance(documents, set.findStart(start), start);
+    int limit = SortedInts.advance(documents, set.findStart(end - 1), end);
+    collectMatches(documents, first, limit, filter, batch);
+  }
+
+  /** Adds the matches among {@code documents} from index {@code first} to {@code limit}. */
+  private void collectMatches(
+      int[] documents, int first, int limit, AndFilter filter, Batch batch) {
+    branchMatches.elementsCount = 0;
     for (int offset = first; offset < limit; offset += CANDIDATES_PER_RANGE) {
       batch.fill(documents, offset, Math.min(CANDIDATES_PER_RANGE, limit - offset));
-      branch.filter().retainMatches(batch);
+      filter.retainMatches(batch);
       branchMatches.add(batch.documents, 0, batch.count);
     }
+    mergeBranchMatches();
   }
 
   private void collectFromWindows(Disjunction.Branch branch, int start, int end, Batch batch) {
-    WindowFilter filter = new WindowFilter(batch.segment, branch.filter(), List.of(branch.lead()));
+    WindowFilter filter =
+        new WindowFilter(batch.segment, branch.filter(), branch.leads(), MIN_INTERSECTED_DENSITY);
     Window window = new Window(batch.segment);
+    windowMatches.elementsCount = 0;
     for (long windowStart = start; windowStart < end; windowStart += Window.SIZE) {
       window.reset((int) windowStart);
-      branch.lead().addMatches(window);
+      for (SetFilter lead : branch.leads()) {
+        lead.addMatches(window);
+      }
       filter.narrow(window);
       window.moveCandidatesTo(batch);
-      filter.getRemainder().retainMatches(batch);
-      branchMatches.add(batch.documents, 0, batch.count);
+      windowMatches.add(batch.documents, 0, batch.count);
     }
+    collectMatches(windowMatches.buffer, 0, windowMatches.size(), filter.getRemainder(), batch);
   }
 
-  /** Replaces {@code matches} with its union with {@code branchMatches}. */
+  /** Adds the documents of {@code branchMatches} to {@code matches}. */
   private void mergeBranchMatches() {
+    if (branchMatches.isEmpty()) {
+      return;
+    }
     IntArrayList union = mergeBuffer;
     union.elementsCount = 0;
     union.ensureCapacity(matches.size() + branchMatches.size());

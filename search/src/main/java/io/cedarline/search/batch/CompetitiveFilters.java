@@ -16,7 +16,12 @@ record CompetitiveFilters(AndFilter base, ScoreLimits limits) {
   /** Returns {@code base}, narrowed for documents that {@code scorer} gives {@code minScore}. */
   AndFilter narrowFilter(Scorer scorer, float minScore) {
     List<Filter> required = new ArrayList<>(base.getRequired());
-    addFilters(scorer, minScore, required);
+    List<Filter> shared =
+        scorer instanceof BooleanScorer bool ? findSharedFilters(bool, minScore) : List.of();
+    if (shared.isEmpty()) {
+      addFilters(scorer, minScore, required);
+    }
+    required.addAll(shared);
     return base.withClauses(required, base.getExcluded());
   }
 
@@ -27,7 +32,7 @@ record CompetitiveFilters(AndFilter base, ScoreLimits limits) {
           required.add(term.getFilter());
         }
       }
-      case SynonymScorer synonyms -> addUnion(synonyms.synonyms().terms(), 1, 0, required);
+      case SynonymScorer synonyms -> addSynonymFilters(synonyms, minScore, required);
       case PhraseScorer phrase ->
           phrase.elements().forEach(element -> addUnion(element.terms(), 1, 0, required));
       case BooleanScorer bool -> addBooleanFilters(bool, minScore, required);
@@ -41,6 +46,40 @@ record CompetitiveFilters(AndFilter base, ScoreLimits limits) {
           addFilters(minimum.scorer(), Math.max(minScore, minimum.minScore()), required);
       case ConstantScorer _, LuceneScorer _ -> {}
     }
+  }
+
+  /** A document needs a second synonym if the tier's own is not frequent enough in it. */
+  private void addSynonymFilters(SynonymScorer scorer, float minScore, List<Filter> required) {
+    List<TermScorer> terms = new ArrayList<>(scorer.synonyms().terms());
+    ScoreLimits.Tier tier = limits.tier();
+    if (tier != null) {
+      terms.removeIf(
+          term ->
+              term.getFilter().equals(tier.term())
+                  && scorer.retainTerm(term).computeMaxScore(limits) < minScore);
+    }
+    addUnion(terms, 1, 0, required);
+  }
+
+  /**
+   * Returns the filters that a document needs both with any one optional clause, and with none. A
+   * boosting phrase, for example, has the same terms as the best field.
+   */
+  private List<Filter> findSharedFilters(BooleanScorer scorer, float minScore) {
+    if (scorer.required().isEmpty()
+        || scorer.optional().isEmpty()
+        || !scorer.optional().stream().allMatch(PhraseScorer.class::isInstance)) {
+      return List.of();
+    }
+    List<Filter> shared = listFilters(new BooleanScorer(scorer.required(), List.of(), 0), minScore);
+    scorer.optional().forEach(clause -> shared.retainAll(listFilters(clause, 0)));
+    return shared;
+  }
+
+  private List<Filter> listFilters(Scorer scorer, float minScore) {
+    List<Filter> filters = new ArrayList<>();
+    addFilters(scorer, minScore, filters);
+    return filters;
   }
 
   private void addBooleanFilters(BooleanScorer scorer, float minScore, List<Filter> required) {
@@ -69,16 +108,18 @@ record CompetitiveFilters(AndFilter base, ScoreLimits limits) {
         required);
   }
 
-  /** Requires {@code minimumCount} of {@code clauses} to reach {@code minScore}. */
+  /** Requires {@code minimumCount} of {@code allClauses} to reach {@code minScore}. */
   private void addUnion(
-      List<? extends Scorer> clauses, int minimumCount, float minScore, List<Filter> required) {
+      List<? extends Scorer> allClauses, int minimumCount, float minScore, List<Filter> required) {
+    List<Scorer> clauses = new ArrayList<>(allClauses);
+    clauses.removeIf(
+        clause -> clause instanceof TermScorer term && limits.excludes(term.getFilter()));
     if (clauses.size() == minimumCount) {
       clauses.forEach(clause -> addFilters(clause, minScore, required));
     } else if (clauses.size() <= MAX_UNION_SIZE) {
       List<Filter> alternatives = new ArrayList<>();
       for (Scorer clause : clauses) {
-        List<Filter> filters = new ArrayList<>();
-        addFilters(clause, minScore, filters);
+        List<Filter> filters = listFilters(clause, minScore);
         if (filters.isEmpty()) {
           return;
         }

@@ -56,12 +56,22 @@ final class CoverOrder {
     return sorted;
   }
 
+  /** Returns the number of sets before the first term of another field. */
+  static int countSetsOfFirstField(List<SetFilter> cover) {
+    if (cover.size() > 1 && cover.getFirst().getKey() instanceof SetKey.TermPostings key) {
+      return (int) cover.stream().takeWhile(set -> isTermOf(set, key.term().field())).count();
+    }
+    return cover.size();
+  }
+
   private static long countFieldDocuments(List<SetFilter> sets, String field) {
     return sets.stream()
-        .filter(
-            set ->
-                set.getKey() instanceof SetKey.TermPostings key && key.term().field().equals(field))
+        .filter(set -> isTermOf(set, field))
         .mapToLong(SetFilter::estimateCount)
         .sum();
+  }
+
+  private static boolean isTermOf(SetFilter set, String field) {
+    return set.getKey() instanceof SetKey.TermPostings key && key.term().field().equals(field);
   }
 }

@@ -13,8 +13,11 @@ record Disjunction(List<Branch> branches, AndFilter remainder) {
   /** Merging more lists costs more than a scan in windows. */
   private static final int MAX_BRANCH_COUNT = 16;
 
-  /** Matches the documents of {@code lead} that match {@code filter}. */
-  record Branch(SetFilter lead, AndFilter filter) {}
+  /** From this ratio, the sets of a union are filtered before they are merged. */
+  private static final int MIN_CANDIDATES_PER_MATCH = 8;
+
+  /** Matches the documents of any of {@code leads} that match {@code filter}. */
+  record Branch(List<SetFilter> leads, AndFilter filter) {}
 
   /** Returns null unless {@code cover} is that of a clause of {@code filter} with few branches. */
   static @Nullable Disjunction split(AndFilter filter, List<SetFilter> cover) {
@@ -23,9 +26,14 @@ record Disjunction(List<Branch> branches, AndFilter remainder) {
       return null;
     }
     List<Branch> branches = new ArrayList<>();
-    return addBranches(lead, filter.withClauses(List.of(), List.of()), branches)
-        ? new Disjunction(branches, removeClause(filter, lead))
-        : null;
+    AndFilter others = removeClause(filter, lead);
+    AndFilter none = filter.withClauses(List.of(), List.of());
+    if (lead.isUnionOfSets()
+        && filter.estimateCount() * MIN_CANDIDATES_PER_MATCH < lead.estimateCount()
+        && allowsAnyOrder(others)) {
+      return new Disjunction(List.of(new Branch(cover, others)), none);
+    }
+    return addBranches(lead, none, branches) ? new Disjunction(branches, others) : null;
   }
 
   /** Returns whether any branch rejects documents of its lead. */
@@ -59,9 +67,11 @@ record Disjunction(List<Branch> branches, AndFilter remainder) {
 
   /** Adds the branches of {@code clause AND context}. Returns false if it cannot be split. */
   private static boolean addBranches(Filter clause, AndFilter context, List<Branch> branches) {
+    if (clause.isUnionOfSets()) {
+      branches.add(new Branch(clause.findCover(), context));
+      return branches.size() <= MAX_BRANCH_COUNT;
+    }
     return switch (clause) {
-      case SetFilter set ->
-          branches.add(new Branch(set, context)) && branches.size() <= MAX_BRANCH_COUNT;
       case OrFilter union when union.minimumCount() == 1 ->
           union.filters().stream().allMatch(child -> addBranches(child, context, branches));
       case AndFilter conjunction -> {

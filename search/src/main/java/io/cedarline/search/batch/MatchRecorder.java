@@ -2,8 +2,8 @@ package io.cedarline.search.batch;
 
 import io.cedarline.search.resident.Segment;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import org.apache.lucene.internal.hppc.IntArrayList;
 
 /**
  * Counts matches in document order until their number exceeds a limit, and keeps them if they are
@@ -27,7 +27,7 @@ final class MatchRecorder implements Scanner.Consumer {
   private long count;
   private boolean isComplete = true;
 
-  private record Run(Segment segment, int[] documents) {}
+  private record Run(Segment segment, IntArrayList documents) {}
 
   /** The scan has {@code candidateCount} candidates among {@code maxDoc} documents. */
   MatchRecorder(int limit, long candidateCount, int maxDoc) {
@@ -55,7 +55,10 @@ final class MatchRecorder implements Scanner.Consumer {
         count <= MAX_RECORDED_COUNT
             && (count <= limit || count <= maxMatchesPerDocument * scannedCount);
     if (isComplete) {
-      runs.add(new Run(batch.segment, Arrays.copyOf(batch.documents, batch.count)));
+      if (runs.isEmpty() || runs.getLast().segment.index() != batch.segment.index()) {
+        runs.add(new Run(batch.segment, new IntArrayList(batch.count)));
+      }
+      runs.getLast().documents.add(batch.documents, 0, batch.count);
     }
     return isComplete || count <= limit;
   }
@@ -80,11 +83,16 @@ final class MatchRecorder implements Scanner.Consumer {
     int replayedCount = 0;
     for (Run run : runs) {
       Batch batch = new Batch(run.segment, scratch, buffer);
-      for (int offset = 0; offset < run.documents.length; offset += batch.count) {
-        int batchSize = Math.max(FIRST_BATCH_SIZE, replayedCount);
-        batch.fill(run.documents, offset, Math.min(batchSize, run.documents.length - offset));
+      int offset = 0;
+      while (offset < run.documents.size()) {
+        int length =
+            Math.min(
+                Math.clamp(replayedCount, FIRST_BATCH_SIZE, Scanner.ARRAY_BATCH_SIZE),
+                run.documents.size() - offset);
+        batch.fill(run.documents.buffer, offset, length);
         hits.consume(batch);
-        replayedCount += batch.count;
+        offset += length;
+        replayedCount += length;
       }
     }
     scratch.release(buffer);

@@ -14,10 +14,10 @@ import org.jspecify.annotations.Nullable;
 /** Passes the live documents of some sets that match a filter to a consumer, in batches. */
 final class Scanner {
   /** Candidates that are rarer than one in this many documents are not put in windows. */
-  private static final int MIN_WINDOW_DENSITY = 128;
+  static final int MIN_WINDOW_DENSITY = 128;
 
   /** Smaller batches stay in the processor's cache, and let a consumer stop sooner. */
-  private static final int ARRAY_BATCH_SIZE = 2048;
+  static final int ARRAY_BATCH_SIZE = 2048;
 
   private static final int DOCUMENTS_PER_TIMEOUT_CHECK = 1 << 16;
 

@@ -153,24 +153,30 @@ final class SetFilter implements Filter {
     return slotCount;
   }
 
-  /** The starts are read first, so that their cache misses overlap. */
+  /** Each array is read in a loop of its own, so that its cache misses overlap. */
   private static int retainMembers(
       DocumentSet set, int[] members, Batch batch, int[] slots, int slotCount) {
     int[] starts = batch.scratch.acquireInts();
+    int[] firstMembers = batch.scratch.acquireInts();
     for (int i = 0; i < slotCount; i++) {
-      starts[i] = set.findStart(batch.documents[slots[i]]);
+      starts[i] = set.estimateRank(batch.documents[slots[i]]);
+    }
+    for (int i = 0; i < slotCount; i++) {
+      // Nearly every document is at one of these two positions, or is absent.
+      int position = starts[i] + ((members[starts[i]] - batch.documents[slots[i]]) >>> 31);
+      firstMembers[i] = members[Math.min(position, members.length - 1)];
     }
     int retainedCount = 0;
-    int position = 0;
     for (int i = 0; i < slotCount; i++) {
       int doc = batch.documents[slots[i]];
-      position = SortedInts.advance(members, Math.max(position, starts[i]), doc);
-      if (position == members.length) {
-        break;
+      int member = firstMembers[i];
+      if (member < doc) {
+        member = members[Math.min(SortedInts.advance(members, starts[i], doc), members.length - 1)];
       }
       slots[retainedCount] = slots[i];
-      retainedCount += members[position] == doc ? 1 : 0;
+      retainedCount += member == doc ? 1 : 0;
     }
+    batch.scratch.release(firstMembers);
     batch.scratch.release(starts);
     return retainedCount;
   }

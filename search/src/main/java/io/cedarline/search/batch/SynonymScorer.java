@@ -2,6 +2,7 @@ package io.cedarline.search.batch;
 
 import io.cedarline.search.resident.TextColumn;
 import java.util.Arrays;
+import java.util.List;
 
 /** Scores several terms as one, whose frequency is the sum of theirs. */
 record SynonymScorer(TermGroup synonyms, ScoredField field, float weight) implements Scorer {
@@ -20,6 +21,11 @@ record SynonymScorer(TermGroup synonyms, ScoredField field, float weight) implem
       }
     }
     batch.scratch.release(frequencies);
+  }
+
+  /** Returns the scorer of the documents that have no synonym but {@code term}. */
+  SynonymScorer retainTerm(TermScorer term) {
+    return new SynonymScorer(new TermGroup(List.of(term)), field, weight);
   }
 
   @Override

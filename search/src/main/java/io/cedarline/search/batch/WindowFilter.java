@@ -15,13 +15,22 @@ final class WindowFilter {
 
   /** Every candidate will be in one of {@code sources}. */
   WindowFilter(Segment segment, AndFilter filter, List<SetFilter> sources) {
+    this(segment, filter, sources, 0);
+  }
+
+  /**
+   * Also leaves clauses for batches once under {@code minDensity} of the documents are likely left.
+   */
+  WindowFilter(Segment segment, AndFilter filter, List<SetFilter> sources, double minDensity) {
     List<Filter> otherRequired = new ArrayList<>();
     List<Filter> otherExcluded = new ArrayList<>();
+    double density = (double) SetFilter.countAll(sources, segment) / segment.maxDoc();
     for (Filter clause : filter.getRequired()) {
-      if (!clause.isUnionOfSets()) {
+      if (!clause.isUnionOfSets() || density < minDensity) {
         otherRequired.add(clause);
       } else if (!holdsAll(clause.findCover(), sources)) {
         required.add(clause);
+        density *= filter.estimateShare(clause);
       }
     }
     for (Filter clause : filter.getExcluded()) {

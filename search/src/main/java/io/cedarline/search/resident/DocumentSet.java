@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * it rejects most other documents before the array is searched.
  */
 public class DocumentSet implements Accountable {
-  /** At this density, an array would be twice as large as the bitmap. */
-  private static final int MIN_DENSITY_WITHOUT_ARRAY = 16;
+  /** A smaller set keeps its array beside an exact bitmap. */
+  private static final int MIN_COUNT_WITHOUT_ARRAY = 128;
 
   private static final int MIN_DENSITY_OF_EXACT_BITMAP = 128;
   private static final int MIN_COUNT_WITH_BITMAP = 16;
@@ -71,6 +71,16 @@ public class DocumentSet implements Accountable {
     return wordStarts == null ? 0 : wordStarts[doc >>> shift >>> 6];
   }
 
+  /** As {@link #findStart}, but also reads the bitmap, and is then usually exact. */
+  public final int estimateRank(int doc) {
+    if (wordStarts == null || words == null) {
+      return 0;
+    }
+    // Each set bit covers at least one document, and few cover more.
+    int bit = doc >>> shift;
+    return wordStarts[bit >>> 6] + Long.bitCount(words[bit >>> 6] & ~(-1L << bit));
+  }
+
   /** Takes ownership of {@code bits}, which are dense. */
   DocumentSet(FixedBitSet bits, int count) {
     this.count = count;
@@ -81,7 +91,7 @@ public class DocumentSet implements Accountable {
   }
 
   static boolean isDense(long count, int maxDoc) {
-    return count * MIN_DENSITY_WITHOUT_ARRAY >= maxDoc;
+    return count >= MIN_COUNT_WITHOUT_ARRAY && count * MIN_DENSITY_OF_EXACT_BITMAP >= maxDoc;
   }
 
   /** Returns the documents of a new {@code iterator}, or null if it has none. */

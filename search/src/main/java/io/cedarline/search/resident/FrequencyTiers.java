@@ -1,6 +1,7 @@
 package io.cedarline.search.resident;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * A term's documents, grouped by what bounds their score: the term's frequency, the field's length,
@@ -27,19 +28,19 @@ public final class FrequencyTiers extends Tiers {
 
   static FrequencyTiers build(Postings postings, TextColumn column) {
     int[] documents = postings.toArray();
-    int[] repeated = postings.getRepeatedDocuments();
+    int[] frequencies = new int[documents.length];
+    postings.readFrequencies(
+        documents, IntStream.range(0, documents.length).toArray(), documents.length, frequencies);
+    TextColumn rows = column.selectRows(documents);
     byte[] tierIndexes = new byte[documents.length];
     int[] tiersByClass = new int[NORM_CLASS_COUNT * FREQUENCY_CLASS_COUNT];
     Arrays.fill(tiersByClass, -1);
     int[] limits = new int[LIMITS_PER_TIER * tiersByClass.length];
     int tierCount = 0;
-    int nextRepeated = 0;
     for (int i = 0; i < documents.length; i++) {
-      int doc = documents[i];
-      boolean isRepeated = nextRepeated < repeated.length && repeated[nextRepeated] == doc;
-      int frequency = isRepeated ? postings.getRepeatedFrequencies()[nextRepeated++] : 1;
-      int fieldFrequency = column.getMaxFrequency(doc);
-      int norm = column.getNorm(doc);
+      int frequency = frequencies[i];
+      int fieldFrequency = rows.getMaxFrequency(i);
+      int norm = rows.getNorm(i);
       int documentClass = classify(frequency, fieldFrequency, norm);
       if (tiersByClass[documentClass] < 0) {
         limits[LIMITS_PER_TIER * tierCount + 2] = norm;

@@ -20,12 +20,15 @@ public final class Postings extends DocumentSet {
   private static final int MIN_DENSITY_OF_FREQUENCY_ARRAY = 64;
   private static final int[] NO_VALUES = new int[0];
 
+  /** Ascending. Both arrays are empty if there are {@link #extraFrequencies}. */
   private final int[] repeatedDocuments;
+
   private final int[] repeatedFrequencies;
   private final int maxFrequency;
+  private final long frequencyBytes;
 
   /** Each document's frequency less one; null unless repeats are common and fit a byte. */
-  private final byte @Nullable [] extraFrequencies;
+  private final @Nullable PackedArray extraFrequencies;
 
   /** In byte f, a lower bound on the norms of the documents with a frequency above f. */
   private final long minNorms;
@@ -37,15 +40,23 @@ public final class Postings extends DocumentSet {
       int[] repeatedFrequencies,
       TextColumn column) {
     super(documents, maxDoc);
-    this.repeatedDocuments = repeatedDocuments;
-    this.repeatedFrequencies = repeatedFrequencies;
     maxFrequency = findMaxFrequency(repeatedFrequencies);
-    extraFrequencies =
+    boolean isSpread =
         (long) repeatedDocuments.length * MIN_DENSITY_OF_FREQUENCY_ARRAY >= maxDoc
-                && maxFrequency <= 1 << Byte.SIZE
-            ? spreadFrequencies(repeatedDocuments, repeatedFrequencies, maxDoc)
+            && maxFrequency <= 1 << Byte.SIZE;
+    extraFrequencies =
+        isSpread
+            ? spreadFrequencies(repeatedDocuments, repeatedFrequencies, maxDoc, maxFrequency)
             : null;
-    minNorms = computeRepeatedMinNorms(column) | column.computeMinNorm(documents);
+    this.repeatedDocuments = isSpread ? NO_VALUES : repeatedDocuments;
+    this.repeatedFrequencies = isSpread ? NO_VALUES : repeatedFrequencies;
+    frequencyBytes =
+        isSpread
+            ? PackedArray.computeSizeBytes(maxDoc, maxFrequency - 1)
+            : 2L * Integer.BYTES * repeatedDocuments.length;
+    minNorms =
+        computeRepeatedMinNorms(repeatedDocuments, repeatedFrequencies, column)
+            | column.computeMinNorm(documents);
   }
 
   private static int findMaxFrequency(int[] frequencies) {
@@ -57,7 +68,8 @@ public final class Postings extends DocumentSet {
   }
 
   /** Returns {@link #minNorms} with a first byte of zero. */
-  private long computeRepeatedMinNorms(TextColumn column) {
+  private static long computeRepeatedMinNorms(
+      int[] repeatedDocuments, int[] repeatedFrequencies, TextColumn column) {
     int[] levelNorms = new int[TRACKED_FREQUENCY_COUNT];
     Arrays.fill(levelNorms, TextColumn.MAX_NORM);
     for (int i = 0; i < repeatedDocuments.length; i++) {
@@ -75,12 +87,14 @@ public final class Postings extends DocumentSet {
     return packed;
   }
 
-  private static byte[] spreadFrequencies(int[] documents, int[] frequencies, int maxDoc) {
-    byte[] spread = new byte[maxDoc];
-    for (int i = 0; i < documents.length; i++) {
-      spread[documents[i]] = (byte) (frequencies[i] - 1);
+  private static PackedArray spreadFrequencies(
+      int[] documents, int[] frequencies, int maxDoc, int maxFrequency) {
+    PackedArray.Builder spread = new PackedArray.Builder(maxDoc, maxFrequency - 1);
+    int index = 0;
+    for (int doc = 0; index < documents.length; doc++) {
+      spread.add(documents[index] == doc ? frequencies[index++] - 1 : 0);
     }
-    return spread;
+    return spread.build();
   }
 
   /** Reads the term that {@code term} is positioned on. */
@@ -118,7 +132,7 @@ public final class Postings extends DocumentSet {
   public void readFrequencies(int[] documents, int[] slots, int slotCount, int[] frequencies) {
     if (extraFrequencies != null) {
       for (int i = 0; i < slotCount; i++) {
-        frequencies[i] = Byte.toUnsignedInt(extraFrequencies[documents[slots[i]]]) + 1;
+        frequencies[i] = (int) extraFrequencies.get(documents[slots[i]]) + 1;
       }
       return;
     }
@@ -133,16 +147,6 @@ public final class Postings extends DocumentSet {
         frequencies[i] = repeatedFrequencies[position++];
       }
     }
-  }
-
-  /** Returns the ascending documents in which the term occurs more than once. */
-  int[] getRepeatedDocuments() {
-    return repeatedDocuments;
-  }
-
-  /** Returns the frequency in each of {@link #getRepeatedDocuments}. */
-  int[] getRepeatedFrequencies() {
-    return repeatedFrequencies;
   }
 
   /**
@@ -163,9 +167,6 @@ public final class Postings extends DocumentSet {
 
   @Override
   public long ramBytesUsed() {
-    return super.ramBytesUsed()
-        + 64
-        + 2L * Integer.BYTES * repeatedDocuments.length
-        + (extraFrequencies == null ? 0 : extraFrequencies.length);
+    return super.ramBytesUsed() + 64 + frequencyBytes;
   }
 }

@@ -82,10 +82,9 @@ final class RankFinder {
   /** Few bits of a coarse bitmap cover several members, so counting bits is nearly exact. */
   private static void findInArray(DocumentSet set, int[] documents, int count, int[] ranks) {
     int[] members = Objects.requireNonNull(set.getDocuments());
-    long[] words = Objects.requireNonNull(set.getWords());
     for (int i = 0; i < count; i++) {
       int doc = documents[i];
-      int rank = set.findStart(doc) + countLowerBitsOfWord(words, doc >>> set.getShift());
+      int rank = set.estimateRank(doc);
       rank += (members[rank] - doc) >>> 31;
       ranks[i] = members[rank] == doc ? rank : SortedInts.advance(members, rank, doc);
     }

@@ -61,6 +61,21 @@ public final class TextColumn {
     }
   }
 
+  private TextColumn(byte[] codes, TextColumn source) {
+    this.codes = codes;
+    packedBits = source.packedBits;
+    minNorm = source.minNorm;
+  }
+
+  /** Returns a column with one row for each of {@code documents}. Their cache misses overlap. */
+  TextColumn selectRows(int[] documents) {
+    byte[] selected = new byte[documents.length];
+    for (int i = 0; i < documents.length; i++) {
+      selected[i] = codes[documents[i]];
+    }
+    return new TextColumn(selected, this);
+  }
+
   static TextColumn load(LeafReader reader, String field, LongConsumer reserver)
       throws IOException {
     reserver.accept(reader.maxDoc());

@@ -44,7 +44,7 @@ class ExhaustiveComparisonTest {
         seed,
         (random, catalog) -> new SkewedRequests(random, catalog).createRequest(),
         FALLBACK_LIMIT,
-        1 << 20,
+        768 << 10,
         true);
   }
 
