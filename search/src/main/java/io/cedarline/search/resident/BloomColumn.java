@@ -37,12 +37,12 @@ public final class BloomColumn {
 
   /** Returns the hash that the filter of a document with {@code term} contains. */
   public static int computeHash(BytesRef term) {
-    return (int) TermFilter.computeHash(term);
+    return (int) TermLookup.computeHash(term);
   }
 
   /** Returns the hash that the filter of a document that repeats {@code term} contains. */
   public static int computeRepetitionHash(BytesRef term) {
-    return (int) (TermFilter.computeHash(term) >>> Integer.SIZE);
+    return (int) (TermLookup.computeHash(term) >>> Integer.SIZE);
   }
 
   static int getBitIndex(int hash, int ordinal) {

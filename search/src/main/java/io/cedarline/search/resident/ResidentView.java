@@ -266,48 +266,36 @@ public final class ResidentView implements AutoCloseable {
     return value;
   }
 
-  private interface TermReader<V> {
-    @Nullable V read(TermCursor term) throws IOException;
-  }
-
   /** Looks one term up in segments. */
   private final class TermSeeker {
     private final Term term;
-    private final long hash;
-    private Object @Nullable [] filters;
+    private long hash;
+    private Object @Nullable [] lookups;
 
     TermSeeker(Term term) {
       this.term = term;
-      hash = TermFilter.computeHash(term.bytes());
     }
 
     /** Returns null if the segment lacks the term. */
-    <V> @Nullable V readTerm(Segment segment, TermReader<V> reader) throws IOException {
-      if (filters == null) {
-        filters = loadFilters();
+    <V> @Nullable V readTerm(Segment segment, TermLookup.Reader<V> reader) throws IOException {
+      if (lookups == null) {
+        // A filter of ids would have to read a term for every document.
+        lookups =
+            term.field().equals(MetadataFields.ID) ? new Object[0] : loadLookups(Kind.TERM_TABLE);
+        hash = TermLookup.computeHash(term.bytes());
       }
-      TermFilter filter = filters.length == 0 ? null : (TermFilter) filters[segment.index()];
-      if (filter != null && !filter.mayContain(hash)) {
-        return null;
-      }
-      Terms terms = Terms.getTerms(segment.reader(), term.field());
-      TermCursor cursor = filter == null ? new TermCursor(terms) : filter.acquireCursor(terms);
-      V value = cursor.seekTerm(term.bytes()) ? reader.read(cursor) : null;
-      if (filter != null) {
-        filter.releaseCursor(cursor);
-      }
-      return value;
+      return lookups.length == 0
+          ? new LuceneTermCursor(Terms.getTerms(segment.reader(), term.field()))
+              .readTerm(term.bytes(), reader)
+          : ((TermLookup) lookups[segment.index()]).readTerm(segment.reader(), term, hash, reader);
     }
 
-    /** Filters only save time, so a search does without those that do not fit. */
-    private Object[] loadFilters() throws IOException {
+    /** Both kinds only save time, so a search does without those that do not fit. */
+    private Object[] loadLookups(Kind kind) throws IOException {
       try {
-        // A filter of ids would have to read a term for every document.
-        return term.field().equals(MetadataFields.ID)
-            ? new Object[0]
-            : getColumns(Kind.TERM_FILTER, term.field());
+        return getColumns(kind, term.field());
       } catch (NotResidentException _) {
-        return new Object[0];
+        return kind == Kind.TERM_TABLE ? loadLookups(Kind.TERM_FILTER) : new Object[0];
       }
     }
   }

@@ -39,6 +39,8 @@ public final class SegmentColumns {
     KEYWORDS(4),
     /** Stands in for keywords that are evicted. */
     ORDINAL_CODES(16),
+    TERM_TABLE(1),
+    /** Stands in for tables that are evicted. */
     TERM_FILTER(4),
     BLOOM(1),
     /** A dictionary that holds every indexed term of the field, among others. */
@@ -186,6 +188,7 @@ public final class SegmentColumns {
       case KEYWORDS -> loadKeywords(reader, field, slot);
       case ORDINAL_CODES -> loadOrdinalCodes(reader, field, slot);
       case TERM_FILTER -> TermFilter.load(Terms.getTerms(reader, field), slot::reserve);
+      case TERM_TABLE -> TermTable.load(Terms.getTerms(reader, field), slot::reserve);
       case BLOOM -> BloomColumn.load(reader, field, slot::reserve);
       case VOCABULARY -> loadVocabulary(reader, field, slot);
     };
