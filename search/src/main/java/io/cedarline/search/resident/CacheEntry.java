@@ -15,13 +15,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class CacheEntry {
   private static final int OVERHEAD_BYTES = 320;
-  private static final int REFERENCE_BYTES = 4;
-  private static final Snapshot EMPTY = new Snapshot(new long[0], new Accountable[0]);
+  private static final int BYTES_PER_SEGMENT = 12;
+  private static final Snapshot EMPTY = new Snapshot(new long[0], new Object[0], new long[0]);
 
-  /** The values of the segments of one group, in its order. */
-  private record Snapshot(long[] segmentIds, @Nullable Accountable[] values) {}
+  /**
+   * The values of the segments of one group, in its order. Copying them reads no value, which would
+   * be a cache miss: their sizes are kept, and a store into an array of objects checks no type.
+   */
+  private record Snapshot(long[] segmentIds, @Nullable Object[] values, long[] byteCounts) {}
 
-  private record SegmentValue(long segmentId, @Nullable Accountable value) {}
+  private record SegmentValue(long segmentId, @Nullable Object value, long byteCount) {}
 
   /** For the group of the last search. */
   private volatile Snapshot snapshot = EMPTY;
@@ -36,7 +39,7 @@ final class CacheEntry {
   private volatile long weighedBytes = -OVERHEAD_BYTES;
 
   /** Returns null unless the last search had the segments of {@code group}. */
-  @Nullable Accountable @Nullable [] findValues(SegmentGroup group) {
+  @Nullable Object @Nullable [] findValues(SegmentGroup group) {
     Snapshot current = snapshot;
     return Arrays.equals(current.segmentIds, group.getSegmentIds()) ? current.values : null;
   }
@@ -45,17 +48,17 @@ final class CacheEntry {
    * Searches that need the same entry wait here, instead of all loading it. If {@code loader}
    * fails, the next search continues with the segment that failed.
    */
-  synchronized @Nullable Accountable[] updateValues(
+  synchronized @Nullable Object[] updateValues(
       SegmentGroup group, LongPredicate isSegmentRetained, SegmentLoader<?> loader)
       throws IOException {
     Update update = new Update(group, isSegmentRetained);
     for (int i = 0; i < snapshot.segmentIds.length; i++) {
-      update.keepValue(snapshot.segmentIds[i], snapshot.values[i]);
+      update.keepValue(snapshot.segmentIds[i], snapshot.values[i], snapshot.byteCounts[i]);
     }
-    otherValues.forEach(other -> update.keepValue(other.segmentId, other.value));
+    otherValues.forEach(other -> update.keepValue(other.segmentId, other.value, other.byteCount));
     try {
       update.loadMissingValues(loader);
-      snapshot = new Snapshot(group.getSegmentIds(), update.values);
+      snapshot = new Snapshot(group.getSegmentIds(), update.values, update.byteCounts);
     } catch (NotResidentException e) {
       update.moveValuesToOthers();
       snapshot = EMPTY;
@@ -75,7 +78,8 @@ final class CacheEntry {
   private static final class Update {
     final SegmentGroup group;
     final LongPredicate isSegmentRetained;
-    final @Nullable Accountable[] values;
+    final @Nullable Object[] values;
+    final long[] byteCounts;
     final boolean[] isKnown;
     final List<SegmentValue> others = new ArrayList<>();
     long addedBytes;
@@ -83,28 +87,32 @@ final class CacheEntry {
     Update(SegmentGroup group, LongPredicate isSegmentRetained) {
       this.group = group;
       this.isSegmentRetained = isSegmentRetained;
-      values = new Accountable[group.getSegmentIds().length];
+      values = new Object[group.getSegmentIds().length];
+      byteCounts = new long[values.length];
       isKnown = new boolean[values.length];
     }
 
-    void keepValue(long segmentId, @Nullable Accountable value) {
+    void keepValue(long segmentId, @Nullable Object value, long byteCount) {
       int index = group.findIndex(segmentId);
       if (index >= 0) {
         values[index] = value;
+        byteCounts[index] = byteCount;
         isKnown[index] = true;
       } else if (value != null && isSegmentRetained.test(segmentId)) {
-        others.add(new SegmentValue(segmentId, value));
+        others.add(new SegmentValue(segmentId, value, byteCount));
       } else {
-        addedBytes -= measureBytes(value);
+        addedBytes -= byteCount;
       }
     }
 
     void loadMissingValues(SegmentLoader<?> loader) throws IOException {
       for (int i = 0; i < values.length; i++) {
         if (!isKnown[i]) {
-          values[i] = loader.load(group.getSegments().get(i));
+          Accountable value = loader.load(group.getSegments().get(i));
+          values[i] = value;
+          byteCounts[i] = value == null ? 0 : value.ramBytesUsed();
           isKnown[i] = true;
-          addedBytes += measureBytes(values[i]);
+          addedBytes += byteCounts[i];
         }
       }
     }
@@ -112,7 +120,7 @@ final class CacheEntry {
     void moveValuesToOthers() {
       for (int i = 0; i < values.length; i++) {
         if (values[i] != null) {
-          others.add(new SegmentValue(group.getSegmentIds()[i], values[i]));
+          others.add(new SegmentValue(group.getSegmentIds()[i], values[i], byteCounts[i]));
         }
       }
     }
@@ -132,12 +140,12 @@ final class CacheEntry {
   private synchronized @Nullable Accountable findValue(long segmentId) {
     for (int i = 0; i < snapshot.segmentIds.length; i++) {
       if (snapshot.segmentIds[i] == segmentId) {
-        return snapshot.values[i];
+        return (Accountable) snapshot.values[i];
       }
     }
     for (SegmentValue other : otherValues) {
       if (other.segmentId == segmentId) {
-        return other.value;
+        return (Accountable) other.value;
       }
     }
     return null;
@@ -146,7 +154,7 @@ final class CacheEntry {
   private synchronized void addOtherValue(long segmentId, @Nullable Accountable value) {
     if (value != null && findValue(segmentId) == null) {
       otherValues = new ArrayList<>(otherValues);
-      otherValues.add(new SegmentValue(segmentId, value));
+      otherValues.add(new SegmentValue(segmentId, value, value.ramBytesUsed()));
       sizeBytes += value.ramBytesUsed();
     }
   }
@@ -156,7 +164,8 @@ final class CacheEntry {
     for (int i = 0; i < snapshot.segmentIds.length; i++) {
       // No search reads this array any more, because one of its segments is closed.
       if (snapshot.values[i] != null && !isSegmentOpen.test(snapshot.segmentIds[i])) {
-        sizeBytes -= measureBytes(snapshot.values[i]);
+        sizeBytes -= snapshot.byteCounts[i];
+        snapshot.byteCounts[i] = 0;
         snapshot.values[i] = null;
       }
     }
@@ -165,16 +174,12 @@ final class CacheEntry {
       if (isSegmentOpen.test(other.segmentId)) {
         openValues.add(other);
       } else {
-        sizeBytes -= measureBytes(other.value);
+        sizeBytes -= other.byteCount;
       }
     }
     if (openValues.size() < otherValues.size()) {
       otherValues = List.copyOf(openValues);
     }
-  }
-
-  private static long measureBytes(@Nullable Accountable value) {
-    return value == null ? 0 : value.ramBytesUsed();
   }
 
   long getSizeBytes() {
@@ -187,7 +192,7 @@ final class CacheEntry {
   }
 
   private long measureHeldBytes() {
-    return sizeBytes + (long) REFERENCE_BYTES * snapshot.values.length;
+    return sizeBytes + (long) BYTES_PER_SEGMENT * snapshot.values.length;
   }
 
   /** Small changes are ignored, because most entries change slightly with every refresh. */

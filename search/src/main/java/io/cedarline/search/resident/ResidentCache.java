@@ -171,7 +171,7 @@ public final class ResidentCache {
   }
 
   /** Returns one value for each segment of {@code group}. */
-  <V extends Accountable> @Nullable Accountable[] getValues(
+  <V extends Accountable> @Nullable Object[] getValues(
       UUID indexUuid, SegmentGroup group, ResidentKey<V> key, SegmentLoader<V> loader)
       throws IOException {
     EntryTable.Key entryKey = new EntryTable.Key(indexUuid, key);
@@ -185,7 +185,7 @@ public final class ResidentCache {
       return readSlot(entries.addIfAbsent(entryKey, new CacheEntry(), history), group, loader);
     }
     CacheEntry entry = new CacheEntry();
-    @Nullable Accountable[] values = entry.updateValues(group, registry::isRetained, loader);
+    @Nullable Object[] values = entry.updateValues(group, registry::isRetained, loader);
     // Most rare terms are never searched again, and the collector would copy their entries.
     if (entry.getSizeBytes() >= MIN_FIRST_MISS_BYTES
         && entries.hasFreeSpace(entry.getSizeBytes())) {
@@ -198,7 +198,7 @@ public final class ResidentCache {
    * As {@link #getValues}, but throws {@link NotResidentException} instead of loading values that
    * would not be kept. {@code sizeEstimator} returns their total bytes.
    */
-  <V extends Accountable> @Nullable Accountable[] getOptionalValues(
+  <V extends Accountable> @Nullable Object[] getOptionalValues(
       UUID indexUuid,
       SegmentGroup group,
       OptionalKey<V> key,
@@ -212,7 +212,7 @@ public final class ResidentCache {
     }
     long history = entries.recordMiss(entryKey);
     if (UseHistory.countReuses(history) < key.getMinReuseCount()) {
-      return new Accountable[group.getSegments().size()];
+      return new Object[group.getSegments().size()];
     }
     long byteCount = sizeEstimator.getAsLong();
     if (entries.hasFreeSpace(byteCount)
@@ -223,9 +223,9 @@ public final class ResidentCache {
     throw new NotResidentException("entries that are used more take the memory");
   }
 
-  private @Nullable Accountable[] readSlot(
+  private @Nullable Object[] readSlot(
       EntryTable.Slot slot, SegmentGroup group, SegmentLoader<?> loader) throws IOException {
-    @Nullable Accountable[] values = slot.entry.findValues(group);
+    @Nullable Object[] values = slot.entry.findValues(group);
     if (values != null) {
       return values;
     }
