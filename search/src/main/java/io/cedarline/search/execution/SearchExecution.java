@@ -8,6 +8,7 @@ import io.cedarline.search.aggregation.Aggregations;
 import io.cedarline.search.aggregation.SearchScope;
 import io.cedarline.search.compile.CompileContext;
 import io.cedarline.search.compile.QueryCompiler;
+import io.cedarline.search.compile.QueryRewriter;
 import io.cedarline.search.index.UnionReader;
 import io.cedarline.search.mapping.FieldType;
 import io.cedarline.search.memory.LuceneMemory;
@@ -152,7 +153,8 @@ final class SearchExecution {
 
   /** Rewrites at once, because several passes use the query and expanding fuzzy terms is slow. */
   private Query compile(Supplier<Query> compilation) {
-    return QueryCompiler.reportErrors(() -> context.searcher().rewrite(compilation.get()));
+    return QueryCompiler.reportErrors(
+        () -> QueryRewriter.rewriteQuery(searcher, compilation.get()));
   }
 
   private static Query addFilter(Query query, Query filter) {
