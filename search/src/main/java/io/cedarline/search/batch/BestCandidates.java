@@ -2,6 +2,7 @@ package io.cedarline.search.batch;
 
 import io.cedarline.search.resident.Segment;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,9 @@ final class BestCandidates {
   private static final int GROWTH_DIVISOR = 16;
 
   private static final int MIN_PRESORTED_COUNT = 48;
+
+  /** A list up to this capacity is kept sorted by insertion. */
+  private static final int MAX_INSERTION_CAPACITY = 32;
 
   private final CandidateOrder order;
   private final int capacity;
@@ -86,10 +90,20 @@ final class BestCandidates {
       upperBounds[segmentIndex] = candidate;
     } else if (groups == null || replaceBestOfGroup(candidate, groups.readGroup(segment, doc))) {
       heldAddresses.add(candidate.getAddress());
-      candidates.add(candidate);
-      if (++unsortedCount >= capacity) {
-        sortCandidates();
-      }
+      addCandidate(candidate);
+    }
+  }
+
+  private void addCandidate(Candidate candidate) {
+    if (groups == null && capacity <= MAX_INSERTION_CAPACITY) {
+      int position = Collections.binarySearch(candidates, candidate, order);
+      candidates.add(position < 0 ? -position - 1 : position, candidate);
+      truncateCandidates();
+      return;
+    }
+    candidates.add(candidate);
+    if (++unsortedCount >= capacity) {
+      sortCandidates();
     }
   }
 
@@ -125,6 +139,10 @@ final class BestCandidates {
     }
     candidates.sort(order);
     unsortedCount = 0;
+    truncateCandidates();
+  }
+
+  private void truncateCandidates() {
     while (candidates.size() > capacity) {
       Candidate evicted = candidates.removeLast();
       heldAddresses.remove(evicted.getAddress());
@@ -138,7 +156,9 @@ final class BestCandidates {
 
   /** Returns the hits in order. */
   FieldDoc[] createHits() {
-    sortCandidates();
+    if (unsortedCount > 0) {
+      sortCandidates();
+    }
     return order.createHits(candidates);
   }
 }
