@@ -35,7 +35,7 @@ import org.apache.lucene.store.MMapDirectory;
  *
  * <p>Usage: java -cp CEDARLINE_CLASSPATH ReplaySearches.java DATA/search SEED LISTINGS MIB,...
  * NAME:COUNT,... where NAME is a mix, a kind or `all`. With -Dkinds=true it lists each kind too.
- * The phase `new_index` moves the later ones to another index.
+ * The phase `new_index` moves the later ones to another index. -Dcaches=true caches aggregations.
  */
 public final class ReplaySearches {
   private final Workload workload;
@@ -89,6 +89,7 @@ public final class ReplaySearches {
 
   private static IndexSchema createSchema(Workload workload, UUID indexUuid) {
     ObjectNode settingsJson = Json.MAPPER.createObjectNode();
+    settingsJson.put("index.requests.cache.enable", Boolean.getBoolean("caches"));
     workload.profile().getGenerator().adjustSettings(settingsJson);
     IndexSettings settings = IndexSettings.parse(settingsJson);
     String mappings = IndexSchema.normalizeMappings(settings, workload.createMappings());

@@ -14,6 +14,8 @@ public enum NodeCounter {
   SEARCH_COLD_DECLINES("Query phases that this node left to other replicas while it warmed up."),
   SEARCH_CACHE_HITS("Searches that this coordinator answered with the result of an equal one."),
   SEARCH_CACHE_MISSES("Searches that could use the cache of this coordinator, but had to run."),
+  SEARCH_AGGREGATION_CACHE_HITS("Query phases that aggregated mostly from summaries of segments."),
+  SEARCH_AGGREGATION_CACHE_MISSES("Query phases that could use such summaries, but had to scan."),
   SEARCH_FETCHED_DOCUMENTS(
       "Documents that this node fetched for hits without highlights or fields."),
   SEARCH_FETCH_STORE_READS(

@@ -1,6 +1,9 @@
 package io.cedarline.search.aggregation;
 
 import io.cedarline.common.codec.BinaryWriter;
+import io.cedarline.search.batch.BatchSearcher;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Aggregates the documents of any number of segments, one segment after another, within a memory
@@ -18,6 +21,17 @@ public final class AggregationCollector extends RootCollector {
     super(context, aggregators::openLeaf);
     this.context = context;
     this.aggregators = aggregators;
+  }
+
+  /** After this call, documents must come from {@code searcher}. */
+  @Nullable Summarizer findSummarizer(BatchSearcher searcher) throws IOException {
+    setBatchSearcher(searcher, null);
+    return aggregators.findSummarizer();
+  }
+
+  /** Releases the memory of a collector that will not finish. */
+  void discard() {
+    context.releaseBytes();
   }
 
   /** Returns the partial result, for {@link Aggregations#render}. */

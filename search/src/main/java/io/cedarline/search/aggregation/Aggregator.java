@@ -60,4 +60,9 @@ interface Aggregator {
   Leaf openLeaf(LeafReaderContext leaf) throws IOException;
 
   Partial buildPartial(int owner);
+
+  /** Returns null unless the state can be added and subtracted. The batch engine must be in use. */
+  default @Nullable Summarizer findSummarizer() throws IOException {
+    return null;
+  }
 }

@@ -1,8 +1,10 @@
 package io.cedarline.search.aggregation;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.apache.lucene.index.LeafReaderContext;
+import org.jspecify.annotations.Nullable;
 
 /** The aggregators of sibling aggregations. */
 record AggregatorGroup(List<Aggregator> members) {
@@ -20,6 +22,28 @@ record AggregatorGroup(List<Aggregator> members) {
         rows -> {
           for (Aggregator.Leaf collector : collectors) {
             collector.collectBatch(rows);
+          }
+        });
+  }
+
+  @Nullable Summarizer findSummarizer() throws IOException {
+    List<Summarizer> parts = new ArrayList<>();
+    for (Aggregator member : members) {
+      Summarizer part = member.findSummarizer();
+      if (part == null) {
+        return null;
+      }
+      parts.add(part);
+    }
+    return new Summarizer(
+        parts.stream().map(Summarizer::key).toList(),
+        () -> new Summary.Group(parts.stream().map(part -> part.exporter().get()).toList()),
+        (summary, owners, sign) -> {
+          for (int i = 0; i < parts.size(); i++) {
+            parts
+                .get(i)
+                .merger()
+                .mergeSummary(((Summary.Group) summary).members().get(i), owners, sign);
           }
         });
   }

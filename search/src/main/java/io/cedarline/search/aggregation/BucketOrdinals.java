@@ -129,6 +129,10 @@ final class BucketOrdinals {
     }
   }
 
+  int getOwner(int ordinal) {
+    return owners[ordinal];
+  }
+
   long getCode(int ordinal) {
     return codes[ordinal];
   }

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongFunction;
 import org.apache.lucene.index.LeafReaderContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The buckets of one aggregation. It gives each pair of owner and code an ordinal, counts its
@@ -132,6 +133,9 @@ final class BucketTable {
   /** Owners are listed one after another, so only the longest list takes memory. */
   private int maxListedCount;
 
+  /** Whether a bucket may have lost all of its documents. Such a bucket is not listed. */
+  private boolean hasSubtracted;
+
   BucketTable(CollectionContext context, AggregationGroup children) {
     this.context = context;
     this.children = children.createAggregators(context);
@@ -171,6 +175,43 @@ final class BucketTable {
     }
   }
 
+  /** {@code flusher} adds the documents that the aggregator has counted elsewhere. */
+  @Nullable Summarizer findSummarizer(@Nullable Object key, Runnable flusher) throws IOException {
+    Summarizer childSummarizer = key == null ? null : children.findSummarizer();
+    if (childSummarizer == null) {
+      return null;
+    }
+    return new Summarizer(
+        Arrays.asList(key, childSummarizer.key()),
+        () -> {
+          flusher.run();
+          return exportCounts(childSummarizer.exporter().get());
+        },
+        (summary, owners, sign) ->
+            mergeCounts((Summary.Counts) summary, owners, sign, childSummarizer));
+  }
+
+  private Summary exportCounts(Summary childSummary) {
+    int size = ordinals.getSize();
+    Summary.Counts summary =
+        new Summary.Counts(new int[size], new long[size], new int[size], childSummary);
+    Arrays.setAll(summary.owners(), ordinals::getOwner);
+    Arrays.setAll(summary.codes(), ordinals::getCode);
+    Arrays.setAll(summary.counts(), ordinal -> (int) documentCounts[ordinal]);
+    return summary;
+  }
+
+  private void mergeCounts(
+      Summary.Counts summary, int[] owners, int sign, Summarizer childSummarizer) {
+    int[] childOwners = new int[summary.codes().length];
+    for (int i = 0; i < childOwners.length; i++) {
+      childOwners[i] =
+          addDocuments(owners[summary.owners()[i]], summary.codes()[i], sign * summary.counts()[i]);
+    }
+    hasSubtracted |= sign < 0;
+    childSummarizer.merger().mergeSummary(summary.children(), childOwners, sign);
+  }
+
   /** Returns the document count of each bucket of {@code owner}. */
   long[] listCounts(int owner) {
     int[] listed = listOrdinals(owner);
@@ -198,7 +239,9 @@ final class BucketTable {
       context.getMemory().reserve((long) BYTES_PER_LISTED_ENTRY * (listed.length - maxListedCount));
       maxListedCount = listed.length;
     }
-    return listed;
+    return hasSubtracted
+        ? Arrays.stream(listed).filter(ordinal -> documentCounts[ordinal] > 0).toArray()
+        : listed;
   }
 
   /**

@@ -120,6 +120,12 @@ final class CollectionContext {
     }
   }
 
+  void releaseBytes() {
+    getMemory().release(accountedBytes);
+    accountedBytes = 0;
+    reservedBytes = 0;
+  }
+
   /** Returns the search's account, for copies and buffers that are not the collector's state. */
   MemoryAccount getMemory() {
     return scope.memory();

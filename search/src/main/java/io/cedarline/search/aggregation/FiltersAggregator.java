@@ -3,10 +3,12 @@ package io.cedarline.search.aggregation;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.search.batch.BatchMatcher;
 import io.cedarline.search.batch.BatchSearcher;
+import io.cedarline.search.batch.FilterKey;
 import io.cedarline.search.memory.LuceneMemory;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.search.IndexSearcher;
@@ -49,14 +51,12 @@ final class FiltersAggregator implements Aggregator {
 
   @Override
   public Leaf openLeaf(LeafReaderContext leaf) throws IOException {
-    if (matchers == null) {
-      matchers = planMatchers();
-    }
-    if (matchers.size() < queries.size()) {
+    List<BatchMatcher> planned = getMatchers();
+    if (planned.size() < queries.size()) {
       return openSingleLeaf(leaf);
     }
     Leaf single = Leaf.openLazily(() -> openSingleLeaf(leaf));
-    List<BatchMatcher> planned = matchers;
+
     // Each bucket has its own iterators, because batches of different buckets overlap.
     BucketTable.Leaf[] collectors = new BucketTable.Leaf[planned.size()];
     for (int i = 0; i < collectors.length; i++) {
@@ -131,6 +131,22 @@ final class FiltersAggregator implements Aggregator {
         collector.collect(doc, owner, matches.length);
       }
     };
+  }
+
+  @Override
+  public @Nullable Summarizer findSummarizer() throws IOException {
+    List<FilterKey> keys =
+        getMatchers().stream().map(BatchMatcher::findKey).filter(Objects::nonNull).toList();
+    return keys.size() < queries.size() || collectsOthers
+        ? null
+        : buckets.findSummarizer(keys, () -> {});
+  }
+
+  private List<BatchMatcher> getMatchers() throws IOException {
+    if (matchers == null) {
+      matchers = planMatchers();
+    }
+    return matchers;
   }
 
   @Override

@@ -120,6 +120,12 @@ record HistogramAggregation(
       }
 
       @Override
+      public @Nullable Summarizer findSummarizer() throws IOException {
+        return buckets.findSummarizer(
+            source.findSummaryKey(rounding, firstCode, lastCode), () -> {});
+      }
+
+      @Override
       public Partial buildPartial(int owner) {
         return buckets.buildAllBuckets(owner);
       }

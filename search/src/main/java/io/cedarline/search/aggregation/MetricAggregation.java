@@ -33,6 +33,12 @@ record MetricAggregation(String type, ValueOptions values) implements Aggregatio
       }
 
       @Override
+      public @Nullable Summarizer findSummarizer() throws IOException {
+        Object key = source.findSummaryKey();
+        return key == null ? null : new Summarizer(key, table::exportSummary, table::mergeSummary);
+      }
+
+      @Override
       public Partial buildPartial(int owner) {
         return table.getStatistics(owner);
       }

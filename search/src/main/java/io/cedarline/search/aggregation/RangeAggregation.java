@@ -151,6 +151,11 @@ record RangeAggregation(
       }
 
       @Override
+      public @Nullable Summarizer findSummarizer() throws IOException {
+        return buckets.findSummarizer(source.findSummaryKey(List.of(sortedBounds)), () -> {});
+      }
+
+      @Override
       public Partial buildPartial(int owner) {
         return buckets.buildIndexedBuckets(owner, sortedBounds.length);
       }

@@ -75,6 +75,10 @@ final class ResidentKeywords {
     return Objects.requireNonNull(columns.get(segment));
   }
 
+  long getDictionaryId() {
+    return dictionary.getId();
+  }
+
   int getCodeCount() {
     return spareCode + 1;
   }

@@ -12,11 +12,17 @@ final class StatisticsTable {
   private static final int SUM = 1;
   private static final int SUM_ERROR = 2;
   private static final int MINIMUM = 3;
-  private static final int MAXIMUM = 4;
-  private static final int CELLS_PER_OWNER = 5;
+  private static final int MAXIMUM = 5;
+
+  /** From an extreme to the number of its occurrences, which tells if a subtraction removed it. */
+  private static final int OCCURRENCES = 1;
+
+  private static final int CELLS_PER_OWNER = 7;
 
   private final CollectionContext context;
   private double[] cells = new double[0];
+  private int ownerCount;
+  private boolean hasSubtracted;
 
   StatisticsTable(CollectionContext context) {
     this.context = context;
@@ -42,13 +48,27 @@ final class StatisticsTable {
 
   private static void addToCells(double[] cells, int offset, double number) {
     cells[offset + COUNT]++;
-    if (number >= cells[offset + MAXIMUM]
-        || number <= cells[offset + MINIMUM]
-        || Double.isNaN(number)) {
-      cells[offset + MINIMUM] = Math.min(cells[offset + MINIMUM], number);
-      cells[offset + MAXIMUM] = Math.max(cells[offset + MAXIMUM], number);
+    if (number <= cells[offset + MINIMUM]) {
+      addExtreme(cells, offset + MINIMUM, -1, number, 1);
     }
-    // Knuth's two-sum gives the exact rounding error without a branch.
+    if (number >= cells[offset + MAXIMUM]) {
+      addExtreme(cells, offset + MAXIMUM, 1, number, 1);
+    }
+    addToSum(cells, offset, number);
+  }
+
+  /** {@code direction} is -1 for a minimum and 1 for a maximum. */
+  private static void addExtreme(
+      double[] cells, int index, int direction, double number, double occurrenceCount) {
+    int order = direction * Double.compare(number, cells[index]);
+    if (order >= 0) {
+      cells[index] = number;
+      cells[index + OCCURRENCES] = occurrenceCount + (order == 0 ? cells[index + OCCURRENCES] : 0);
+    }
+  }
+
+  /** Knuth's two-sum gives the exact rounding error without a branch. */
+  private static void addToSum(double[] cells, int offset, double number) {
     double oldSum = cells[offset + SUM];
     double sum = oldSum + number;
     double addedPart = sum - oldSum;
@@ -56,7 +76,40 @@ final class StatisticsTable {
     cells[offset + SUM_ERROR] += (oldSum - (sum - addedPart)) + (number - addedPart);
   }
 
+  Summary exportSummary() {
+    return new Summary.Numbers(Arrays.copyOf(cells, ownerCount * CELLS_PER_OWNER));
+  }
+
+  /** As {@link Summarizer.Merger#mergeSummary}. */
+  void mergeSummary(Summary summary, int[] owners, int sign) {
+    double[] source = ((Summary.Numbers) summary).cells();
+    for (int i = 0; i < source.length / CELLS_PER_OWNER; i++) {
+      int from = i * CELLS_PER_OWNER;
+      if (source[from + COUNT] > 0) {
+        ensureOwner(owners[i]);
+        int to = owners[i] * CELLS_PER_OWNER;
+        cells[to + COUNT] += sign * source[from + COUNT];
+        addToSum(cells, to, sign * source[from + SUM]);
+        cells[to + SUM_ERROR] += sign * source[from + SUM_ERROR];
+        addExtreme(
+            cells,
+            to + MINIMUM,
+            -1,
+            source[from + MINIMUM],
+            sign * source[from + MINIMUM + OCCURRENCES]);
+        addExtreme(
+            cells,
+            to + MAXIMUM,
+            1,
+            source[from + MAXIMUM],
+            sign * source[from + MAXIMUM + OCCURRENCES]);
+      }
+    }
+    hasSubtracted |= sign < 0;
+  }
+
   private void ensureOwner(int owner) {
+    ownerCount = Math.max(ownerCount, owner + 1);
     int oldLength = cells.length;
     if (owner * CELLS_PER_OWNER < oldLength) {
       return;
@@ -73,6 +126,16 @@ final class StatisticsTable {
   Statistics getStatistics(int owner) {
     ensureOwner(owner);
     int offset = owner * CELLS_PER_OWNER;
+    if (cells[offset + COUNT] == 0) {
+      return new Statistics(0, 0, Double.POSITIVE_INFINITY, Double.NEGATIVE_INFINITY);
+    }
+    // A sum that has overflowed cannot be reduced either.
+    if (hasSubtracted
+        && (cells[offset + MINIMUM + OCCURRENCES] == 0
+            || cells[offset + MAXIMUM + OCCURRENCES] == 0
+            || !Double.isFinite(cells[offset + SUM]))) {
+      throw new StaleSummaryException("its minimum or maximum was deleted, or its sum overflowed");
+    }
     double error = cells[offset + SUM_ERROR];
     return new Statistics(
         (long) cells[offset + COUNT],

@@ -23,6 +23,7 @@ import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefHash;
 import org.apache.lucene.util.NumericUtils;
+import org.jspecify.annotations.Nullable;
 
 /** Counts every value on a node and reports the first ones. The collecting thread owns it. */
 final class TermsAggregator implements Aggregator {
@@ -193,6 +194,24 @@ final class TermsAggregator implements Aggregator {
       omittedSum += countsByCode[code];
     }
     return omittedSum;
+  }
+
+  @Override
+  public @Nullable Summarizer findSummarizer() throws IOException {
+    return aggregation.minDocumentCount() == 0
+        ? null
+        : buckets.findSummarizer(source.findSummaryKey(), this::flushKeywordCounts);
+  }
+
+  private void flushKeywordCounts() {
+    for (IntObjectHashMap.IntObjectCursor<int[]> counts : keywordCounts) {
+      for (int code = 0; code < counts.value.length; code++) {
+        if (counts.value[code] > 0) {
+          buckets.addDocuments(counts.key, code, counts.value[code]);
+        }
+      }
+    }
+    keywordCounts.clear();
   }
 
   @Override

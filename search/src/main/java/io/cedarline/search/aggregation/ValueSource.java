@@ -11,6 +11,8 @@ import io.cedarline.search.resident.NumericRows;
 import io.cedarline.search.resident.RowLayout;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.ToLongFunction;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.LeafReaderContext;
@@ -79,6 +81,19 @@ final class ValueSource {
   /** Returns whether the codes of a {@link ValueRun} are its numbers. */
   boolean isIntegral() {
     return field instanceof NumericFieldType type && type.isIntegral();
+  }
+
+  /** Returns a {@link Summarizer#key} of the values and {@code parameters}, if codes are stable. */
+  @Nullable Object findSummaryKey(Object... parameters) {
+    ResidentKeywords resident = findKeywords();
+    if (options.missing() != null || (resident == null && !(field instanceof NumericFieldType))) {
+      return null;
+    }
+    return List.of(
+        options.aggregationType(),
+        Objects.requireNonNull(field).getName(),
+        resident == null ? 0 : resident.getDictionaryId(),
+        List.of(parameters));
   }
 
   BatchColumns getBatchColumns() {

@@ -222,35 +222,31 @@ public final class BatchSearcher {
 
   /** Passes every match to {@code collector}, in document order, and returns their number. */
   public OptionalLong collectMatches(Query query, Collector collector) throws IOException {
-    ScorerPlanner.Plan plan;
-    AndFilter filter;
-    List<SetFilter> cover;
+    MatchScan scan = planScan(query, collector.scoreMode().needsScores());
+    return scan == null
+        ? OptionalLong.empty()
+        : OptionalLong.of(scan.collectSegments(view.getSegments(), collector, true));
+  }
+
+  public @Nullable MatchScan planScan(Query query, boolean needsScores) throws IOException {
     try {
-      plan = collector.scoreMode().needsScores() ? scorers.plan(query) : null;
-      filter = getConjunction(query);
-      cover = chooseCover(filter, Long.MAX_VALUE);
+      ScorerPlanner.Plan plan = needsScores ? scorers.plan(query) : null;
+      AndFilter filter = getConjunction(query);
+      List<SetFilter> cover = chooseCover(filter, Long.MAX_VALUE);
       scorers.requireValidScores();
+      BloomPrefilter bloom = BloomPrefilter.tryCreate(view, filters, filter, cover);
+      return new MatchScan(
+          this,
+          cover,
+          plan == null ? filter : plan.prefilter(),
+          plan == null ? null : plan.scorer(),
+          new ProjectionPlanner(view, cover, hasTiers(cover)),
+          (segment, prefilter, consumer) ->
+              scanSegment(segment, cover, bloom, prefilter, consumer));
     } catch (UnsupportedSearchException | NotResidentException e) {
       recordFallback(e);
-      return OptionalLong.empty();
+      return null;
     }
-    ProjectionPlanner projections = new ProjectionPlanner(view, cover, hasTiers(cover));
-    AndFilter prefilter = projections.projectFilter(plan == null ? filter : plan.prefilter());
-    if (collector instanceof BatchCollector batchCollector) {
-      batchCollector.setBatchSearcher(this, projections.findProjector(filter));
-    }
-    BloomPrefilter bloom = BloomPrefilter.tryCreate(view, filters, filter, cover);
-    long matchCount = 0;
-    for (Segment segment : view.getSegments()) {
-      CollectorAdapter adapter =
-          new CollectorAdapter(
-              collector,
-              searcher.getLeafContexts().get(segment.index()),
-              plan == null ? null : plan.scorer());
-      scanSegment(segment, cover, bloom, prefilter, adapter);
-      matchCount += adapter.finish();
-    }
-    return OptionalLong.of(matchCount);
   }
 
   /**
@@ -302,15 +298,7 @@ public final class BatchSearcher {
       recordFallback(e);
       return Optional.empty();
     }
-    return Optional.of(
-        (segmentIndex, documents, count, matches) -> {
-          Batch batch =
-              new Batch(
-                  view.getSegments().get(segmentIndex), Scratch.getForCurrentThread(), matches);
-          batch.fill(documents, 0, count);
-          filter.retainMatches(batch);
-          return batch.count;
-        });
+    return Optional.of(new BatchMatcher(view.getSegments(), filter));
   }
 
   private boolean hasSmallCover(AndFilter filter) {

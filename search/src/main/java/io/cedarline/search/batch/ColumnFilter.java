@@ -3,6 +3,7 @@ package io.cedarline.search.batch;
 import io.cedarline.search.column.ColumnCondition;
 import io.cedarline.search.column.GeoBox;
 import io.cedarline.search.column.GeoCircle;
+import io.cedarline.search.column.ValueBounds;
 import io.cedarline.search.column.ValuePredicate;
 import io.cedarline.search.resident.ColumnProjector;
 import io.cedarline.search.resident.NumberArray;
@@ -54,6 +55,10 @@ final class ColumnFilter implements Filter {
         : null;
   }
 
+  Query getQuery() {
+    return query;
+  }
+
   String getField() {
     return condition.getField();
   }
@@ -93,6 +98,18 @@ final class ColumnFilter implements Filter {
   public int selectSlots(Batch batch, int[] slots) {
     NumericColumn column = Objects.requireNonNull(columns.get(batch.segment));
     ValuePredicate predicate = condition.getPredicate();
+
+    // Documents arrive in order of time, so most segments are wholly inside or outside a date
+    // range.
+    if (predicate instanceof ValuePredicate.Range range) {
+      ValueBounds bounds = column.getBounds();
+      if (bounds.maximum() < range.minimum() || bounds.minimum() > range.maximum()) {
+        return 0;
+      }
+      if (!bounds.hasMissing() && range.test(bounds.minimum()) && range.test(bounds.maximum())) {
+        return batch.selectAll(slots);
+      }
+    }
     NumericRows numbers = column.readRows(batch.documents, batch.count);
     if (numbers.offsets() != null) {
       return selectByAnyValue(predicate, numbers, batch.count, slots);

@@ -1,12 +1,18 @@
 package io.cedarline.search.execution;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.cedarline.search.aggregation.Aggregated;
+import io.cedarline.search.aggregation.AggregationCache;
+import io.cedarline.search.aggregation.AggregationCollector;
 import io.cedarline.search.batch.BatchSearcher;
+import io.cedarline.search.batch.MatchScan;
 import io.cedarline.search.mapping.FieldType;
+import io.cedarline.search.mapping.IndexSchema;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Supplier;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.ReaderUtil;
 import org.apache.lucene.search.Collector;
@@ -20,7 +26,12 @@ import org.apache.lucene.search.TopFieldCollectorManager;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates over resident data where it can, and with {@code lucene} otherwise. */
-record BatchEvaluator(BatchSearcher batches, LuceneEvaluator lucene) implements Evaluator {
+record BatchEvaluator(
+    BatchSearcher batches,
+    LuceneEvaluator lucene,
+    IndexSchema schema,
+    AggregationCache aggregationCache)
+    implements Evaluator {
   @Override
   public TopDocs findTopHits(
       Query query, Sort sort, int hitCount, @Nullable FieldDoc after, int countLimit)
@@ -74,6 +85,16 @@ record BatchEvaluator(BatchSearcher batches, LuceneEvaluator lucene) implements 
   public long collectMatches(Query query, Collector collector) throws IOException {
     OptionalLong count = batches.collectMatches(query, collector);
     return count.isPresent() ? count.getAsLong() : lucene.collectMatches(query, collector);
+  }
+
+  @Override
+  public Aggregated aggregateMatches(Query query, Supplier<AggregationCollector> collectorFactory)
+      throws IOException {
+    MatchScan scan =
+        schema.getSettings().isRequestCacheEnabled() ? batches.planScan(query, false) : null;
+    return scan == null
+        ? Evaluator.super.aggregateMatches(query, collectorFactory)
+        : aggregationCache.aggregateMatches(schema.getDefinition().uuid(), scan, collectorFactory);
   }
 
   @Override

@@ -1,7 +1,10 @@
 package io.cedarline.search.execution;
 
+import io.cedarline.search.aggregation.Aggregated;
+import io.cedarline.search.aggregation.AggregationCollector;
 import io.cedarline.search.mapping.FieldType;
 import java.io.IOException;
+import java.util.function.Supplier;
 import org.apache.lucene.search.Collector;
 import org.apache.lucene.search.FieldDoc;
 import org.apache.lucene.search.Query;
@@ -43,4 +46,11 @@ interface Evaluator {
   void populateScores(Query query, ScoreDoc[] hits) throws IOException;
 
   boolean hasTimedOut();
+
+  default Aggregated aggregateMatches(Query query, Supplier<AggregationCollector> collectorFactory)
+      throws IOException {
+    AggregationCollector collector = collectorFactory.get();
+    long matchCount = collectMatches(query, collector);
+    return new Aggregated(collector.finish(), matchCount);
+  }
 }

@@ -3,7 +3,7 @@ package io.cedarline.search.execution;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.FloatNode;
 import io.cedarline.common.runtime.MemoryAccount;
-import io.cedarline.search.aggregation.AggregationCollector;
+import io.cedarline.search.aggregation.Aggregated;
 import io.cedarline.search.aggregation.Aggregations;
 import io.cedarline.search.aggregation.SearchScope;
 import io.cedarline.search.compile.CompileContext;
@@ -50,8 +50,6 @@ final class SearchExecution {
    * documents by such a score, but both can by the next clause or the routing hash.
    */
   private final boolean omitsScoreClauses;
-
-  private record Aggregated(byte[] partialResult, long matchCount) {}
 
   SearchExecution(
       SearchRequest request,
@@ -171,16 +169,16 @@ final class SearchExecution {
             (document, id) ->
                 targets.get(union.locateDocument(document).shardIndex()).sourceReader().apply(id),
             memory);
-    AggregationCollector collector =
-        aggregations.createCollector(
-            scope,
-            (json, level) ->
-                compile(
-                    () ->
-                        new QueryCompiler(context.withLevel(level))
-                            .compile(QueryParser.parse(json))));
-    long matchCount = evaluator.collectMatches(query, collector);
-    return new Aggregated(collector.finish(), matchCount);
+    return evaluator.aggregateMatches(
+        query,
+        () ->
+            aggregations.createCollector(
+                scope,
+                (json, level) ->
+                    compile(
+                        () ->
+                            new QueryCompiler(context.withLevel(level))
+                                .compile(QueryParser.parse(json)))));
   }
 
   private List<Hit> createHits(ScoreDoc[] documents, LuceneSort sort, Query query)

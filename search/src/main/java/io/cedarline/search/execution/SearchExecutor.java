@@ -3,6 +3,7 @@ package io.cedarline.search.execution;
 import io.cedarline.common.runtime.MemoryAccount;
 import io.cedarline.common.runtime.NodeCounter;
 import io.cedarline.common.runtime.NodeCounters;
+import io.cedarline.search.aggregation.AggregationCache;
 import io.cedarline.search.batch.BatchSearcher;
 import io.cedarline.search.batch.ResidentIndexSearcher;
 import io.cedarline.search.compile.CompileContext;
@@ -32,12 +33,17 @@ import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
  * they share term statistics and one top-k threshold. Thread-safe.
  */
 public final class SearchExecutor implements SegmentWarmer {
+  private static final int RESIDENT_TO_AGGREGATION_CACHE_RATIO = 16;
+
   private final ResidentCache cache;
+  private final AggregationCache aggregationCache;
   private final NodeCounters counters;
 
   /** {@code residentBytes} bounds the heap that holds postings and columns between searches. */
   public SearchExecutor(long residentBytes, NodeCounters counters) {
     cache = new ResidentCache(residentBytes);
+    aggregationCache =
+        new AggregationCache(residentBytes / RESIDENT_TO_AGGREGATION_CACHE_RATIO, counters);
     this.counters = counters;
   }
 
@@ -102,7 +108,8 @@ public final class SearchExecutor implements SegmentWarmer {
     ResidentIndexSearcher searcher = new ResidentIndexSearcher(view, schema, memory);
     BatchSearcher batches = new BatchSearcher(searcher, timeout);
     Evaluator evaluator =
-        new BatchEvaluator(batches, LuceneEvaluator.create(searcher, timeout, memory));
+        new BatchEvaluator(
+            batches, LuceneEvaluator.create(searcher, timeout, memory), schema, aggregationCache);
     CompileContext context = new CompileContext(schema, searcher, request.nowMillis());
     QueryResult result =
         new SearchExecution(request, targets, view.getUnion(), context, evaluator, memory).search();

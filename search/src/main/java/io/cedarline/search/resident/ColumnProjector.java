@@ -10,7 +10,7 @@ import org.apache.lucene.util.ArrayUtil;
 /**
  * Adapts columns for reading only ascending documents of one set. Where the set has a {@link
  * Projection}, they read adjacent values, instead of one cache line for each document. The
- * searching thread owns an instance. See journal/column-projections.md.
+ * searching thread owns an instance. See journal/facets-at-scale.md.
  */
 public final class ColumnProjector {
   private final ResidentView view;

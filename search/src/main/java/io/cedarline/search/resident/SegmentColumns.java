@@ -27,6 +27,7 @@ public final class SegmentColumns {
   private final long id;
   private final UUID indexUuid;
   private final ColumnPolicy policy;
+  private final DeletionLog deletions = new DeletionLog();
   private final Map<ColumnKey, Slot> slots = new ConcurrentHashMap<>();
   private final Map<ColumnKey, ReentrantLock> loadLocks = new ConcurrentHashMap<>();
   private final Map<String, NumericSummary> summaries = new ConcurrentHashMap<>();
@@ -109,6 +110,10 @@ public final class SegmentColumns {
 
   ColumnUsage getUsage(ColumnKey key) {
     return policy.getUsage(indexUuid, key);
+  }
+
+  public DeletionLog getDeletions() {
+    return deletions;
   }
 
   NumericSummary getSummary(String field) {
@@ -232,6 +237,7 @@ public final class SegmentColumns {
 
   void release() {
     removeSlots(_ -> true);
+    deletions.endEpoch();
   }
 
   private void removeSlots(Predicate<Slot> selector) {

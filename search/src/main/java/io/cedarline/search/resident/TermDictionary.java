@@ -45,7 +45,7 @@ public final class TermDictionary {
   }
 
   /** Returns a positive number that no other dictionary of the process has. */
-  long getId() {
+  public long getId() {
     return id;
   }
 

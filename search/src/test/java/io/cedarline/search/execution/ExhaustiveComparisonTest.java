@@ -147,7 +147,7 @@ class ExhaustiveComparisonTest {
   }
 
   /** Sometimes a shard is searched in part, or as two halves, as it is just after a split. */
-  private static List<SearchTarget> selectTargets(TestShards shards, Random random) {
+  static List<SearchTarget> selectTargets(TestShards shards, Random random) {
     List<SearchTarget> targets = new ArrayList<>(shards.getTargets());
     if (random.nextInt(6) == 0) {
       SearchTarget whole = targets.removeFirst();
@@ -159,7 +159,7 @@ class ExhaustiveComparisonTest {
     return targets;
   }
 
-  private static List<Hit> compare(TestShards shards, List<SearchTarget> targets, ObjectNode body) {
+  static List<Hit> compare(TestShards shards, List<SearchTarget> targets, ObjectNode body) {
     SearchRequest request = SearchRequest.parse(body, TestShards.NOW_MILLIS);
     // Lucene skips no document while it counts all matches.
     SearchRequest exhaustive =
