@@ -52,6 +52,7 @@ One entry for each design decision, with its options, measurements and failures.
 | [native-memory](native-memory.md) | Memory outside the heap |
 | [navigation](navigation.md) | Filters, sorts and facets in the batch engine |
 | [nested-documents](nested-documents.md) | Nested documents |
+| [node-startup](node-startup.md) | A starting node takes its load in steps |
 | [official-client-hooks](official-client-hooks.md) | Idempotency keys for the official clients |
 | [old-disks](old-disks.md) | Old disks that the restart marker misses |
 | [operations-hazards](operations-hazards.md) | Default hazards of backups and tasks |

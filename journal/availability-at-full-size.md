@@ -155,7 +155,7 @@ start while the run went on, and their first part was deleted once read. No node
 
 ## What to try next
 
-None of these is built.
+None of these was built then; [node-startup.md](node-startup.md) continues with the first three.
 
 1. Refuse requests at once, or keep the HTTP port closed, until the node has joined and replayed its log. Then admit them gradually. Health should be yellow until then.
 2. Return leaderships to a restarted node only when it is warm.

@@ -46,9 +46,9 @@ That lasts until the whole heap has been used, which fits the benchmark's reside
 `bin/cedarline node start` now passes that option whenever it is given a heap size. Local clusters and default heaps do without,
 because they would take a large part of a workstation at once. The benchmark's own first run has not been repeated with it.
 
-## What is not solved
+## What this left unsolved
 
-Both were seen on six 8-core virtual machines with 25 million listings each, and 3,750 edits/s.
+Both were seen on six 8-core virtual machines with 25 million listings each, and 3,750 edits/s. [node-startup.md](node-startup.md) continues with them.
 
 - **A cold coordinator.** A restarted node gets its share of HTTP requests at once, while it replays its log and compiles. At 6,000
   searches/s, 2,651 searches and 63 edits that were sent to it timed out after 3 s, and none at other nodes. It also led shards again

@@ -315,3 +315,10 @@ eighths of it instead of three, so their limit in the test is still 75,000 bytes
 | Test | Change |
 |---|---|
 | `SearchForwardingTest` | A coordinator no longer forwards a body that is new to it within its row. The set-up, and `hedgeOfForwardedSearchPaysForAllOfItsQueries`, first send each body once without the cache, so the same searches are forwarded as before. Assertions and limits are the same. |
+
+## Cold replicas
+
+| Test | Change |
+|---|---|
+| `ColdNodeTest.coldReplicaServesIfNoOtherCan` | It counted a decline for every search. Coordinators now [remember cold nodes](node-startup.md), so it expects exactly one, and then none. Every search must still succeed within 100 ms. |
+| `ClusterSimulationTest` | Every eighth seed treats the cluster as large, so that its nodes warm up at each start. Their leaderships return later. |
