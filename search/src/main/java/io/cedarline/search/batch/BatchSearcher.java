@@ -100,7 +100,8 @@ public final class BatchSearcher {
       BestCandidates best =
           new BestCandidates(new CandidateOrder(keys, view.getSegments()), hitCount, after, groups);
       TopHits hits = new TopHits(best, plan == null ? null : plan.scorer());
-      MatchRecorder matches = countLimit >= hitCount ? recordMatches(filter, countLimit) : null;
+      MatchRecorder matches =
+          countLimit >= hitCount ? recordMatches(filter, plan, countLimit) : null;
       long count = matches == null ? -1 : matches.getCount();
       AndFilter prefilter = plan == null ? filter : plan.prefilter();
       DocumentOrder order = keys.getFirst().findOrder();
@@ -206,11 +207,16 @@ public final class BatchSearcher {
     }
   }
 
-  private MatchRecorder recordMatches(AndFilter filter, int limit) throws IOException {
+  private MatchRecorder recordMatches(
+      AndFilter filter, ScorerPlanner.@Nullable Plan plan, int limit) throws IOException {
     List<SetFilter> cover = chooseCover(filter, limit);
     MatchRecorder recorder =
         new MatchRecorder(limit, AndFilter.countDocuments(cover), view.getMaxDoc());
-    scanSegments(cover, filter, recorder);
+    if (plan != null && plan.scorer() instanceof MinScoreScorer) {
+      new MinScoreScan(scanner, plan).scanSegments(view.getSegments(), cover, recorder);
+    } else {
+      scanSegments(cover, filter, recorder);
+    }
     return recorder;
   }
 

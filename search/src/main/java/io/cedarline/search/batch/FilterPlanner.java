@@ -250,7 +250,7 @@ final class FilterPlanner {
       }
       filters.add(plan(clause));
     }
-    return filters;
+    return CommonFilters.combineFilters(filters, view);
   }
 
   /** The first segment stands for all, because the answer affects only speed. */

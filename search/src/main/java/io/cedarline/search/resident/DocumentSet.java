@@ -161,6 +161,17 @@ public class DocumentSet implements Accountable {
     return array;
   }
 
+  /** Returns one bit for each of the segment's {@code maxDoc} documents, which must not change. */
+  final FixedBitSet toBits(int maxDoc) {
+    long[] exactWords = getExactWords();
+    if (exactWords != null) {
+      return new FixedBitSet(exactWords, maxDoc);
+    }
+    FixedBitSet bits = new FixedBitSet(maxDoc);
+    Arrays.stream(toArray()).forEach(bits::set);
+    return bits;
+  }
+
   @Override
   public long ramBytesUsed() {
     return OVERHEAD_BYTES

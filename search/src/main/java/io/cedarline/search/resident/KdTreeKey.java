@@ -79,6 +79,12 @@ public record KdTreeKey(SetKey<?> set, List<KdTree.Dimension> dimensions)
     }
   }
 
+  /** The tree of a term costs about as much as ten searches of its tiers. */
+  @Override
+  public int getMinReuseCount() {
+    return set instanceof SetKey.TermPostings ? 3 : 0;
+  }
+
   @Override
   public long estimateValueBytes(int documentCount) {
     return hasTree(documentCount) ? (Integer.BYTES + 1L + dimensions.size()) * documentCount : 0;

@@ -44,6 +44,12 @@ public final class PositionMasks implements Accountable {
       getMasks(view, view.getPostings(new SetKey.TermPostings(term)));
     }
 
+    /** Most phrases have few candidates, whose positions cost less to read from Lucene. */
+    @Override
+    public int getMinReuseCount() {
+      return 2;
+    }
+
     @Override
     public long estimateBytes() {
       return term.ramBytesUsed();
