@@ -89,6 +89,19 @@ final class FetchCache {
   }
 
   /**
+   * Returns a function, for one thread, that reads unfiltered documents like {@link
+   * #readDocuments}.
+   */
+  Function<FetchItem, Document> createWholeDocumentReader(
+      List<ShardView> views, Function<FetchItem, Document> store) {
+    Reader reader = new Reader(views, SourceFilter.ALL, store);
+    return item -> {
+      counters.add(NodeCounter.SEARCH_FETCHED_DOCUMENTS, 1);
+      return reader.readDocument(item, true).orElseThrow();
+    };
+  }
+
+  /**
    * Reads the documents of the first items, while they are small, and cached or among the first
    * {@code storeReadCount}.
    */

@@ -16,14 +16,12 @@ import io.cedarline.common.runtime.MemoryAccount;
 import io.cedarline.common.runtime.NodeCounter;
 import io.cedarline.common.runtime.NodeCounters;
 import io.cedarline.common.runtime.NodeRuntime;
-import io.cedarline.search.detail.HitRenderer;
 import io.cedarline.search.execution.Hit;
 import io.cedarline.search.execution.QueryResult;
 import io.cedarline.search.execution.SearchExecutor;
 import io.cedarline.search.execution.SearchTarget;
 import io.cedarline.search.fetch.SourceFilter;
 import io.cedarline.search.mapping.IndexSchema;
-import io.cedarline.search.request.HitDetails;
 import io.cedarline.search.request.PointInTimeReference;
 import io.cedarline.search.request.SearchRequest;
 import io.cedarline.shard.Document;
@@ -33,6 +31,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import org.apache.lucene.index.QueryTimeout;
 
 /** Serves queries and fetches from this node's replicas. Thread-safe; its methods block. */
@@ -210,32 +209,31 @@ final class NodeSearcher {
     if (items.isEmpty()) {
       return List.of();
     }
-    HitDetails details = search.details();
-    if (details == null) {
+    if (search.details() == null) {
       return readDocuments(views, items, search.source(), maxBytes);
     }
-    return ShardView.readGuarded(
-        views, () -> renderHits(search, details, views, items, maxBytes, memory));
+    return ShardView.readGuarded(views, () -> renderHits(search, views, items, maxBytes, memory));
   }
 
   private List<DocumentRead> renderHits(
       SearchRequest search,
-      HitDetails details,
       List<ShardView> views,
       List<FetchItem> items,
       long maxBytes,
       MemoryAccount memory) {
-    return HitRenderer.callWith(
-        details,
+    Function<FetchItem, Document> documents =
+        fetchCache.createWholeDocumentReader(
+            views, item -> requireDocument(views.get(item.viewIndex()), item.id()));
+    return executor.callWithRenderer(
+        search,
         chooseSchema(views),
         views.stream().map(view -> view.getReader().getLuceneReader()).toList(),
-        search.nowMillis(),
         memory,
         renderer ->
             DocumentRead.readAll(
                 items,
                 item -> {
-                  Document stored = requireDocument(views.get(item.viewIndex()), item.id());
+                  Document stored = documents.apply(item);
                   byte[] hit = renderer.renderHit(item.viewIndex(), item.id(), stored.source());
                   return Optional.of(new Document(stored.version(), stored.sequence(), hit));
                 },

@@ -7,6 +7,11 @@ import org.jspecify.annotations.Nullable;
 final class Batch {
   static final int CAPACITY = Window.SIZE;
 
+  private static final int MIN_DENSE_COUNT = 256;
+
+  /** Finding the slot of a member costs as much as this many probes. */
+  private static final int MEMBER_LOOKUP_COST = 6;
+
   final Segment segment;
   final Scratch scratch;
   final int[] documents;
@@ -51,6 +56,33 @@ final class Batch {
   void setCount(int newCount) {
     count = newCount;
     scratch.invalidateSlotTable();
+  }
+
+  /** Returns whether {@link #selectMembers} is faster than a probe for each document. */
+  boolean isDenserThan(int memberCount) {
+    return count >= MIN_DENSE_COUNT
+        && getSpan() <= Window.SIZE
+        && (long) MEMBER_LOOKUP_COST * memberCount * getSpan() < (long) count * segment.maxDoc();
+  }
+
+  /** Writes the slots of the documents in the bitmap {@code words}, and returns their number. */
+  int selectMembers(long[] words, int[] slots) {
+    char[] slotTable = scratch.getSlotTable(this);
+    int first = documents[0];
+    int last = documents[count - 1];
+    int slotCount = 0;
+    for (int i = first >>> 6; i <= last >>> 6; i++) {
+      long word = words[i];
+      word &= i == first >>> 6 ? -1L << first : -1L;
+      word &= i == last >>> 6 ? -1L >>> ~last : -1L;
+      for (; word != 0; word &= word - 1) {
+        int doc = (i << 6) + Long.numberOfTrailingZeros(word);
+        int slot = slotTable[doc - first];
+        slots[slotCount] = slot;
+        slotCount += slot < count && documents[slot] == doc ? 1 : 0;
+      }
+    }
+    return slotCount;
   }
 
   /** Writes every slot, and returns their number. */

@@ -273,7 +273,7 @@ final class FilterPlanner {
     int minimumCount = getMinimumOptionalCount(query);
     for (BooleanClause clause : query) {
       if (clause.occur() == BooleanClause.Occur.MUST) {
-        required.add(plan(clause.query()));
+        required.add(TermUnions.planRequired(clause.query(), query, this, view));
       } else if (clause.isProhibited()) {
         excluded.add(plan(clause.query()));
       } else if (!clause.isRequired() && minimumCount > 0) {

@@ -40,11 +40,19 @@ final class TermScorer implements Scorer {
       return;
     }
     int[] slots = batch.scratch.acquireInts();
-    int slotCount = prefiltered ? batch.selectAll(slots) : filter.selectSlots(batch, slots);
+    int slotCount = prefiltered ? batch.selectAll(slots) : selectSlots(set, batch, slots);
     if (slotCount > 0) {
       scoreSlots(set, batch, slots, slotCount, sums);
     }
     batch.scratch.release(slots);
+  }
+
+  /** The union of many terms is much denser than most of them. */
+  private int selectSlots(Postings set, Batch batch, int[] slots) {
+    long[] words = set.getExactWords();
+    return words != null && !filter.equals(batch.source) && batch.isDenserThan(set.getCount())
+        ? batch.selectMembers(words, slots)
+        : filter.selectSlots(batch, slots);
   }
 
   /** Each array is read in a loop of its own, in which the cache misses overlap. */

@@ -6,25 +6,18 @@ import io.cedarline.common.json.JsonMemory;
 import io.cedarline.common.runtime.MemoryAccount;
 import io.cedarline.common.runtime.MemoryReservation;
 import io.cedarline.search.compile.CompileContext;
-import io.cedarline.search.index.ShardReader;
 import io.cedarline.search.index.UnionReader;
-import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.search.mapping.MetadataFields;
 import io.cedarline.search.query.QueryLimits;
 import io.cedarline.search.request.HitDetails;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.function.Function;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.DocIdSetIterator;
-import org.apache.lucene.search.FuzzyTermsEnum;
-import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.util.Bits;
-import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
 
 /**
  * Renders the {@code _source}, {@code highlight} and {@code inner_hits} of the hits of one search
@@ -40,7 +33,8 @@ public final class HitRenderer {
   private final DetailWriter writer;
   private final MemoryAccount memory;
 
-  private HitRenderer(
+  /** {@code union} joins {@code readers}, and is what {@code context} searches. */
+  public HitRenderer(
       HitDetails details,
       CompileContext context,
       List<IndexReader> readers,
@@ -52,34 +46,6 @@ public final class HitRenderer {
     this.union = union;
     needsDocumentNumbers = !details.nestedHits().isEmpty();
     writer = new DetailWriter(context, details, memory);
-  }
-
-  /**
-   * Calls {@code action} with a renderer that is valid during the call.
-   *
-   * @param readers those of all targets of the query, so that inner hits score as they did in it
-   */
-  public static <T> T callWith(
-      HitDetails details,
-      IndexSchema schema,
-      List<IndexReader> readers,
-      long nowMillis,
-      MemoryAccount memory,
-      Function<HitRenderer, T> action) {
-    try {
-      UnionReader union =
-          new UnionReader(readers.stream().map(reader -> new ShardReader(reader, null)).toList());
-      IndexSearcher searcher = new IndexSearcher(union.getReader());
-      searcher.setQueryCache(null);
-      CompileContext context = new CompileContext(schema, searcher, nowMillis);
-      return action.apply(new HitRenderer(details, context, readers, union, memory));
-    } catch (IndexSearcher.TooManyClauses _) {
-      throw QueryLimits.createTooManyClausesError();
-    } catch (TooComplexToDeterminizeException | FuzzyTermsEnum.FuzzyTermsException e) {
-      throw CompileContext.createComplexityError(e);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 
   /**

@@ -7,12 +7,14 @@ import io.cedarline.search.aggregation.AggregationCache;
 import io.cedarline.search.batch.BatchSearcher;
 import io.cedarline.search.batch.ResidentIndexSearcher;
 import io.cedarline.search.compile.CompileContext;
+import io.cedarline.search.detail.HitRenderer;
 import io.cedarline.search.index.SearchIndexId;
 import io.cedarline.search.index.SegmentWarmer;
 import io.cedarline.search.index.ShardReader;
 import io.cedarline.search.index.UnionReader;
 import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.search.query.QueryLimits;
+import io.cedarline.search.request.HitDetails;
 import io.cedarline.search.request.SearchRequest;
 import io.cedarline.search.resident.ResidentCache;
 import io.cedarline.search.resident.ResidentView;
@@ -20,11 +22,15 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
+import java.util.function.Function;
+import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.QueryTimeout;
 import org.apache.lucene.search.FuzzyTermsEnum;
 import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.util.IOFunction;
 import org.apache.lucene.util.IORunnable;
 import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
 
@@ -70,10 +76,45 @@ public final class SearchExecutor implements SegmentWarmer {
       boolean usesResidentData) {
     List<ShardReader> shards =
         targets.stream().map(target -> new ShardReader(target.reader(), target.filter())).toList();
+    return callWithView(
+        schema,
+        shards,
+        view ->
+            usesResidentData && view.getMaxDoc() > 0
+                ? searchInBatches(request, schema, targets, view, timeout, memory)
+                : searchWithLucene(request, schema, targets, view.getUnion(), timeout, memory));
+  }
+
+  /**
+   * Calls {@code action} with a renderer of the details of {@code request}, valid during the call.
+   *
+   * @param readers those of all targets of the query, so that inner hits score as they did in it
+   */
+  public <T> T callWithRenderer(
+      SearchRequest request,
+      IndexSchema schema,
+      List<IndexReader> readers,
+      MemoryAccount memory,
+      Function<HitRenderer, T> action) {
+    HitDetails details = Objects.requireNonNull(request.details());
+    return callWithView(
+        schema,
+        readers.stream().map(reader -> new ShardReader(reader, null)).toList(),
+        view -> {
+          IndexSearcher searcher =
+              request.pointInTime() == null
+                  ? new ResidentIndexSearcher(view, schema, memory)
+                  : new IndexSearcher(view.getReader());
+          searcher.setQueryCache(null);
+          CompileContext context = new CompileContext(schema, searcher, request.nowMillis());
+          return action.apply(new HitRenderer(details, context, readers, view.getUnion(), memory));
+        });
+  }
+
+  private <T> T callWithView(
+      IndexSchema schema, List<ShardReader> shards, IOFunction<ResidentView, T> action) {
     try (ResidentView view = cache.openView(schema.getDefinition().uuid(), shards)) {
-      return usesResidentData && view.getMaxDoc() > 0
-          ? searchInBatches(request, schema, targets, view, timeout, memory)
-          : searchWithLucene(request, schema, targets, view.getUnion(), timeout, memory);
+      return action.apply(view);
     } catch (IndexSearcher.TooManyClauses _) {
       throw QueryLimits.createTooManyClausesError();
     } catch (TooComplexToDeterminizeException | FuzzyTermsEnum.FuzzyTermsException e) {

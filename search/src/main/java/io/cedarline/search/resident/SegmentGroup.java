@@ -11,6 +11,7 @@ import java.util.function.Function;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.Terms;
 import org.apache.lucene.internal.hppc.LongIntHashMap;
 
 /**
@@ -18,6 +19,8 @@ import org.apache.lucene.internal.hppc.LongIntHashMap;
  * Thread-safe.
  */
 final class SegmentGroup {
+  private static final int VOCABULARY_TERMS_PER_SEARCH = 1 << 15;
+
   private record Columns(ColumnUsage usage, Object[] values) {}
 
   private final UnionReader union;
@@ -68,6 +71,9 @@ final class SegmentGroup {
       usage.recordUse();
     }
     if (columns == null) {
+      if (key.kind() == SegmentColumns.Kind.VOCABULARY) {
+        loadVocabularyPart(key, isFirstUse);
+      }
       columns = new Columns(usage, new Object[segments.size()]);
       // Searches that need the same column first each load the segments that no other is loading.
       for (Segment segment : segments) {
@@ -84,6 +90,25 @@ final class SegmentGroup {
       }
     }
     return columns.values;
+  }
+
+  /**
+   * A large vocabulary takes seconds to load, and Lucene can expand terms without it. So a search
+   * loads only a part, and does not wait for another. Throws unless all of it is then loaded.
+   */
+  private void loadVocabularyPart(ColumnKey key, boolean isFirstUse) throws IOException {
+    TermDictionaries dictionaries = segments.getFirst().columns().getUsage(key).getDictionaries();
+    long limit = dictionaries.getAcquiredTermCount() + VOCABULARY_TERMS_PER_SEARCH;
+    for (Segment segment : segments) {
+      boolean wouldWait =
+          segment.columns().isLoading(key)
+              && Terms.getTerms(segment.reader(), key.field()).size()
+                  >= VOCABULARY_TERMS_PER_SEARCH;
+      if (!isFirstUse || wouldWait || dictionaries.getAcquiredTermCount() >= limit) {
+        throw new NotResidentException("the vocabulary of [" + key.field() + "] is loading");
+      }
+      segment.columns().getColumn(segment.reader(), key);
+    }
   }
 
   void forgetColumns(ColumnUsage evicted) {

@@ -14,6 +14,9 @@ final class TermDictionaries {
   /** Guarded by this, as are the fields of each usage. */
   private @Nullable Usage current;
 
+  /** Written under this. */
+  private volatile long acquiredTermCount;
+
   /** One segment's use of a dictionary, until {@code release} is run. */
   record Lease(TermDictionary dictionary, Runnable release) {}
 
@@ -39,7 +42,13 @@ final class TermDictionaries {
     Usage usage = latest != null && usable ? latest : new Usage(new TermDictionary(budget));
     current = usage;
     usage.segmentTermCount += termCount;
+    acquiredTermCount += termCount;
     return new Lease(usage.dictionary, () -> release(usage, termCount));
+  }
+
+  /** Returns the number of terms in all segments that have ever started to load. */
+  long getAcquiredTermCount() {
+    return acquiredTermCount;
   }
 
   private synchronized void release(Usage usage, long termCount) {

@@ -10,7 +10,6 @@ import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.json.Json;
 import io.cedarline.search.TestMemory;
-import io.cedarline.search.detail.HitRenderer;
 import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.search.mapping.TestSchemas;
 import io.cedarline.search.request.SearchRequest;
@@ -60,13 +59,14 @@ class HitDetailsTest {
     SearchRequest request = SearchRequest.parse(parseJson(body), 0);
     Hit hit = shards.search(request, shards.getTargets()).hits().getFirst();
     byte[] details =
-        HitRenderer.callWith(
-            request.details(),
-            SCHEMA,
-            shards.getTargets().stream().map(SearchTarget::reader).toList(),
-            0,
-            TestMemory.openUnlimitedAccount(),
-            renderer -> renderer.renderHit(hit.targetIndex(), hit.id(), Json.toBytes(SOURCE)));
+        shards
+            .getExecutor()
+            .callWithRenderer(
+                request,
+                SCHEMA,
+                shards.getTargets().stream().map(SearchTarget::reader).toList(),
+                TestMemory.openUnlimitedAccount(),
+                renderer -> renderer.renderHit(hit.targetIndex(), hit.id(), Json.toBytes(SOURCE)));
     return Json.parseObject(details, ErrorType.INTERNAL, "hit");
   }
 

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -51,6 +52,29 @@ class TermExpansionTest {
           "{'multi_match':{'query':'%s','fields':['title^3','body'],'fuzziness':'AUTO','operator':'%s'}}"
               .formatted(createText(random.nextInt(1, 4)), random.nextBoolean() ? "and" : "or");
     };
+  }
+
+  @Test
+  void searchLoadsOnlyPartOfLargeVocabulary() {
+    try (TestShards shards = new TestShards(directory, SCHEMA, 4)) {
+      for (int i = 0; i < 400; i++) {
+        String body =
+            IntStream.range(500 * i, 500 * (i + 1))
+                .mapToObj(number -> "w" + number)
+                .collect(Collectors.joining(" "));
+        shards.upsert("d" + i, Json.MAPPER.createObjectNode().put("body", body));
+      }
+      shards.refresh();
+      String request = "{'query':{'fuzzy':{'body':'w1234x'}}}";
+
+      List<Hit> firstHits = shards.search(request).hits();
+      long firstBytes = shards.getExecutor().getResidentBytes();
+      for (int i = 0; i < 4; i++) {
+        assertThat(shards.search(request).hits()).isNotEmpty().isEqualTo(firstHits);
+      }
+
+      assertThat(firstBytes).isLessThan(shards.getExecutor().getResidentBytes() / 2);
+    }
   }
 
   @Test
