@@ -35,6 +35,7 @@ final class RocksDocumentStore extends EncodedStore implements MemtableBudget.Me
   private static final int ENTRY_OVERHEAD_BYTES = 32;
 
   private final RocksDB database;
+  private final boolean snapshotsFillCache;
   private final MemtableBudget memtableBudget;
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
   private final NativeGuard guard = new NativeGuard("document store", this::closeDatabase);
@@ -46,8 +47,13 @@ final class RocksDocumentStore extends EncodedStore implements MemtableBudget.Me
   private volatile long nextLoadCheckNanos = System.nanoTime();
   private volatile boolean overloaded;
 
-  RocksDocumentStore(RocksDB database, MemtableBudget memtableBudget) {
+  /**
+   * Searches read snapshots at random and cache the documents themselves, so {@code
+   * snapshotsFillCache} is needed only if indexes and filters are in the block cache.
+   */
+  RocksDocumentStore(RocksDB database, boolean snapshotsFillCache, MemtableBudget memtableBudget) {
     this.database = database;
+    this.snapshotsFillCache = snapshotsFillCache;
     this.memtableBudget = memtableBudget;
   }
 
@@ -251,7 +257,7 @@ final class RocksDocumentStore extends EncodedStore implements MemtableBudget.Me
     RocksSnapshot(Snapshot snapshot, Partitions partitions) {
       this.snapshot = snapshot;
       this.partitions = partitions;
-      readOptions = new ReadOptions().setSnapshot(snapshot);
+      readOptions = new ReadOptions().setSnapshot(snapshot).setFillCache(snapshotsFillCache);
     }
 
     @Override

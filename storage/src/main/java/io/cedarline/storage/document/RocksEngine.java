@@ -45,6 +45,12 @@ public final class RocksEngine implements AutoCloseable {
   private final Options options;
 
   /**
+   * With little memory, indexes and filters are cached in partitions. Otherwise each table keeps
+   * its own.
+   */
+  private final boolean partitioned;
+
+  /**
    * Gives half of {@code memoryBytes} or more to the block cache, and the rest to memtables.
    *
    * @param libraryDirectory receives the native library
@@ -60,14 +66,14 @@ public final class RocksEngine implements AutoCloseable {
     memtableBudget = new MemtableBudget(memtableBytes);
     blockCache = new LRUCache(cacheBytes);
     filter = new BloomFilter(10);
-    // In a small cache, whole indexes and filters would evict each other. Partitions cost a lookup.
-    boolean partitioned = cacheBytes < MIN_UNPARTITIONED_CACHE_BYTES;
+
+    partitioned = cacheBytes < MIN_UNPARTITIONED_CACHE_BYTES;
     BlockBasedTableConfig tables =
         new BlockBasedTableConfig()
             .setBlockCache(blockCache)
             .setBlockSize(8192)
             .setFilterPolicy(filter)
-            .setCacheIndexAndFilterBlocks(true)
+            .setCacheIndexAndFilterBlocks(partitioned)
             .setIndexType(partitioned ? IndexType.kTwoLevelIndexSearch : IndexType.kBinarySearch)
             .setPartitionFilters(partitioned)
             .setPinL0FilterAndIndexBlocksInCache(true);
@@ -115,7 +121,11 @@ public final class RocksEngine implements AutoCloseable {
     requireCurrentFile(directory);
     RocksDocumentStore store;
     try {
-      store = new RocksDocumentStore(RocksDB.open(options, directory.toString()), memtableBudget);
+      store =
+          new RocksDocumentStore(
+              RocksDB.open(options, directory.toString()),
+              /* snapshotsFillCache= */ partitioned,
+              memtableBudget);
     } catch (RocksDBException e) {
       throw NativeGuard.translateException(e);
     }
