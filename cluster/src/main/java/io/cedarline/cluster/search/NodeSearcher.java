@@ -107,6 +107,7 @@ final class NodeSearcher {
         counters.add(NodeCounter.SEARCH_DELAYED_QUERIES, 1);
       }
       counters.add(NodeCounter.SEARCH_QUERY_CPU_NANOS, cpuNanos);
+      counters.add(NodeCounter.SEARCH_QUERY_QUEUE_NANOS, queueNanos);
       List<Hit> hits = request.search().needsDocuments() ? result.hits() : List.of();
       List<FetchItem> items = hits.stream().map(FetchItem::of).toList();
       int firstFetchedHit = Math.min(plan.firstFetchedHit(), hits.size());

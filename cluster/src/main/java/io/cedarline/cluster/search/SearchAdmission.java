@@ -133,6 +133,7 @@ final class SearchAdmission {
     while (!waiters.isEmpty() && runningCount < limit.getLimit()) {
       Waiter waiter = waiters.remove();
       runningCount++;
+      counters.add(NodeCounter.SEARCH_ADMISSION_WAIT_NANOS, nowNanos - waiter.startNanos);
       loop.execute(() -> waiter.permit.complete(Empty.INSTANCE));
     }
   }
