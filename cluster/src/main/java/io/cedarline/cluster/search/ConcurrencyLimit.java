@@ -27,6 +27,15 @@ final class ConcurrencyLimit {
   /** The queue after a burst or a collector pause is gone sooner. */
   private static final int MIN_CONGESTED_INTERVAL_COUNT = 3;
 
+  /**
+   * A shorter queue starts no limiting before {@link #MAX_TOLERATED_INTERVAL_COUNT}. Nodes are slow
+   * in turns, and a limit that follows each of them would also keep the others from working ahead.
+   */
+  private static final long MAX_TOLERATED_QUEUE_NANOS = Duration.ofMillis(250).toNanos();
+
+  private static final long MAX_TOLERATED_INTERVAL_COUNT =
+      Duration.ofSeconds(5).dividedBy(INTERVAL);
+
   /** The share of the distance to the goal that the limit moves in one interval. */
   private static final double GAIN = 0.5;
 
@@ -117,7 +126,10 @@ final class ConcurrencyLimit {
     boolean isCongested = excessQueuedCount > 0 || rejectionCount > 0;
     congestedIntervalCount = isCongested ? congestedIntervalCount + 1 : 0;
     boolean isReached = peakRunningCount >= getLimit();
-    if (!isReached && congestedIntervalCount < MIN_CONGESTED_INTERVAL_COUNT) {
+    boolean isSevere =
+        rejectionCount > 0 || totalQueueNanos > successCount * MAX_TOLERATED_QUEUE_NANOS;
+    long toleratedCount = isSevere ? MIN_CONGESTED_INTERVAL_COUNT : MAX_TOLERATED_INTERVAL_COUNT;
+    if (!isReached && congestedIntervalCount < toleratedCount) {
       return grownLimit;
     }
     double next = usedLimit + GAIN * (goal - usedLimit);

@@ -2,6 +2,7 @@ package io.cedarline.cluster.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class ConcurrencyLimitTest {
@@ -25,6 +26,40 @@ class ConcurrencyLimitTest {
   void coordinatorWithManySearchesYieldsAlthoughSomeDoNotWait() {
     runIntervals(20, INTERVAL_NANOS);
     assertThat(limit.getLimit()).isLessThan(10);
+  }
+
+  /** Completes 50 searches in each interval, which spend 20 ms outside the nodes' queues. */
+  private void runOpenLoop(int intervalCount, int queueMillis) {
+    long queueNanos = TimeUnit.MILLISECONDS.toNanos(queueMillis);
+    long latencyNanos = queueNanos + INTERVAL_NANOS / 5;
+    for (int interval = 0; interval < intervalCount; interval++) {
+      nowNanos += INTERVAL_NANOS;
+      for (int i = 0; i < 50; i++) {
+        limit.recordSuccess(queueNanos, nowNanos - latencyNanos, nowNanos);
+      }
+      limit.updateLimit(
+          nowNanos, (int) Math.min(limit.getLimit(), 50 * latencyNanos / INTERVAL_NANOS));
+    }
+  }
+
+  @Test
+  void moderateQueueLowersTheLimitOnlyIfItLasts() {
+    for (int round = 0; round < 3; round++) {
+      runOpenLoop(5, 1);
+      runOpenLoop(30, 200);
+      assertThat(limit.getLimit()).isEqualTo(ConcurrencyLimit.MAX_LIMIT);
+    }
+
+    runOpenLoop(30, 200);
+    assertThat(limit.getLimit()).isLessThan(50);
+  }
+
+  @Test
+  void longQueueLowersTheLimitAfterThreeIntervals() {
+    runOpenLoop(5, 1);
+    runOpenLoop(3, 300);
+
+    assertThat(limit.getLimit()).isLessThan(150);
   }
 
   /** Nodes complete 300 searches in each interval, which spend 20 ms outside their queues. */
