@@ -53,7 +53,12 @@ At full load, the slowest node would have needed over half an hour.
 
 **Waiting for merges did nothing.** A built shard had about ten equal segments, which the merge policy accepts. It merged them only once refreshes had added
 more, so the slowest node switched with two shards unmerged, and half of its queries waited in that window, against 11 and 22% on the others. The generation
-is now merged fully before it is warmed. That change came after this run, and **has not been measured at this size**.
+is now merged fully before it is warmed.
+
+**A second switch, with that change and 8 shards, shed 1,359 searches within 4 s**, all at the slowest node. That generation was built without load, which
+returned 300 s before the switch. The window had a p99 of 740 ms, against 36 afterwards; edits reached 87 against 44 ms. Query phases cost at most a tenth more at the
+switch, and then less. But store reads rose from 9,000 to between 20,000 and 27,000 a second on each node: the fetch cache is keyed by a document's address in its
+segment, so a switch empties it. A key of id and sequence number would survive switches, splits and merges. It is not built.
 
 ## Reshard
 
