@@ -158,8 +158,16 @@ public final class BatchSearcher {
   private void searchByScore(
       AndFilter filter, ScorerPlanner.Plan plan, TopHits hits, boolean hasManyMatches)
       throws IOException {
-    List<SetFilter> smallestCover = chooseCover(filter, Long.MAX_VALUE);
     List<SetFilter> scoredCover = filter.findCover(set -> filters.findScoredTerm(set) != null);
+    TierPrefilter<?> prefilter = BloomPrefilter.tryCreate(view, filters, filter, scoredCover);
+    if (prefilter == null
+        && plan.dimensions().isEmpty()
+        && scoredCover.equals(filter.findCover())) {
+      prefilter = GeoPrefilter.tryCreate(view, filters, filter, scoredCover);
+    }
+    // Scanning the cells of a whole term costs less than reading an area from Lucene's points.
+    List<SetFilter> smallestCover =
+        prefilter instanceof GeoPrefilter ? scoredCover : chooseCover(filter, Long.MAX_VALUE);
     boolean usesScoredCover =
         !scoredCover.isEmpty()
             && (scoredCover.size() <= MAX_TIERED_SET_COUNT
@@ -183,8 +191,7 @@ public final class BatchSearcher {
         }
       }
       if (hasTiers(cover)) {
-        new TierSearch(
-                view, scanner, plan, BloomPrefilter.tryCreate(view, filters, filter, cover), hits)
+        new TierSearch(view, scanner, plan, cover.equals(scoredCover) ? prefilter : null, hits)
             .searchByScore(cover, smallestCover, plan.dimensions(), filters);
         return;
       }

@@ -2,60 +2,37 @@ package io.cedarline.search.batch;
 
 import io.cedarline.search.resident.BloomColumn;
 import io.cedarline.search.resident.BloomSlices;
-import io.cedarline.search.resident.FrequencyTiers;
-import io.cedarline.search.resident.PerSegment;
 import io.cedarline.search.resident.ResidentView;
 import io.cedarline.search.resident.Segment;
 import io.cedarline.search.resident.SetKey;
-import io.cedarline.search.resident.Tiers;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Discards most documents of a conjunction's leading term that lack one of its other terms in the
- * same field, without reading the postings of those. The candidates that remain still need the
- * exact test. The searching thread owns an instance.
- */
-final class BloomPrefilter {
-  /** The most documents that one call of {@link #appendCandidates} tests. */
-  static final int MAX_RANGE_LENGTH = 8192;
-
+/** Discards the documents whose Bloom filters lack another required term of the same field. */
+final class BloomPrefilter extends TierPrefilter<BloomSlices> {
   /** A range that is not aligned touches one more word. */
   static final int MAX_WORD_COUNT = MAX_RANGE_LENGTH / Long.SIZE + 1;
 
   /** Sorting more candidates costs more than testing the discarded documents. */
   private static final int MIN_SET_TO_CANDIDATE_RATIO = 4;
 
-  /** Selects candidates by whether one of the other terms may occur more than once in them. */
-  enum Repetition {
-    IGNORED,
-    POSSIBLE,
-    IMPOSSIBLE
-  }
-
   private final Scratch scratch = Scratch.getForCurrentThread();
-  private final ResidentView view;
-  private final FilterPlanner.ScoredTerm lead;
   private final boolean hasAllScoredTerms;
   private final int[] hashes;
   private final int[] repetitionHashes;
-  private @Nullable PerSegment<FrequencyTiers> tiers;
-  private @Nullable PerSegment<BloomSlices> slices;
 
   private BloomPrefilter(
       ResidentView view,
       FilterPlanner.ScoredTerm lead,
       List<BytesRef> others,
       boolean hasAllScoredTerms) {
+    super(view, lead, new BloomSlices.Key(lead.term()));
     this.hasAllScoredTerms = hasAllScoredTerms;
-    this.view = view;
-    this.lead = lead;
     hashes = new int[others.size()];
     repetitionHashes = new int[others.size()];
     for (int i = 0; i < hashes.length; i++) {
@@ -68,8 +45,7 @@ final class BloomPrefilter {
   static @Nullable BloomPrefilter tryCreate(
       ResidentView view, FilterPlanner planner, AndFilter filter, List<SetFilter> cover)
       throws IOException {
-    FilterPlanner.ScoredTerm lead =
-        cover.size() == 1 ? planner.findScoredTerm(cover.getFirst()) : null;
+    FilterPlanner.ScoredTerm lead = findLead(planner, cover);
     if (lead == null) {
       return null;
     }
@@ -89,32 +65,14 @@ final class BloomPrefilter {
         : new BloomPrefilter(view, lead, others, planner.countScoredTerms() == others.size() + 1);
   }
 
-  /** Returns whether {@link Repetition} considers every scored term but the leading one. */
+  @Override
   boolean hasAllScoredTerms() {
     return hasAllScoredTerms;
   }
 
-  /** Returns whether {@link #appendCandidates} supports {@code segment}. */
-  boolean hasSlices(Segment segment) throws IOException {
-    if (lead.filter().getCount(segment) < Tiers.MIN_DOCUMENT_COUNT) {
-      return false;
-    }
-    if (slices == null) {
-      slices = new BloomSlices.Key(lead.term()).getSlices(view, lead.postings(), getTiers());
-    }
-    return slices.get(segment) != null && getTiers().get(segment) != null;
-  }
-
-  PerSegment<FrequencyTiers> getTiers() throws IOException {
-    if (tiers == null) {
-      tiers = view.getFrequencyTiers(lead.term(), lead.postings());
-    }
-    return tiers;
-  }
-
   /** As {@link #findCandidates(Segment, int)}, where the alternative is to scan the whole term. */
   int @Nullable [] findCandidates(Segment segment) throws IOException {
-    return findCandidates(segment, lead.filter().getCount(segment) / MIN_SET_TO_CANDIDATE_RATIO);
+    return findCandidates(segment, countDocuments(segment) / MIN_SET_TO_CANDIDATE_RATIO);
   }
 
   /**
@@ -122,10 +80,10 @@ final class BloomPrefilter {
    * to have more than {@code maxCount} candidates.
    */
   int @Nullable [] findCandidates(Segment segment, int maxCount) throws IOException {
-    if (!hasSlices(segment)) {
+    if (!hasData(segment)) {
       return null;
     }
-    int documentCount = lead.filter().getCount(segment);
+    int documentCount = countDocuments(segment);
     long limit = Math.min(maxCount, Batch.CAPACITY - MAX_RANGE_LENGTH);
     int[] buffer = scratch.acquireInts();
     int count = 0;
@@ -151,10 +109,7 @@ final class BloomPrefilter {
     return candidates;
   }
 
-  /**
-   * Appends the candidates at the positions from {@code start} to {@code end} of the term's tiers
-   * to the {@code count} documents in {@code target}, and returns the new count.
-   */
+  @Override
   int appendCandidates(
       Segment segment, int start, int end, Repetition repetition, int[] target, int count) {
     return appendDocuments(
@@ -163,7 +118,7 @@ final class BloomPrefilter {
 
   /** Writes {@link Scratch#candidateWords}, and returns their number. */
   private int testRange(Segment segment, int start, int end, Repetition repetition) {
-    BloomSlices source = Objects.requireNonNull(Objects.requireNonNull(slices).get(segment));
+    BloomSlices source = getData(segment);
     int firstWord = start / Long.SIZE;
     int wordCount = Math.ceilDiv(end, Long.SIZE) - firstWord;
     long[] candidates = scratch.candidateWords;
@@ -209,12 +164,7 @@ final class BloomPrefilter {
         target[end++] = base + Long.numberOfTrailingZeros(word);
       }
     }
-    // A separate loop, without branches, overlaps the cache misses.
-    int[] documents =
-        Objects.requireNonNull(Objects.requireNonNull(tiers).get(segment)).getDocuments();
-    for (int i = count; i < end; i++) {
-      target[i] = documents[target[i]];
-    }
+    resolvePositions(segment, target, count, end);
     return end;
   }
 }

@@ -59,6 +59,15 @@ final class ColumnFilter implements Filter {
     return query;
   }
 
+  /** Returns a box around the matches if the predicate is an area, or else null. */
+  @Nullable GeoBox findGeoBounds() {
+    return switch (condition.getPredicate()) {
+      case GeoBox box -> box;
+      case GeoCircle circle -> circle.bounds();
+      case ValuePredicate.Range _, ValuePredicate.AnyOf _ -> null;
+    };
+  }
+
   String getField() {
     return condition.getField();
   }

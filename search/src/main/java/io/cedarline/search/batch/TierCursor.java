@@ -1,6 +1,6 @@
 package io.cedarline.search.batch;
 
-import io.cedarline.search.batch.BloomPrefilter.Repetition;
+import io.cedarline.search.batch.TierPrefilter.Repetition;
 import io.cedarline.search.resident.FrequencyTiers;
 import io.cedarline.search.resident.Segment;
 import java.io.IOException;
@@ -29,7 +29,7 @@ final class TierCursor {
   private final Context context;
   private final Segment segment;
   private final FrequencyTiers tiers;
-  private final @Nullable BloomPrefilter prefilter;
+  private final @Nullable TierPrefilter<?> prefilter;
 
   /** The remaining parts and their bounds. {@link #findMaxScore} moves the best to the end. */
   private final Part[] parts;
@@ -39,7 +39,10 @@ final class TierCursor {
   private int minBatchSize = 1;
 
   TierCursor(
-      Context context, Segment segment, FrequencyTiers tiers, @Nullable BloomPrefilter prefilter) {
+      Context context,
+      Segment segment,
+      FrequencyTiers tiers,
+      @Nullable TierPrefilter<?> prefilter) {
     this.context = context;
     this.segment = segment;
     this.tiers = tiers;
@@ -139,8 +142,8 @@ final class TierCursor {
       return scanDocuments(tiers.getDocuments(), start, end, part.limits);
     }
     boolean continues = true;
-    for (; start < end && continues; start += BloomPrefilter.MAX_RANGE_LENGTH) {
-      int rangeEnd = Math.min(end, start + BloomPrefilter.MAX_RANGE_LENGTH);
+    for (; start < end && continues; start += TierPrefilter.MAX_RANGE_LENGTH) {
+      int rangeEnd = Math.min(end, start + TierPrefilter.MAX_RANGE_LENGTH);
       int count = appendCandidates(part, start, rangeEnd, buffer, 0);
       continues = scanDocuments(buffer, 0, count, part.limits);
     }

@@ -36,7 +36,7 @@ final class TierSearch {
   private final ResidentView view;
   private final Scanner scanner;
   private final ScorerPlanner.Plan plan;
-  private final @Nullable BloomPrefilter prefilter;
+  private final @Nullable TierPrefilter<?> prefilter;
   private final Scorer scorer;
   private final TopHits hits;
   private final PriorityQueue<Step> steps = new PriorityQueue<>();
@@ -61,7 +61,7 @@ final class TierSearch {
       ResidentView view,
       Scanner scanner,
       ScorerPlanner.Plan plan,
-      @Nullable BloomPrefilter prefilter,
+      @Nullable TierPrefilter<?> prefilter,
       TopHits hits) {
     this.prefilter = prefilter;
     this.view = view;
@@ -130,8 +130,9 @@ final class TierSearch {
         return expandTies(segment);
       }
       int[] candidates =
-          prefilter != null && set.getCount(segment) <= MAX_EAGERLY_PREFILTERED_COUNT
-              ? prefilter.findCandidates(segment, MAX_UNORDERED_CANDIDATE_COUNT)
+          prefilter instanceof BloomPrefilter bloom
+                  && set.getCount(segment) <= MAX_EAGERLY_PREFILTERED_COUNT
+              ? bloom.findCandidates(segment, MAX_UNORDERED_CANDIDATE_COUNT)
               : null;
       if (candidates != null) {
         return scanner.scanArray(
@@ -152,7 +153,7 @@ final class TierSearch {
               new TierCursor.Context(scanner, plan, hits, set),
               segment,
               tiers,
-              prefilter != null && prefilter.hasSlices(segment) ? prefilter : null);
+              prefilter != null && prefilter.hasData(segment) ? prefilter : null);
       for (int i = 0; i < tiers.getTierCount(); i++) {
         int tier = i;
         boolean isSplit =

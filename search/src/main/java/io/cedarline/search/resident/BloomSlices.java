@@ -16,41 +16,32 @@ public final class BloomSlices implements Accountable {
   private final int wordsPerSlice;
 
   /** Identifies the slices of {@code term}. */
-  public record Key(Term term) implements OptionalKey<BloomSlices> {
-    /** Returns the slices of the {@code tiers} of {@code postings}; none if they do not fit. */
-    public PerSegment<BloomSlices> getSlices(
+  public record Key(Term term) implements TierOrderKey<BloomSlices> {
+    /**
+     * Each use of slices counts as one of the column, which new segments need. While that is
+     * evicted, slices are not used, so they are evicted too.
+     */
+    @Override
+    public PerSegment<BloomSlices> getValues(
         ResidentView view, PerSegment<Postings> postings, PerSegment<FrequencyTiers> tiers)
         throws IOException {
-      return view.getOptionalValues(
-          this,
-          postings,
-          (segment, set) -> {
-            if (set.getCount() < Tiers.MIN_DOCUMENT_COUNT) {
-              return null;
-            }
-            FrequencyTiers order = tiers.get(segment);
-            if (order == null) {
-              throw new NotResidentException("the tiers of the term are not resident");
-            }
-            return new BloomSlices(
-                order.getDocuments(), view.getBloomColumn(term.field(), segment));
-          });
+      try {
+        view.getBloomColumn(term.field(), view.getSegments().getFirst());
+      } catch (NotResidentException _) {
+        return view.computeValues(_ -> null);
+      }
+      return TierOrderKey.super.getValues(view, postings, tiers);
     }
 
     @Override
-    public void preload(ResidentView view) throws IOException {
-      PerSegment<Postings> postings = view.getPostings(new SetKey.TermPostings(term));
-      getSlices(view, postings, view.getFrequencyTiers(term, postings));
+    public BloomSlices buildValue(ResidentView view, Segment segment, int[] documents)
+        throws IOException {
+      return new BloomSlices(documents, view.getBloomColumn(term.field(), segment));
     }
 
     @Override
     public long estimateValueBytes(int documentCount) {
       return (long) Long.BYTES * documentCount;
-    }
-
-    @Override
-    public long estimateBytes() {
-      return term.ramBytesUsed();
     }
   }
 

@@ -80,12 +80,26 @@ final class SkewedRequests {
             """
                 .formatted(
                     catalog.createCommonText(pick(List.of(1, 1, 2, 2, 2, 2, 3, 4), random)),
-                    createList(0, 1, this::createFilter),
+                    random.nextInt(3) == 0
+                        ? createAreaFilter()
+                        : createList(0, 1, this::createFilter),
                     createList(
                         0,
                         random.nextInt(3) / 2,
                         () -> "{'term':{'title':'%s'}}".formatted(catalog.createCommonText(1))))));
     return request;
+  }
+
+  /** Returns a circle of a few grid cells, or a narrow band of any length. */
+  private String createAreaFilter() {
+    String field = pick(List.of("store", "store", "location"), random);
+    double latitude = random.nextDouble(40, 44);
+    double longitude = catalog.createLongitude();
+    return random.nextBoolean()
+        ? "{'geo_distance':{'distance':'%dkm','%s':[%s,%s]}}"
+            .formatted(random.nextInt(10, 120), field, longitude, latitude)
+        : "{'geo_bounding_box':{'%s':{'top_left':[%s,%s],'bottom_right':[%s,%s]}}}"
+            .formatted(field, longitude, latitude + 0.5, catalog.createLongitude(), latitude);
   }
 
   private String createCollapse() {
