@@ -111,7 +111,7 @@ record RangeAggregation(
         if (run.soleOwner != Rows.MIXED_OWNERS
             && run.hasOneValuePerDocument
             && !buckets.hasChildren()) {
-          counter.countRun(run);
+          counter.countRun(run.codes, run.count);
           for (Bounds bounds : sortedBounds) {
             buckets.addDocuments(
                 run.soleOwner, bounds.index(), counter.getCount(bounds.from(), bounds.to()));

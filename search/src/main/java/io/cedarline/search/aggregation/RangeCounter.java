@@ -46,13 +46,11 @@ final class RangeCounter {
     return OptionalLong.of(threshold);
   }
 
-  void countRun(ValueRun run) {
+  void countRun(long[] codes, int count) {
     for (int i = 0; i < lowerCounts.length; i++) {
       OptionalLong threshold = thresholds.get(i);
       lowerCounts[i] =
-          threshold.isEmpty()
-              ? run.count
-              : countLowerCodes(run.codes, run.count, threshold.getAsLong());
+          threshold.isEmpty() ? count : countLowerCodes(codes, count, threshold.getAsLong());
     }
   }
 

@@ -31,7 +31,7 @@ public final class ResidentCache {
   private static final int MIN_REUSES_TO_BUILD_UNDER_PRESSURE = 4;
 
   /** A column that none of this many searches has used yields its memory to entries. */
-  static final int COLUMN_IDLE_SEARCH_COUNT = 16_384;
+  static final int COLUMN_IDLE_SEARCH_COUNT = 262_144;
 
   private static final int MAX_GROUP_COUNT = 1024;
 

@@ -29,8 +29,8 @@ class AggregationCacheTest {
       List.of(
           "{'match_all':{}}",
           "{'bool':{'filter':[{'term':{'sold':false}},{'range':{'price':{'gte':0}}}]}}",
-          "{'bool':{'filter':[{'term':{'sold':false}},{'range':{'price':{'gte':9}}}]}}",
-          "{'bool':{'filter':{'term':{'sold':false}},'must_not':{'range':{'price':{'gte':9}}}}}");
+          "{'bool':{'filter':[{'term':{'sold':false}},{'range':{'price':{'gte':-25}}}]}}",
+          "{'bool':{'filter':{'term':{'sold':false}},'must_not':{'range':{'price':{'gte':-25}}}}}");
   private static final String PRICE_STATISTICS = "{'stats':{'field':'price'}}";
   private static final List<String> AGGREGATIONS =
       List.of(
