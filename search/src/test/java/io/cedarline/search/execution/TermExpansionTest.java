@@ -38,7 +38,7 @@ class TermExpansionTest {
 
   private String createQuery() {
     String field = random.nextBoolean() ? "title" : "body";
-    return switch (random.nextInt(5)) {
+    return switch (random.nextInt(6)) {
       case 0 -> "{'wildcard':{'%s':'*%s?%s*'}}".formatted(field, createWord(2), createWord(2));
       case 1 ->
           "{'regexp':{'%s':'.*%s(%s|%s)'}}"
@@ -48,6 +48,7 @@ class TermExpansionTest {
               .formatted(
                   field, createWord(1), createWord(2), random.nextInt(2), random.nextInt(1, 70));
       case 3 -> "{'match_phrase_prefix':{'%s':'%s'}}".formatted(field, createWord(3));
+      case 4 -> "{'fuzzy':{'%s':{'value':'%s','fuzziness':1}}}".formatted(field, createWord(2));
       default ->
           "{'multi_match':{'query':'%s','fields':['title^3','body'],'fuzziness':'AUTO','operator':'%s'}}"
               .formatted(createText(random.nextInt(1, 4)), random.nextBoolean() ? "and" : "or");
