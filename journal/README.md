@@ -34,6 +34,7 @@ One entry for each design decision, with its options, measurements and failures.
 | [fuzzing](fuzzing.md) | Fuzz tests that can fail |
 | [garbage-collection](garbage-collection.md) | Garbage collection, and a stall that was not |
 | [health](health.md) | Health that follows what clients get |
+| [highlighting-and-expansion](highlighting-and-expansion.md) | Highlighting, and the expansion of prefixes, wildcards and fuzzy terms |
 | [http-server](http-server.md) | The HTTP server and the document API |
 | [indexing-from-the-log](indexing-from-the-log.md) | The indexer reads the log by itself |
 | [java-client](java-client.md) | What the Java client may say about a write |
