@@ -322,3 +322,20 @@ eighths of it instead of three, so their limit in the test is still 75,000 bytes
 |---|---|
 | `ColdNodeTest.coldReplicaServesIfNoOtherCan` | It counted a decline for every search. Coordinators now [remember cold nodes](node-startup.md), so it expects exactly one, and then none. Every search must still succeed within 100 ms. |
 | `ClusterSimulationTest` | Every eighth seed treats the cluster as large, so that its nodes warm up at each start. Their leaderships return later. |
+
+## Consumers whose start time was trimmed
+
+The simulator's operator deleted such a consumer as soon as its status was `failed`. Its other shards had been delivering, and `FeedChecker`
+requires every later event of a document once a feed has one. In three seeds, the reported event came after the last that its shard had delivered.
+
+| Seed | Delivered by that shard | Missing event | Consumer deleted | Cause |
+|---|---|---|---|---|
+| 2632 | up to 135 | 137, at 21.8 s | 17.5 s | The event was logged after the deletion. |
+| 6562 | up to 139 | 140, at 31.2 s | 43.0 s | One publisher was still retrying after a sink outage. |
+| 9651 | up to 326 | 327, at 20.6 s | 35.5 s | The same. |
+
+The operator now keeps the consumer, and waits until its other shards have acknowledged their whole logs. With only the simulator changed,
+the three seeds run identically up to the former deletion, then deliver those events and pass.
+
+No assertion was removed, and one is stricter. A failed consumer was excused from starting at the right event on every shard. It is now excused only
+for markers, and for documents of the shards that trimmed its start. `failedConsumerSkipsNoEventOfAShardThatRetainedItsStartTime` scripts the case.

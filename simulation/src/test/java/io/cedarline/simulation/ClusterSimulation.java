@@ -281,8 +281,7 @@ final class ClusterSimulation {
       if (status.config().paused()) {
         operator.setPaused(status.config().name(), false);
       }
-      operator.deleteIfStartWasTrimmed(status);
-      if (status.lag() == null || status.lag().eventCount() > 0) {
+      if (!operator.isDrained(status)) {
         return Optional.of("a feed lags: " + status);
       }
     }

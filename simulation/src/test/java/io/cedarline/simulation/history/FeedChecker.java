@@ -151,7 +151,8 @@ final class FeedChecker {
                 || (precedesAllWrites && expected.documentId() != null)
                 || (write != null && write.startNanos > feed.creationNanos);
         boolean isRequired =
-            startedDocuments.contains(expected.documentId()) || (followsStart && !feed.refused);
+            startedDocuments.contains(expected.documentId())
+                || (followsStart && !feed.hasFailedStart(expected));
         check(!isRequired, Invariant.P5_NO_SKIPPED_EVENTS, "{} lacks {}", feed, expected);
       }
     }

@@ -2,11 +2,14 @@ package io.cedarline.simulation.history;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.cluster.feed.ConsumerSpec;
+import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.RangePositions;
 import io.cedarline.common.id.RoutingHash;
 import io.cedarline.shard.consumer.ConsumerStart;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 
 /** The durable output of one consumer. Times are virtual nanoseconds. */
@@ -24,6 +27,9 @@ public final class FeedRecord {
 
   /** Whether its start time was refused. A request that got no answer may still have created it. */
   public boolean refused;
+
+  /** The shards that trimmed its start time before they logged it, as its failed status reports. */
+  public final Set<HashRange> trimmedStartRanges = new TreeSet<>();
 
   private final Supplier<List<JsonNode>> output;
   private final List<ObservedEvent> events = new ArrayList<>();
@@ -53,6 +59,16 @@ public final class FeedRecord {
       case TIME -> event.timestampMillis() >= spec.start().value();
       case NOW, SNAPSHOT, SEQUENCE -> false;
     };
+  }
+
+  /** Returns whether an error told the operator that the start of {@code event}'s shard is lost. */
+  boolean hasFailedStart(ObservedEvent event) {
+    return refused
+        || trimmedStartRanges.stream()
+            .anyMatch(
+                range ->
+                    event.documentId() == null
+                        || range.contains(RoutingHash.compute(event.documentId())));
   }
 
   boolean startsAtCreation() {

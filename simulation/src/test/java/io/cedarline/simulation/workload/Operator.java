@@ -21,6 +21,7 @@ import io.cedarline.common.json.Json;
 import io.cedarline.feed.FeedErrors;
 import io.cedarline.feed.SinkConfig;
 import io.cedarline.shard.ShardReplica;
+import io.cedarline.shard.consumer.ConsumerPosition;
 import io.cedarline.shard.consumer.ConsumerStart;
 import io.cedarline.shard.consumer.FeedState;
 import io.cedarline.shard.event.Origin;
@@ -32,6 +33,7 @@ import io.cedarline.simulation.history.History;
 import io.cedarline.simulation.history.Invariant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -159,17 +161,39 @@ public final class Operator {
                     : CompletableFuture.failedFuture(failure));
   }
 
-  /** Deletes a consumer whose start time was trimmed between its validation and its creation. */
-  public void deleteIfStartWasTrimmed(ConsumerStatus status) {
-    String name = status.config().name();
+  /**
+   * Returns whether the consumer has no event left to receive. If a shard trimmed its start time
+   * between the validation and the creation, the status has no lag, and all other shards must
+   * drain.
+   */
+  public boolean isDrained(ConsumerStatus status) {
     if (status.state() == ConsumerStatus.State.FAILED
         && status.config().registration().start().kind() == ConsumerStart.Kind.TIME
         && status.lastError().contains("[start]")) {
-      environment.trace("deleting consumer {}: {}", name, status.lastError());
-      history.feeds.forEach(feed -> feed.refused |= feed.spec.name().equals(name));
-      environment.call(
-          node -> node.getFeed().deleteConsumer(name, REQUEST_TIMEOUT), _ -> {}, _ -> {});
+      return history.feeds.stream()
+          .filter(feed -> feed.spec.name().equals(status.config().name()))
+          .allMatch(feed -> areUntrimmedShardsDrained(feed, status.config().uuid()));
     }
+    return status.lag() != null && status.lag().eventCount() == 0;
+  }
+
+  /** Also records the other shards in {@link FeedRecord#trimmedStartRanges}. */
+  private boolean areUntrimmedShardsDrained(FeedRecord feed, UUID consumerUuid) {
+    boolean isDrained = true;
+    for (Machine machine : environment.getReadyMachines()) {
+      for (ShardReplica replica : machine.getNode().getLocalShards().getReplicas()) {
+        FeedState state = replica.getFeedState();
+        ConsumerPosition position = state.findConsumer(consumerUuid).orElse(null);
+        if (position == null) {
+          isDrained = false;
+        } else if (position.getLowestAcknowledged() < state.floorSequence()) {
+          feed.trimmedStartRanges.add(replica.getShardId().range());
+        } else {
+          isDrained &= position.getLowestAcknowledged() >= state.nextSequence();
+        }
+      }
+    }
+    return isDrained;
   }
 
   /** A floor only rises, so each is at or above the start of an {@code earliest} consumer. */
