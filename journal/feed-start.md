@@ -82,3 +82,31 @@ Entries of 0.1.0 have only their own timestamp.
 
 The coordinator validates the time before it creates the consumer, so that a 410 changes nothing. Holding the history in between would
 need a lease. Instead a shard that trims meanwhile puts the consumer below its floor, where delivery already fails.
+
+## Simulator failures
+
+The first long run failed 11 of about 53,000 seeds, from two causes.
+
+### One window per second
+
+Eight seeds (672, 2374, 12474, 19616, 25311, 35497, 36417, 52135) failed `PROGRESS_AFTER_HEALING`. The status said
+`waiting_for_consumer`, which suggested a deadlock. But in the seven that were traced, the scan advanced steadily, at 1 to 3 documents a
+second through a small window, and three minutes were not enough.
+
+The sink was idle. Only a logged acknowledgement opens the window, and a publisher logged one per second. The scan then took up to 250 ms to
+notice it. So any snapshot was limited to one window per shard and second, whatever its sink could take.
+
+| Option | Verdict |
+|---|---|
+| Larger windows or timeouts in the simulator | Hides the limit. |
+| Open the window by the sink's position in memory | Needs a second path from the publisher to the shard, and that position releases no log. |
+| Acknowledge at once only while the scan is suspended | A response that precedes the suspension would still wait for the tick. |
+| Acknowledge each response while the scan runs | Chosen. A shard has one such command in flight per consumer. |
+
+The scan now checks a full window again after 10 ms, doubling up to 250 ms. In `fullWindowOpensAsSoonAsTheSinkHasItsEvents`, ten virtual
+seconds delivered 10 of 120 documents before, and deliver all now. The cost for writes above was not measured again.
+
+### A deleted consumer
+
+Seeds 2632, 6562 and 9651 failed `P5_NO_SKIPPED_EVENTS` without a skipped event. The simulated operator had deleted a failed consumer, and the
+checker still required its later events. [The proof](test-changes.md#consumers-whose-start-time-was-trimmed) is with the change.

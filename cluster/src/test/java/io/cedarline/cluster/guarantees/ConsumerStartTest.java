@@ -29,6 +29,7 @@ import io.cedarline.shard.event.Origin;
 import io.cedarline.shard.mutation.Operation;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -189,6 +190,17 @@ class ConsumerStartTest {
     }
   }
 
+  /** With one document per window, 4 windows a second would take 30 s of virtual time. */
+  @Test
+  void fullWindowOpensAsSoonAsTheSinkHasItsEvents() {
+    createIndex("'feed.snapshot_window_bytes': '1kb'");
+    fixture.saveDocuments("d", DOCUMENT_COUNT, "{'padding': '" + "x".repeat(16_000) + "'}");
+    SimulatedSink.Topic mirror = createConsumer("mirror", ConsumerStart.SNAPSHOT, true);
+    cluster.runFor(SETTLE_DURATION);
+
+    assertThat(describeEvents(mirror).values()).hasSize(DOCUMENT_COUNT).containsOnly("copy 1");
+  }
+
   @Test
   void pullConsumerCatchesUpOnlyAfterItsWholeSnapshot() {
     loadIndex();
@@ -256,12 +268,7 @@ class ConsumerStartTest {
     assertThat(createConsumer("late", afterLastEvent, true).getEvents()).isEmpty();
   }
 
-  @Test
-  void startTimeThatIsTrimmedAfterItsValidationFailsTheConsumer() {
-    createIndex("'feed.retention_bytes': '0b'");
-    ConsumerSpec spec = createSpec("late", captureTime());
-    fixture.saveDocuments("trimmed", 5, "{}");
-    cluster.runFor(Duration.ofSeconds(30));
+  private void createConsumerWithoutValidation(ConsumerSpec spec) {
     cluster.await(
         fixture
             .getProcess()
@@ -270,6 +277,15 @@ class ConsumerStartTest {
                 new ConsumerCommands.CreateConsumer(spec, new UUID(1, 1), new UUID(2, 2)),
                 TIMEOUT));
     cluster.runFor(SETTLE_DURATION);
+  }
+
+  @Test
+  void startTimeThatIsTrimmedAfterItsValidationFailsTheConsumer() {
+    createIndex("'feed.retention_bytes': '0b'");
+    ConsumerSpec spec = createSpec("late", captureTime());
+    fixture.saveDocuments("trimmed", 5, "{}");
+    cluster.runFor(Duration.ofSeconds(30));
+    createConsumerWithoutValidation(spec);
     fixture.saveDocuments("retained", 5, "{}");
 
     assertThat(fixture.readField(cluster.getSink().getTopic("late"), "id")).isEmpty();
@@ -280,6 +296,31 @@ class ConsumerStartTest {
                 cluster.await(
                     getFeed().readEvents("late", new PullRequest(null, null, 10, Duration.ZERO))))
         .hasMessageContaining("retains events from");
+  }
+
+  @Test
+  void failedConsumerSkipsNoEventOfAShardThatRetainedItsStartTime() {
+    fixture =
+        new GuaranteeFixture(
+            cluster, "{'settings': {'number_of_shards': 2, 'feed.retention_bytes': '0b'}}");
+    ConsumerSpec spec = createSpec("late", captureTime());
+    fixture.write("trimmed", "trimmed", "{}");
+    cluster.runFor(Duration.ofSeconds(30));
+    createConsumerWithoutValidation(spec);
+    SimulatedSink.Topic topic = cluster.getSink().getTopic("late");
+    List<String> expectedIds = new ArrayList<>();
+    for (int i = 0; i < 20; i++) {
+      topic.setReachable(i < 10);
+      fixture.write("d" + i, "d" + i, "{}");
+      if (!fixture.findShard("d" + i).equals(fixture.findShard("trimmed"))) {
+        expectedIds.add("d" + i);
+      }
+    }
+    assertThat(fixture.readField(topic, "id")).isNotEmpty().hasSizeLessThan(expectedIds.size());
+    topic.setReachable(true);
+
+    assertThat(fixture.readField(topic, "id")).isEqualTo(expectedIds);
+    assertThat(getStatus("late").state()).isEqualTo(ConsumerStatus.State.FAILED);
   }
 
   @Test

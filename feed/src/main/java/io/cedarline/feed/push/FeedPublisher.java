@@ -22,7 +22,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * leads. Thread-safe; the feed loop owns the state.
  */
 public final class FeedPublisher implements ShardListener {
-  /** Each shard logs at most one acknowledgement per consumer and tick. */
+  /** Except during a snapshot, a shard logs at most one acknowledgement per consumer and tick. */
   private static final Duration TICK_INTERVAL = Duration.ofSeconds(1);
 
   private final NodeRuntime runtime;

@@ -147,6 +147,18 @@ final class ShardDelivery {
     // batch.
     suspendedUntilTick = isLimitUncommitted();
     confirmed = !suspendedUntilTick;
+    acknowledgeDuringSnapshot(loop);
+  }
+
+  /**
+   * Only an acknowledgement opens a snapshot's window, so one per tick would limit the scan to one
+   * window per tick, whatever the sink's throughput.
+   */
+  private void acknowledgeDuringSnapshot(Executor loop) {
+    ConsumerPosition logged = replica.getFeedState().findConsumer(consumerUuid).orElse(null);
+    if (logged != null && logged.snapshot().isRunning()) {
+      logPendingChange(loop);
+    }
   }
 
   private void refuseCursor(String problem, Executor loop) {
@@ -262,6 +274,10 @@ final class ShardDelivery {
               commandInFlight = false;
               if (failure == null && command instanceof ShardCommand.SetCursorLimit) {
                 resumeAfterLimitChange();
+              } else if (failure == null
+                  && command instanceof ShardCommand.Acknowledge acknowledge
+                  && !acknowledge.positions().equals(delivered)) {
+                acknowledgeDuringSnapshot(loop);
               }
             },
             loop);

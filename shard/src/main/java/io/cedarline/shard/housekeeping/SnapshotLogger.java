@@ -1,6 +1,7 @@
 package io.cedarline.shard.housekeeping;
 
 import io.cedarline.common.id.ShardId;
+import io.cedarline.common.runtime.Backoff;
 import io.cedarline.common.runtime.WorkerPool;
 import io.cedarline.shard.backup.ImportPhase;
 import io.cedarline.shard.consumer.ConsumerPosition;
@@ -55,6 +56,9 @@ public final class SnapshotLogger implements Job {
   /** The consumers whose window was full at their last step. Any thread may read it. */
   private final Set<UUID> suspendedConsumers = ConcurrentHashMap.newKeySet();
 
+  /** The delay while all windows are full. A healthy sink acknowledges within milliseconds. */
+  private final Backoff fullWindowBackoff = new Backoff(Duration.ofMillis(10), IDLE_DELAY);
+
   private long stepCount;
   private int consecutiveSkipCount;
 
@@ -86,7 +90,7 @@ public final class SnapshotLogger implements Job {
     }
     if (consecutiveSkipCount >= consumers.size()) {
       consecutiveSkipCount = 0;
-      return Job.skipStep();
+      return CompletableFuture.completedFuture(fullWindowBackoff.takeDelay());
     }
     ConsumerPosition consumer = consumers.get(Math.floorMod(stepCount++, consumers.size()));
     long windowBytes = state.generations().getSettings().getFeedSnapshotWindowBytes();
@@ -99,6 +103,7 @@ public final class SnapshotLogger implements Job {
                 return CompletableFuture.completedFuture(Duration.ZERO);
               }
               consecutiveSkipCount = 0;
+              fullWindowBackoff.reset();
               suspendedConsumers.remove(consumer.registration().uuid());
               return logPage(state, consumer, windowBytes / STEPS_PER_WINDOW);
             });
