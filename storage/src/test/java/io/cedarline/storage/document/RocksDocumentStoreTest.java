@@ -79,6 +79,18 @@ final class RocksDocumentStoreTest extends DocumentStoreContract {
   }
 
   @Test
+  void snapshotReadsTablesWhoseIndexesAreOutsideTheCache() {
+    try (RocksEngine largeEngine = new RocksEngine(directory, 2L << 30, 2);
+        DocumentStore largeStore = largeEngine.openStore(directory.resolve("large"))) {
+      writeTableFile(largeStore);
+      try (StoreSnapshot snapshot = largeStore.openSnapshot()) {
+        assertThat(snapshot.get(Table.DOCUMENTS, createKey(1, "a"))).hasSize(100);
+        assertThat(snapshot.get(Table.DOCUMENTS, createKey(1, "b"))).isNull();
+      }
+    }
+  }
+
+  @Test
   void fileOfADroppedPartitionIsDeletedAfterItsLastSnapshot() {
     byte[] key = StoreFormat.encodeKey(Table.OUTCOMES, createKey(1, "a"));
     try (SstFiles files = new SstFiles(engine.getOptions(), directory)) {
