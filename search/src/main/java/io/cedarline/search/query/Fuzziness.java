@@ -26,6 +26,10 @@ public record Fuzziness(
 
   /** Parses {@code fuzziness}, and reads the related keys from {@code options}. */
   static Fuzziness parse(String fuzziness, JsonOptions options, String transpositionsKey) {
+    if (fuzziness.equals("0")) {
+      // The default of every match query, which each node of a row parses.
+      return parseOptions(Integer.MAX_VALUE, Integer.MAX_VALUE, options, transpositionsKey);
+    }
     Matcher auto = AUTO.matcher(fuzziness.toUpperCase(Locale.ROOT));
     Matcher fixed = EDIT_COUNT.matcher(fuzziness);
     int oneEditLength;
@@ -43,6 +47,11 @@ public record Fuzziness(
     if (oneEditLength > twoEditLength) {
       throw createSyntaxError(fuzziness);
     }
+    return parseOptions(oneEditLength, twoEditLength, options, transpositionsKey);
+  }
+
+  private static Fuzziness parseOptions(
+      int oneEditLength, int twoEditLength, JsonOptions options, String transpositionsKey) {
     return new Fuzziness(
         oneEditLength,
         twoEditLength,
