@@ -14,6 +14,9 @@ final class PendingCall {
   /** The queries that a hedge repeats: one, or all of a forwarded search. */
   final int queryCount;
 
+  /** Without another replica, a hedge can only notice that the ranges have left a failed node. */
+  final boolean isReplicated;
+
   private final Runnable hedge;
 
   /** Ages are counted in ticks, so that a pause of this process does not blame the peer. */
@@ -26,7 +29,12 @@ final class PendingCall {
   boolean cancelled;
 
   PendingCall(
-      SearchContext context, CompletableFuture<?> response, int queryCount, Runnable hedge) {
+      SearchContext context,
+      CompletableFuture<?> response,
+      int queryCount,
+      boolean isReplicated,
+      Runnable hedge) {
+    this.isReplicated = isReplicated;
     this.queryCount = queryCount;
     this.context = context;
     this.response = response;

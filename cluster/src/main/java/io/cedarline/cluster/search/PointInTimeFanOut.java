@@ -48,7 +48,7 @@ final class PointInTimeFanOut {
             context.getRemainingTime().toNanos());
     return context
         .client()
-        .sendQuery(context, part.node(), request, () -> {})
+        .sendQuery(context, part.node(), request, /* isReplicated= */ false, () -> {})
         .thenApply(
             response ->
                 new Coverage(

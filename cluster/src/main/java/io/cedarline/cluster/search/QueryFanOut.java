@@ -141,11 +141,14 @@ final class QueryFanOut {
     boolean mayDecline =
         isReplicated && history.retryDeadline() == null && context.selector().avoidsColdNodes();
     Set<NodeId> coldNodes = ranking.listColdNodes();
-    plan.forEach(
-        (node, assigned) ->
-            parts.add(
-                new Attempt(node, assigned, history)
-                    .start(mayDecline && history.isUntried(node) && !coldNodes.contains(node))));
+    for (Map.Entry<NodeId, List<HashRange>> assignment : plan.entrySet()) {
+      NodeId node = assignment.getKey();
+      parts.add(
+          new Attempt(node, assignment.getValue(), history)
+              .start(
+                  isReplicated,
+                  mayDecline && history.isUntried(node) && !coldNodes.contains(node)));
+    }
     if (!Collections.disjoint(plan.keySet(), coldNodes)) {
       reportColdShards(state, coldNodes);
     } else if (history.attempts().isEmpty()) {
@@ -242,14 +245,14 @@ final class QueryFanOut {
       fallback = fallbackStart.thenCompose(next -> cover(ranges, next));
     }
 
-    CompletableFuture<Coverage> start(boolean mayDecline) {
+    CompletableFuture<Coverage> start(boolean isReplicated, boolean mayDecline) {
       if (history.attempts().isEmpty()) {
         context.client().getRetryBudget().recordQuery();
       }
       QueryRequest request = createRequest(ranges, hitPlan, mayDecline);
       context
           .client()
-          .sendQuery(context, node, request, this::hedge)
+          .sendQuery(context, node, request, isReplicated, this::hedge)
           .whenComplete(
               (response, error) -> {
                 if (error == null) {

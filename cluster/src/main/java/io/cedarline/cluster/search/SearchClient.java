@@ -115,7 +115,11 @@ final class SearchClient {
 
   /** Calls {@code hedge} at most once if another node should be asked too. */
   CompletableFuture<QueryResponse> sendQuery(
-      SearchContext context, NodeId node, QueryRequest request, Runnable hedge) {
+      SearchContext context,
+      NodeId node,
+      QueryRequest request,
+      boolean isReplicated,
+      Runnable hedge) {
 
     SearchPeer peer = getPeer(node);
     CompletableFuture<QueryResponse> response =
@@ -123,7 +127,7 @@ final class SearchClient {
             ? localServer.executeQuery(node, request)
             : requestValue(
                 context, node, SearchMessages.QUERY, request, SearchMessages.QUERY_RESPONSE_CODEC);
-    PendingCall call = new PendingCall(context, response, 1, hedge);
+    PendingCall call = new PendingCall(context, response, 1, isReplicated, hedge);
     long callId = addCall(peer, call);
     return response.whenComplete(
         (result, failure) -> {
@@ -141,7 +145,11 @@ final class SearchClient {
   }
 
   CompletableFuture<List<DocumentRead>> sendFetch(
-      SearchContext context, NodeId node, FetchRequest request, Runnable hedge) {
+      SearchContext context,
+      NodeId node,
+      FetchRequest request,
+      boolean isReplicated,
+      Runnable hedge) {
     SearchPeer peer = getPeer(node);
     CompletableFuture<List<DocumentRead>> response =
         isLocal(peer)
@@ -149,17 +157,22 @@ final class SearchClient {
             : requestValue(
                 context, node, SearchMessages.FETCH, request, SearchMessages.DOCUMENTS_CODEC);
     counters.add(NodeCounter.SEARCH_FETCHES, 1);
-    long callId = addCall(peer, new PendingCall(context, response, 1, hedge));
+    long callId = addCall(peer, new PendingCall(context, response, 1, isReplicated, hedge));
     return response.whenComplete((_, failure) -> removeCall(peer, callId, failure));
   }
 
   CompletableFuture<ForwardedSearch.Response> forwardSearch(
-      SearchContext context, NodeId node, ForwardedSearch search, int nodeCount, Runnable hedge) {
+      SearchContext context,
+      NodeId node,
+      ForwardedSearch search,
+      int nodeCount,
+      boolean isReplicated,
+      Runnable hedge) {
     counters.add(NodeCounter.SEARCHES_FORWARDED, 1);
     SearchPeer peer = getPeer(node);
     CompletableFuture<ForwardedSearch.Response> response =
         requestValue(context, node, ForwardedSearch.RPC, search, ForwardedSearch.RESPONSE_CODEC);
-    long callId = addCall(peer, new PendingCall(context, response, nodeCount, hedge));
+    long callId = addCall(peer, new PendingCall(context, response, nodeCount, isReplicated, hedge));
     return response.whenComplete((_, failure) -> removeCall(peer, callId, failure));
   }
 
@@ -240,7 +253,8 @@ final class SearchClient {
   }
 
   private boolean admitHedge(SearchPeer peer, PendingCall call, long nowNanos) {
-    if (peer.isComputing(call)
+    if (!call.isReplicated
+        || peer.isComputing(call)
         || !(peer.isUnresponsive() || (!call.isForwarded() && peer.hasReportedOn(call)))) {
       return false;
     }

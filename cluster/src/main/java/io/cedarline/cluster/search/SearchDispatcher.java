@@ -180,7 +180,12 @@ final class SearchDispatcher {
     context
         .client()
         .forwardSearch(
-            context, owner.node, ForwardedSearch.of(context, index), owner.nodeCount, hedge)
+            context,
+            owner.node,
+            ForwardedSearch.of(context, index),
+            owner.nodeCount,
+            owner.isReplicated,
+            hedge)
         .thenApply(
             response ->
                 new Result(

@@ -190,6 +190,7 @@ final class SearchOperation {
     List<FetchItem> items =
         candidates.stream().map(candidate -> FetchItem.of(candidate.getHit())).toList();
     boolean isLarge = candidates.stream().anyMatch(candidate -> candidate.getDeferredBytes() > 0);
+    boolean isReplicated = isReplicated(answer);
     CompletableFuture<List<DocumentRead>> documents = new CompletableFuture<>();
     Futures.forward(
         context
@@ -203,8 +204,9 @@ final class SearchOperation {
                     request.source(),
                     request.details() == null ? null : request,
                     computeFetchBytes(candidates)),
+                isReplicated,
                 () -> {
-                  if (!isLarge && isReplicated(answer)) {
+                  if (!isLarge && isReplicated) {
                     documents.completeExceptionally(
                         new CedarlineException(SearchErrors.UNAVAILABLE, "the fetch is late"));
                   }

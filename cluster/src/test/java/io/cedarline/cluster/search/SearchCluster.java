@@ -169,6 +169,11 @@ final class SearchCluster implements AutoCloseable {
   }
 
   void publishState(int generation, boolean split) {
+    publishState(generation, split, nodes.size() / rowSize);
+  }
+
+  /** Routes each shard to its first {@code replicaCount} holders. */
+  void publishState(int generation, boolean split, int replicaCount) {
     DiskIncarnation disk = new DiskIncarnation(new UUID(0, 0), new UUID(0, 0), new UUID(0, 0));
     NavigableMap<NodeId, NodeMetadata> members = new TreeMap<>();
     for (int i = 0; i < nodes.size(); i++) {
@@ -179,7 +184,10 @@ final class SearchCluster implements AutoCloseable {
     for (HashRange range : listRanges(split)) {
       ShardId shardId = new ShardId(DEFINITION.uuid(), range);
       List<InitialMember> holders =
-          findHolders(range).stream().map(node -> new InitialMember(node.id, disk)).toList();
+          findHolders(range).stream()
+              .limit(replicaCount)
+              .map(node -> new InitialMember(node.id, disk))
+              .toList();
       routes.put(shardId, ShardRoute.createInitial(shardId, holders));
     }
     state =

@@ -178,6 +178,19 @@ class SearchOverloadTest {
   }
 
   @Test
+  void shortStallOfAnOnlyReplicaIsNotHedged() {
+    cluster.publishState(1, false, 1);
+    SearchNode stalled = cluster.nodes.get(1);
+    stalled.runtime.pause();
+    CompletableFuture<SearchResponse> search = startSearch(0);
+    cluster.scheduler.runFor(Duration.ofMillis(200));
+    stalled.runtime.resume();
+
+    assertThat(cluster.scheduler.awaitResult(search).tookMillis()).isBetween(200L, 250L);
+    assertThat(cluster.sumCounter(NodeCounter.SEARCH_HEDGES)).isZero();
+  }
+
+  @Test
   void refusalsOfCoordinatorsAreCounted() {
     cluster.nodes.forEach(node -> node.runtime.setServiceTime(WorkerPool.SEARCH, SERVICE_TIME));
 
