@@ -7,12 +7,16 @@ import io.cedarline.search.resident.KdTreeKey;
 import io.cedarline.search.resident.PerSegment;
 import io.cedarline.search.resident.ResidentView;
 import io.cedarline.search.resident.Segment;
+import io.cedarline.search.resident.TierTreeKey;
 import io.cedarline.search.resident.Tiers;
 import io.cedarline.search.resident.ValueTiers;
 import io.cedarline.search.resident.ValueTiersKey;
 import java.io.IOException;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -22,9 +26,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class TierSearch {
   private static final int MAX_SET_TO_COVER_RATIO = 2;
-
-  /** A smaller tier of a term is scanned whole, which saves building a tree for it. */
-  private static final int MIN_SPLIT_TIER_SIZE = 1024;
 
   /** A term with this many documents in a segment is prefiltered whole in about a microsecond. */
   private static final int MAX_EAGERLY_PREFILTERED_COUNT = 8192;
@@ -106,28 +107,26 @@ final class TierSearch {
     private final SetFilter set;
     private final FilterPlanner.@Nullable ScoredTerm term;
 
-    private final KdTreeKey treeKey;
+    private final List<KdTree.Dimension> dimensions;
+    private final Map<Integer, PerSegment<KdTree>> treesByTierClass = new HashMap<>();
     private @Nullable PerSegment<FrequencyTiers> tiersBySegment;
-    private @Nullable PerSegment<KdTree> trees;
+    private @Nullable PerSegment<KdTree> setTrees;
     private @Nullable PerSegment<ValueTiers> tieTiers;
 
     ScoredSet(
         SetFilter set, FilterPlanner.@Nullable ScoredTerm term, List<KdTree.Dimension> dimensions) {
 
-      treeKey = new KdTreeKey(set.getKey(), dimensions);
+      this.dimensions = dimensions;
       this.set = set;
       this.term = term;
     }
 
     boolean expand(Segment segment) throws IOException {
-      if (term == null && treeKey.hasTree(set.getCount(segment))) {
-        return tryAddTree(segment, 0, null) || scanSet(segment, set);
-      }
       if (set.getCount(segment) < Tiers.MIN_DOCUMENT_COUNT) {
         return scanSet(segment, set);
       }
       if (term == null) {
-        return expandTies(segment);
+        return dimensions.isEmpty() ? expandTies(segment) : expandTree(segment);
       }
       int[] candidates =
           prefilter instanceof BloomPrefilter bloom
@@ -157,8 +156,9 @@ final class TierSearch {
       for (int i = 0; i < tiers.getTierCount(); i++) {
         int tier = i;
         boolean isSplit =
-            tiers.getOffset(tier + 1) - tiers.getOffset(tier) >= MIN_SPLIT_TIER_SIZE
-                && treeKey.hasTree(set.getCount(segment));
+            !dimensions.isEmpty()
+                && TierTreeKey.hasTree(
+                    set.getCount(segment), tiers.getOffset(tier + 1) - tiers.getOffset(tier));
         ScoreLimits.Tier limits =
             new ScoreLimits.Tier(
                 set,
@@ -172,7 +172,8 @@ final class TierSearch {
               segment,
               scorer.computeMaxScore(new ScoreLimits(segment, set.coverRank, limits)),
               () ->
-                  tryAddTree(segment, tier, limits) || scanTier(segment, set, tiers, tier, limits));
+                  tryAddTree(segment, getTierTrees(term, tiers.getTierClass(tier)), limits)
+                      || scanTier(segment, set, tiers, tier, limits));
         } else {
           cursor.addTier(tier, limits);
         }
@@ -221,20 +222,36 @@ final class TierSearch {
           });
     }
 
-    /** Returns false if the tree does not fit in memory. */
-    private boolean tryAddTree(Segment segment, int rootIndex, ScoreLimits.@Nullable Tier tier)
-        throws IOException {
-      if (trees == null) {
-        trees = treeKey.getTrees(view, set.getSets(), tiersBySegment);
+    private boolean expandTree(Segment segment) throws IOException {
+      if (setTrees == null) {
+        setTrees = new KdTreeKey(set.getKey(), dimensions).getTrees(view, set.getSets());
       }
+      return tryAddTree(segment, setTrees, null) || scanSet(segment, set);
+    }
+
+    private PerSegment<KdTree> getTierTrees(FilterPlanner.ScoredTerm scored, int tierClass)
+        throws IOException {
+      PerSegment<KdTree> trees = treesByTierClass.get(tierClass);
+      if (trees == null) {
+        trees =
+            new TierTreeKey(scored.term(), tierClass, dimensions)
+                .getTrees(view, scored.postings(), Objects.requireNonNull(tiersBySegment));
+        treesByTierClass.put(tierClass, trees);
+      }
+      return trees;
+    }
+
+    /** Returns false if {@code segment} has no tree. */
+    private boolean tryAddTree(
+        Segment segment, PerSegment<KdTree> trees, ScoreLimits.@Nullable Tier tier) {
       KdTree tree = trees.get(segment);
-      return tree != null && addNodes(segment, tree, List.of(tree.getRoot(rootIndex)), tier);
+      return tree != null && addNodes(segment, tree, List.of(tree.getRoot()), tier);
     }
 
     private boolean addNodes(
         Segment segment, KdTree tree, List<KdTree.Node> nodes, ScoreLimits.@Nullable Tier tier) {
       for (KdTree.Node node : nodes) {
-        ScoreLimits.Cell cell = new ScoreLimits.Cell(treeKey.dimensions(), node.bounds());
+        ScoreLimits.Cell cell = new ScoreLimits.Cell(dimensions, node.bounds());
         addScoreStep(
             segment,
             scorer.computeMaxScore(new ScoreLimits(segment, set.coverRank, tier, cell)),

@@ -69,6 +69,21 @@ public final class FrequencyTiers extends Tiers {
     return normClass * FREQUENCY_CLASS_COUNT + frequencyClass;
   }
 
+  /** Returns a number that identifies the tier with the same limits in every segment. */
+  public int getTierClass(int tier) {
+    return classify(getMaxTermFrequency(tier), getMaxFieldFrequency(tier), getMinNorm(tier));
+  }
+
+  /** Returns the ascending documents of {@code tierClass}, which may be none. */
+  int[] copyDocuments(int tierClass) {
+    for (int tier = 0; tier < getTierCount(); tier++) {
+      if (getTierClass(tier) == tierClass) {
+        return Arrays.copyOfRange(getDocuments(), getOffset(tier), getOffset(tier + 1));
+      }
+    }
+    return new int[0];
+  }
+
   public int getMaxTermFrequency(int tier) {
     return limits[LIMITS_PER_TIER * tier];
   }

@@ -1,9 +1,11 @@
 package io.cedarline.search.resident;
 
 import io.cedarline.search.column.ValueBounds;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.apache.lucene.util.Accountable;
 
 /**
@@ -18,7 +20,7 @@ public final class KdTree implements Accountable {
   private static final int BYTES_PER_BOUNDS = 44;
 
   private final int[] documents;
-  private final List<Node> roots = new ArrayList<>();
+  private final Node root;
   private final long sizeBytes;
 
   /** A column to split by. A geo column alternates between latitude and longitude. */
@@ -32,8 +34,22 @@ public final class KdTree implements Accountable {
    */
   public record Node(int start, int end, List<ValueBounds> bounds, List<Node> children) {}
 
-  /** Builds one root for each ascending range of {@code source} between two {@code offsets}. */
-  KdTree(int[] source, int[] offsets, List<Dimension> dimensions, List<NumericColumn> columns) {
+  /** Returns the tree of the ascending {@code documents} of {@code segment}. */
+  static KdTree build(
+      ResidentView view, Segment segment, int[] documents, List<Dimension> dimensions)
+      throws IOException {
+    List<NumericColumn> columns = new ArrayList<>();
+    for (Dimension dimension : dimensions) {
+      columns.add(Objects.requireNonNull(view.getNumbers(dimension.field()).get(segment)));
+    }
+    return new KdTree(documents, dimensions, columns);
+  }
+
+  static long estimateBytes(int documentCount, int dimensionCount) {
+    return (Integer.BYTES + 1L + dimensionCount) * documentCount;
+  }
+
+  private KdTree(int[] source, List<Dimension> dimensions, List<NumericColumn> columns) {
     documents = new int[source.length];
     Arrays.setAll(documents, index -> index);
     Builder builder =
@@ -41,9 +57,7 @@ public final class KdTree implements Accountable {
             documents,
             dimensions,
             columns.stream().map(column -> column.readRows(source, source.length)).toList());
-    for (int i = 1; i < offsets.length; i++) {
-      roots.add(builder.buildNode(offsets[i - 1], offsets[i], 0));
-    }
+    root = builder.buildNode(0, source.length, 0);
     Arrays.setAll(documents, i -> source[documents[i]]);
     sizeBytes =
         (long) Integer.BYTES * documents.length
@@ -54,8 +68,8 @@ public final class KdTree implements Accountable {
     return documents;
   }
 
-  public Node getRoot(int index) {
-    return roots.get(index);
+  public Node getRoot() {
+    return root;
   }
 
   @Override
