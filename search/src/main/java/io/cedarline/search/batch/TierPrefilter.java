@@ -52,13 +52,13 @@ abstract sealed class TierPrefilter<V extends Accountable> permits BloomPrefilte
 
   /** Returns whether {@link #appendCandidates} supports {@code segment}. */
   final boolean hasData(Segment segment) throws IOException {
-    if (countDocuments(segment) < Tiers.MIN_DOCUMENT_COUNT || getTiers().get(segment) == null) {
+    if (countDocuments(segment) < Tiers.MIN_DOCUMENT_COUNT) {
       return false;
     }
     if (data == null) {
-      data = key.getValues(view, lead.postings(), getTiers());
+      data = key.getValues(view, lead.postings(), this::getTiers);
     }
-    return data.get(segment) != null;
+    return data.get(segment) != null && getTiers().get(segment) != null;
   }
 
   final V getData(Segment segment) {

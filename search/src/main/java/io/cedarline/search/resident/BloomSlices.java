@@ -3,6 +3,7 @@ package io.cedarline.search.resident;
 import java.io.IOException;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.util.Accountable;
+import org.apache.lucene.util.IOSupplier;
 
 /**
  * The {@link BloomColumn} filters of a term's documents, in the order of its {@link
@@ -23,7 +24,9 @@ public final class BloomSlices implements Accountable {
      */
     @Override
     public PerSegment<BloomSlices> getValues(
-        ResidentView view, PerSegment<Postings> postings, PerSegment<FrequencyTiers> tiers)
+        ResidentView view,
+        PerSegment<Postings> postings,
+        IOSupplier<PerSegment<FrequencyTiers>> tiers)
         throws IOException {
       try {
         view.getBloomColumn(term.field(), view.getSegments().getFirst());

@@ -29,6 +29,11 @@ final class EntryTable {
     int computeMissHash() {
       return 31 * hashCode() + dataKey.getClass().getName().hashCode();
     }
+
+    /** The key with the longest interval is evicted first. */
+    double estimateWeightedInterval(long history, long time) {
+      return dataKey.getRequiredUseRatio() * UseHistory.estimateInterval(history, time);
+    }
   }
 
   /** An entry with its state in the table. */
@@ -126,14 +131,15 @@ final class EntryTable {
     return sizeBytes + byteCount <= limitBytes - limitBytes / 16;
   }
 
-  /** Returns whether a key with {@code history} should displace {@code byteCount} bytes. */
-  synchronized boolean isWorthEvicting(long history, long byteCount) {
+  /** Returns whether {@code key} with {@code history} should displace {@code byteCount} bytes. */
+  synchronized boolean isWorthEvicting(Key key, long history, long byteCount) {
     if (isOversized(byteCount) || slotList.isEmpty()) {
       return false;
     }
     long time = searchCount.get();
-    return MIN_INTERVAL_RATIO * UseHistory.estimateInterval(history, time)
-        < UseHistory.estimateInterval(sampleVictim().history, time);
+    Slot victim = sampleVictim();
+    return MIN_INTERVAL_RATIO * key.estimateWeightedInterval(history, time)
+        < victim.key.estimateWeightedInterval(victim.history, time);
   }
 
   private boolean isOversized(long byteCount) {
@@ -198,8 +204,8 @@ final class EntryTable {
     Slot victim = slotList.get(start);
     for (int i = 1; i < sampleSize; i++) {
       Slot other = slotList.get((start + i * stride) % slotList.size());
-      if (UseHistory.estimateInterval(other.history, time)
-          > UseHistory.estimateInterval(victim.history, time)) {
+      if (other.key.estimateWeightedInterval(other.history, time)
+          > victim.key.estimateWeightedInterval(victim.history, time)) {
         victim = other;
       }
     }

@@ -181,7 +181,7 @@ public final class ResidentCache {
     }
     long history = entries.recordMiss(entryKey);
     if (UseHistory.countReuses(history) > 0
-        && (entries.hasFreeSpace(0) || entries.isWorthEvicting(history, 0))) {
+        && (entries.hasFreeSpace(0) || entries.isWorthEvicting(entryKey, history, 0))) {
       return readSlot(entries.addIfAbsent(entryKey, new CacheEntry(), history), group, loader);
     }
     CacheEntry entry = new CacheEntry();
@@ -217,7 +217,7 @@ public final class ResidentCache {
     long byteCount = sizeEstimator.getAsLong();
     if (entries.hasFreeSpace(byteCount)
         || (UseHistory.countReuses(history) >= MIN_REUSES_TO_BUILD_UNDER_PRESSURE
-            && entries.isWorthEvicting(history, byteCount))) {
+            && entries.isWorthEvicting(entryKey, history, byteCount))) {
       return readSlot(entries.addIfAbsent(entryKey, new CacheEntry(), history), group, loader);
     }
     throw new NotResidentException("entries that are used more take the memory");

@@ -5,6 +5,9 @@ import java.io.IOException;
 /** Identifies the leading or the complete {@link ValueTiers} of a set. */
 public record ValueTiersKey(SetKey<?> set, DocumentOrder order, boolean isComplete)
     implements OptionalKey<ValueTiers> {
+  /** Leading tiers save a scan of their set, with a fraction of its size. */
+  private static final double LEADING_TIERS_USE_RATIO = 1.0 / 8;
+
   /**
    * Returns the tiers of {@code sets}, which belong to {@link #set}. A small set has none, and no
    * set has any if they do not fit.
@@ -24,6 +27,11 @@ public record ValueTiersKey(SetKey<?> set, DocumentOrder order, boolean isComple
   public long estimateValueBytes(int documentCount) {
     return (long) Integer.BYTES
         * (isComplete ? documentCount : ValueTiers.countLeadingDocuments(documentCount));
+  }
+
+  @Override
+  public double getRequiredUseRatio() {
+    return isComplete ? 1 : LEADING_TIERS_USE_RATIO;
   }
 
   private ValueTiers buildTiers(ResidentView view, Segment segment, int[] documents)

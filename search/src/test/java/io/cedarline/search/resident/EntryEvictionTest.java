@@ -41,6 +41,18 @@ class EntryEvictionTest {
     }
   }
 
+  private record LowPriorityKey(int number) implements OptionalKey<Accountable> {
+    @Override
+    public long estimateBytes() {
+      return 0;
+    }
+
+    @Override
+    public double getRequiredUseRatio() {
+      return TierOrderKey.REQUIRED_USE_RATIO;
+    }
+  }
+
   @BeforeEach
   void openReader() throws IOException {
     try (IndexWriter writer =
@@ -78,10 +90,14 @@ class EntryEvictionTest {
   }
 
   private void readOptional(Key key) throws IOException {
+    readOptionalAs(key, key);
+  }
+
+  private void readOptionalAs(OptionalKey<Accountable> cacheKey, Key key) throws IOException {
     try (ResidentView view = openView()) {
       PerSegment<DocumentSet> sets = view.computeValues(_ -> DocumentSet.createFull(1));
       Accountable value =
-          view.getOptionalValues(key, sets, (_, _) -> loadValue(key))
+          view.getOptionalValues(cacheKey, sets, (_, _) -> loadValue(key))
               .get(view.getSegments().getFirst());
       assertThat(view.isDegraded()).isEqualTo(value == null);
       refusalCount += value == null ? 1 : 0;
@@ -110,6 +126,19 @@ class EntryEvictionTest {
     readKeys(200, 200, 230, this::readOptional);
     assertThat(loadCount).isEqualTo(30);
     assertThat(refusalCount).isLessThanOrEqualTo(5 * 30);
+  }
+
+  @Test
+  void valuesThatRequireMoreUsesYieldToEquallyBusyEntries() throws IOException {
+    IOConsumer<Key> readLowPriority = key -> readOptionalAs(new LowPriorityKey(key.number), key);
+
+    for (int round = 0; round < 20; round++) {
+      readKeys(1, 0, 100, readLowPriority);
+      readKeys(1, 0, 20, this::readRequired);
+    }
+
+    // Admission is approximate: victims are sampled, and misses are counted by hash.
+    assertThat(loadCount).isLessThan(20 / 4);
   }
 
   @Test
