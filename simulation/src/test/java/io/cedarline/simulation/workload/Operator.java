@@ -18,6 +18,7 @@ import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.id.RangePositions;
 import io.cedarline.common.json.Json;
+import io.cedarline.feed.ConsumerConfig;
 import io.cedarline.feed.FeedErrors;
 import io.cedarline.feed.SinkConfig;
 import io.cedarline.shard.ShardReplica;
@@ -33,7 +34,6 @@ import io.cedarline.simulation.history.History;
 import io.cedarline.simulation.history.Invariant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -172,18 +172,21 @@ public final class Operator {
         && status.lastError().contains("[start]")) {
       return history.feeds.stream()
           .filter(feed -> feed.spec.name().equals(status.config().name()))
-          .allMatch(feed -> areUntrimmedShardsDrained(feed, status.config().uuid()));
+          .allMatch(feed -> areUntrimmedShardsDrained(feed, status.config()));
     }
     return status.lag() != null && status.lag().eventCount() == 0;
   }
 
   /** Also records the other shards in {@link FeedRecord#trimmedStartRanges}. */
-  private boolean areUntrimmedShardsDrained(FeedRecord feed, UUID consumerUuid) {
+  private boolean areUntrimmedShardsDrained(FeedRecord feed, ConsumerConfig consumer) {
     boolean isDrained = true;
     for (Machine machine : environment.getReadyMachines()) {
       for (ShardReplica replica : machine.getNode().getLocalShards().getReplicas()) {
+        if (!replica.getShardId().indexUuid().equals(consumer.indexUuid())) {
+          continue;
+        }
         FeedState state = replica.getFeedState();
-        ConsumerPosition position = state.findConsumer(consumerUuid).orElse(null);
+        ConsumerPosition position = state.findConsumer(consumer.uuid()).orElse(null);
         if (position == null) {
           isDrained = false;
         } else if (position.getLowestAcknowledged() < state.floorSequence()) {
