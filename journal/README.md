@@ -21,6 +21,7 @@ One entry for each design decision, with its options, measurements and failures.
 | [document-store](document-store.md) | The document store: one column family without a log |
 | [edit-batching](edit-batching.md) | Batching edits at the production rate |
 | [expiry-and-repair](expiry-and-repair.md) | Expiry candidates come from the search index; the leader repairs itself |
+| [facets-at-scale](facets-at-scale.md) | Facets at 25 million listings |
 | [failover](failover.md) | Failover at the client |
 | [feature-levels](feature-levels.md) | Upgrading one node at a time |
 | [feed-delivery](feed-delivery.md) | Feed delivery |
