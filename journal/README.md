@@ -52,6 +52,7 @@ One entry for each design decision, with its options, measurements and failures.
 | [metadata-group](metadata-group.md) | The metadata leader evaluates, and the log holds deltas |
 | [metrics-and-console](metrics-and-console.md) | Metrics and the console |
 | [native-memory](native-memory.md) | Memory outside the heap |
+| [multi-field-text](multi-field-text.md) | Text searches over several fields, with a total |
 | [navigation](navigation.md) | Filters, sorts and facets in the batch engine |
 | [nested-documents](nested-documents.md) | Nested documents |
 | [node-startup](node-startup.md) | A starting node takes its load in steps |
