@@ -81,6 +81,7 @@ One entry for each design decision, with its options, measurements and failures.
 | [retention-without-clocks](retention-without-clocks.md) | Forgetting outcomes without trusting a clock |
 | [retries-across-aliases](retries-across-aliases.md) | Retries and consumers across an alias switch |
 | [review-findings](review-findings.md) | Review of the data path |
+| [row-under-mixed-load](row-under-mixed-load.md) | One row under searches and edits together |
 | [runbook-drills](runbook-drills.md) | Trying the runbook |
 | [search-admission](search-admission.md) | Shedding searches at their coordinator |
 | [search-comparison](search-comparison.md) | Comparing searches with OpenSearch |

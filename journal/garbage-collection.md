@@ -38,3 +38,8 @@ The benchmark's warm-up now includes those polls, for both engines. That hides n
 all shapes from the start, but a node can stall for some hundred milliseconds on the first search of a new
 shape, as it does after a restart. Acknowledgements still missed their limit in the later rounds (46 and
 39 ms at p99), on 8 cores that also ran the driver.
+
+## On a row
+
+[Under searches and edits on 16 nodes](row-under-mixed-load.md#the-collector), Shenandoah lost to G1, and the young generation
+became at least a fifth of the heap.
