@@ -15,6 +15,7 @@ One entry for each design decision, with its options, measurements and failures.
 | [cluster-simulation](cluster-simulation.md) | The cluster simulator |
 | [cold-nodes](cold-nodes.md) | A cold node declines queries, and warms up on copies of them |
 | [colliding-json-names](colliding-json-names.md) | Documents that broke the JSON parser |
+| [conjunctions](conjunctions.md) | Conjunctions, geo filters and rare terms in the query phase |
 | [disk-faults](disk-faults.md) | Damaged and full disks |
 | [distributed-search-path](distributed-search-path.md) | The cost of a search over 16 nodes |
 | [distribution](distribution.md) | The archive, the service and the JVM options |
