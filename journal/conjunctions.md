@@ -86,7 +86,8 @@ No other ratios were tried.
 ## Cold starts
 
 The new data must be loaded too. After a restart of all its nodes, the row took about 45 s to serve 5,000 searches a second,
-instead of 25 s. `experiments/nonblocking-column-loads.patch` lets searches do without the Bloom filters and the term table
+instead of 25 s. I suspected these loads, but the cause proved to be a trial of Shenandoah.
+`experiments/nonblocking-column-loads.patch` lets searches do without the Bloom filters and the term table
 while another thread loads them. Four starts of one node under 2,000 searches a second, alternately without and with it,
 rejected 24,300, 17,800, 14,300 and 14,300 searches. That shows no gain beyond the trend, so it was not kept.
 
