@@ -30,6 +30,10 @@ public final class MemoryAccount implements MemoryReservation, AutoCloseable {
     resize(reservedBytes + byteCount);
   }
 
+  public synchronized long getReservedBytes() {
+    return reservedBytes;
+  }
+
   /** Returns reserved bytes. It does nothing after {@link #close}. */
   public synchronized void release(long byteCount) {
     if (!closed) {

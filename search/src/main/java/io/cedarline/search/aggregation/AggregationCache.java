@@ -115,7 +115,7 @@ public final class AggregationCache {
       return result;
     } catch (StaleSummaryException | CedarlineException e) {
       // Summaries create more buckets than a scan, which may therefore stay within a memory limit.
-      collector.discard();
+      collector.discardWithLaterState();
       recordMiss(key, e instanceof StaleSummaryException ? 0 : OVERSIZED_SKIP_COUNT);
       return collectAll(scan, collectorFactory.get());
     }

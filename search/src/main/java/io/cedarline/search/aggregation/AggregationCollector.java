@@ -34,6 +34,11 @@ public final class AggregationCollector extends RootCollector {
     context.releaseBytes();
   }
 
+  /** As {@link #discard}, and releases later collectors and any partly built result too. */
+  void discardWithLaterState() {
+    context.releaseBytesSinceCreation();
+  }
+
   /** Returns the partial result, for {@link Aggregations#render}. */
   public byte[] finish() {
     NodeResult result = new NodeResult(context.getFields(), aggregators.buildPartials(0));

@@ -23,6 +23,7 @@ final class CollectionContext {
   private final long nowMillis;
   private final BiFunction<JsonNode, String, Query> queryParser;
   private final Map<String, FieldSummary> fields = new TreeMap<>();
+  private final long initialSearchBytes;
   private long reservedBytes;
   private long accountedBytes;
   private @Nullable BatchSearcher batchSearcher;
@@ -34,6 +35,7 @@ final class CollectionContext {
       SearchScope scope, long nowMillis, BiFunction<JsonNode, String, Query> queryParser) {
     this.scope = scope;
     schema = scope.context().schema();
+    initialSearchBytes = scope.memory().getReservedBytes();
     this.nowMillis = nowMillis;
     this.queryParser = queryParser;
   }
@@ -118,6 +120,10 @@ final class CollectionContext {
       getMemory().reserve(reservedBytes + RESERVATION_STEP_BYTES - accountedBytes);
       accountedBytes = reservedBytes + RESERVATION_STEP_BYTES;
     }
+  }
+
+  void releaseBytesSinceCreation() {
+    getMemory().release(getMemory().getReservedBytes() - initialSearchBytes);
   }
 
   void releaseBytes() {

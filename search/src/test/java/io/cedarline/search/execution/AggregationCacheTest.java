@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.json.Json;
+import io.cedarline.common.runtime.MemoryPool;
 import io.cedarline.search.TestMemory;
 import io.cedarline.search.index.SearchReader;
 import io.cedarline.search.mapping.TestSchemas;
@@ -172,6 +174,51 @@ class AggregationCacheTest {
       }
       assertThat(compareOnAllDocuments(shards, shards.getTargets(), PRICE_STATISTICS)).isFalse();
       assertThat(compareOnAllDocuments(shards, shards.getTargets(), PRICE_STATISTICS)).isTrue();
+    }
+  }
+
+  @Test
+  void repeatedSearchFitsInTheMemoryOfTheFirst() {
+    try (TestShards shards = createShards("{}")) {
+      int successCount = 0;
+      for (int step = 1; step <= 30; step++) {
+        // Each range bound has its own cache entry.
+        SearchRequest request =
+            SearchRequest.parse(
+                TestSchemas.parseJson(
+                    """
+                    {'size': 0, 'aggs': {'a': {'terms': {'field': 'price', 'size': 1}, 'aggs': {
+                     'b': {'range': {'field': 'price', 'ranges': [{'to': %d}]},
+                      'aggs': {'c': {'terms': {'field': 'tags', 'size': 1},
+                       'aggs': {'d': {'avg': {'field': 'price'}}}}}}}}}}
+                    """
+                        .formatted(1000 + step)),
+                0);
+        long memoryBytes = step * 32_768L;
+        if (trySearch(shards, request, memoryBytes)) {
+          successCount++;
+          assertThat(trySearch(shards, request, memoryBytes)).as("%d bytes", memoryBytes).isTrue();
+        }
+      }
+      assertThat(successCount).isBetween(1, 29);
+    }
+  }
+
+  /** Returns false if the search is refused with a pool of {@code memoryBytes}. */
+  private static boolean trySearch(TestShards shards, SearchRequest request, long memoryBytes) {
+    try {
+      shards
+          .getExecutor()
+          .execute(
+              request,
+              TestSchemas.createSchema(MAPPINGS),
+              shards.getTargets(),
+              () -> false,
+              new MemoryPool("test memory", memoryBytes).openAccount("the test", 0));
+      return true;
+    } catch (CedarlineException refusal) {
+      assertThat(refusal).hasMessageContaining("test memory");
+      return false;
     }
   }
 
