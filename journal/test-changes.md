@@ -339,3 +339,41 @@ the three seeds run identically up to the former deletion, then deliver those ev
 
 No assertion was removed, and one is stricter. A failed consumer was excused from starting at the right event on every shard. It is now excused only
 for markers, and for documents of the shards that trimmed its start. `failedConsumerSkipsNoEventOfAShardThatRetainedItsStartTime` scripts the case.
+
+## Review of the changes for admission, cold nodes, snapshots and packed columns
+
+| Test | Verdict |
+|---|---|
+| `ConcurrencyLimitTest` | As strict for the new rule: it bounds the limit from both sides. |
+| `ColdNodeTest` | As strict. Both counts are exact, where one was only positive. |
+| `SearchForwardingTest` | Only its set-up changed. A new case covers bodies that are not forwarded. |
+| `SearchOverloadTest` | Earlier cases are unchanged. The new ones were eased as drafts, which leaves [three unmet cases](search-admission.md). |
+| `ExhaustiveComparisonTest` | Stricter. Its ranked requests now also get 768 KiB: with 1 MiB, seed 616 had right answers, but failed the check that memory is scarce. |
+| `ColumnEvictionTest`, `EntryEvictionTest`, `ResidentCacheTest` | As strict. Wider values keep packed columns at their former size. |
+| `CodeArrayTest`, removed | Weaker: `PackedArrayTest` read only single elements. It now checks bulk reads and counts at the boundaries of 8 and 16 bits. |
+| `RolloverTest` | Its 30 minutes, formerly 10, are the product's new limit on waiting for merges. |
+| `FeedChecker` | The same for `now` and `earliest`. Only a refused start time is exempt from required events, and `SnapshotChecker` checks the copies that it skips. |
+| The others | Only signatures and set-up changed, or cases were added. |
+
+### Trims after the later checkpoint
+
+[The later trim](slow-recovery.md#trimming-one-checkpoint-later) was switched off and on in one instrumented build.
+
+| | Without the delay | With it |
+|---|---|---|
+| Requests to trim a shard's log, in simulator seeds 1 to 150 | 3,969 | 3,157 |
+| Distinct catch-up copies in those seeds | 32 | 35 |
+| A planted trim that ignores the feed's floor | Caught | Caught by 22 of 42 seeds |
+| Trims of the log in `FeedFaultIT`'s test of eager trimming | 0 | 0 |
+
+That real-process test takes under 30 s, and passes with the planted bug either way. It covers only the logged floor, so the removal
+of entries rests on the simulator and `HistoryTest`. A planted trim that ignores the search index's commit passed 60 seeds either way.
+
+### Repeated and concurrent searches
+
+No test of the search engine ran searches on several threads, and `ExhaustiveComparisonTest` seldom repeats a request.
+`RepeatedSearchTest` does both, on old and new readers. It found no difference in 24 seeds.
+
+Reading found one defect. When building the summaries of an aggregation ran out of memory, the unfinished collectors stayed reserved,
+so the plain scan that followed was refused too: a search failed where its first run had succeeded. A failed attempt now
+releases everything that it has reserved.

@@ -66,7 +66,7 @@ class ExhaustiveComparisonTest {
         seed,
         (random, catalog) -> new SkewedRequests(random, catalog).createRankedRequest(),
         FALLBACK_LIMIT,
-        1 << 20,
+        768 << 10,
         true);
   }
 
