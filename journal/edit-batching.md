@@ -96,7 +96,7 @@ One shard cannot tell them from open-loop traffic by rate, concurrency or arriva
 `ThroughputProbe` tries both, on all shards at once, and keeps batching unless the rate is a quarter higher without. By arithmetic it
 gives up a twentieth of the gain. In virtual time, four clients with 2 ms commits keep over 90% of their rate with it, and a third without.
 
-**Its benefit is not shown on real machines.** Three nodes on one machine were meant to give fast commits, but a write took 5 ms. Sixteen
+**Its benefit was not shown on real machines** until [later](edit-background.md#the-throughput-probe). Three nodes on one machine were meant to give fast commits, but a write took 5 ms. Sixteen
 clients over 8 shards made 2,882, 2,784 and 2,602 writes/s without batching; 2,605, 2,449 and 2,222 with it; and 2,729, 2,297 and 2,392
 with the probe, whose threshold that loss does not reach. The table above was not repeated with the probe.
 
