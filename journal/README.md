@@ -12,6 +12,7 @@ One entry for each design decision, with its options, measurements and failures.
 | [baseline](baseline.md) | The baseline |
 | [batch-engine](batch-engine.md) | A batch engine over resident postings |
 | [benchmark-checks](benchmark-checks.md) | How the benchmark knows that its answers are right |
+| [bulk-prefetch](bulk-prefetch.md) | Loading one shard with several cores |
 | [cluster-simulation](cluster-simulation.md) | The cluster simulator |
 | [cold-nodes](cold-nodes.md) | A cold node declines queries, and warms up on copies of them |
 | [colliding-json-names](colliding-json-names.md) | Documents that broke the JSON parser |
@@ -20,6 +21,7 @@ One entry for each design decision, with its options, measurements and failures.
 | [distributed-search-path](distributed-search-path.md) | The cost of a search over 16 nodes |
 | [distribution](distribution.md) | The archive, the service and the JVM options |
 | [document-store](document-store.md) | The document store: one column family without a log |
+| [edit-background](edit-background.md) | The background cost of an edit |
 | [edit-batching](edit-batching.md) | Batching edits at the production rate |
 | [expiry-and-repair](expiry-and-repair.md) | Expiry candidates come from the search index; the leader repairs itself |
 | [facets-at-scale](facets-at-scale.md) | Facets at 25 million listings |
@@ -99,6 +101,7 @@ One entry for each design decision, with its options, measurements and failures.
 | [sink-cursor-checks](sink-cursor-checks.md) | Which cursors and log ends a leader may trust |
 | [slow-nodes](slow-nodes.md) | Slow nodes, hedges and cancellation |
 | [slow-recovery](slow-recovery.md) | Recoveries of 100 seconds |
+| [small-memtables](small-memtables.md) | Sixteen small memtables for one large |
 | [speed-comparison](speed-comparison.md) | The comparison after the speed work |
 | [store-per-replica](store-per-replica.md) | A document store per replica |
 | [storefront-benchmark](storefront-benchmark.md) | Measuring the searches that shops send |
