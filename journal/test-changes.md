@@ -353,6 +353,7 @@ for markers, and for documents of the shards that trimmed its start. `failedCons
 | `CodeArrayTest`, removed | Weaker: `PackedArrayTest` read only single elements. It now checks bulk reads and counts at the boundaries of 8 and 16 bits. |
 | `RolloverTest` | Its 30 minutes, formerly 10, are the product's new limit on waiting for merges. |
 | `FeedChecker` | The same for `now` and `earliest`. Only a refused start time is exempt from required events, and `SnapshotChecker` checks the copies that it skips. |
+| The simulator's consumers with a trimmed start time | Stricter than deleting them: their other shards must drain. Which shards were trimmed is read from the product's state. Random runs delete no consumer; `StaleNodeTest`, `PendingFenceTest` and `DiskFaultTest` do. |
 | The others | Only signatures and set-up changed, or cases were added. |
 
 ### Trims after the later checkpoint
