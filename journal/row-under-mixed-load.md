@@ -18,7 +18,7 @@ Latencies are top-k p50 / p99 in ms. Unless stated, a figure is from one run bes
 | Collector pauses | 230 to 370 ms a second over the row at 5,000 to 8,000 searches, so a quarter of all searches met one. The longest were 55 to 75 ms. |
 | Run queues | At 5,000 searches, transport and HTTP threads waited for a core 1.4 and 2 times as long as they ran. The machines' network takes about 20 of the 128 cores for 155,000 packets a second, of which edits send over half. Even a saturated machine stays 0.6 to 1 core idle. |
 | The search limit | It followed whichever node was slow, and shed searches while the others had 2 or 3 idle cores. |
-| A cold page cache | In the first run 40% of store reads went to the disk, and the row served 3,800 searches a second without edits. Later runs read the files once at the start. |
+| A cold page cache | In the first run 40% of store reads went to the disk, and with one very slow host the row served 3,800 searches a second without edits. Later runs read the files once at the start. |
 | Merges | 2 to 15 cores, most in the first two minutes. |
 
 Refreshes take 1.5 cores, and TCP retransmits under 0.02% of its segments. A profile of one node's search threads by wall time
@@ -27,7 +27,7 @@ showed no waits for locks or loads. One stall of 1.7 s on one node, in 16 node-m
 ## Each change alone
 
 One build had switches that changed every 10 or 20 s (`experiments/mixed-load-switches.patch`, for commit a9201e4). Latency
-followed the slowest host more than any switch, so mostly CPU and packets can be compared. In those runs and in the
+followed the slowest host more than any switch, so mostly CPU and packets can be compared. In two of those four runs and in the
 Shenandoah column below, **the sinks were down** by mistake, which changes the cost of edits by up to 2 cores.
 
 | Change | Gain | Cost | Verdict |
@@ -35,7 +35,7 @@ Shenandoah column below, **the sinks were down** by mistake, which changes the c
 | Within a row, forward only a body that was seen before | 22% of searches are forwarded, not 94%: a round trip less, and 148,000 packets a second, not 156,000, at 5,000 searches | Cache hits 8.6%, not 10.2%, with 65,536 remembered hashes. It now has four times as many, in 1 MiB | Chosen |
 | Snapshots do not fill the block cache | Search threads outside the query phase: 8.0 cores, not 8.8 | Indexes and filters must stay outside the cache, or a read could load them each time | Chosen |
 | No early hedge of an only replica | 0.8 cores in the search loop, not 1.0; the switch also stopped the pings, which remain. A saturated row had made 9,000 such hedges a second | | Chosen |
-| The limit aims at a queue of 240 ms, not 15 | At 7,500 searches: 74 shed in 130 s, against 8,818 in 60 s | Node queues of up to 184 ms | Chosen as a threshold: limiting starts at 250 ms, or after 5 s of a shorter queue, and still aims at 15 ms. That form was not measured alone |
+| The limit aims at a queue of 240 ms, not 15 | At 7,500 searches: 74 shed in 180 s, against 8,818 in 60 s | Node queues of up to 184 ms | Chosen as a threshold: limiting starts at 250 ms, or after 5 s of a shorter queue, and still aims at 15 ms. That form was not measured alone |
 | Leases are found by reader; the default fuzziness needs no pattern | 0.7% of a node's profile; not measured alone | | Chosen |
 | Batches of 20 ms | 130,000 packets, not 145,000 | Up to 13 ms more waiting | Rejected |
 | A search thread per 12 waiting queries | Query phase 295 µs, not 305 | p50 95, not 87 | Rejected |
