@@ -4,7 +4,7 @@
 
 A row served 13,000 searches a second alone, but about 5,000 beside 30,000 edits, with a p99 of 134 to 155 ms at
 only 4,000. The goal is 16,700 at 3.5 ms of CPU each, with a p99 of 50 ms plus two network probes (at most 85 ms).
-**The rate and the p99 are missed**; [the final runs](#final-runs) say by how much.
+**The p99 is missed, and the rate is met only by a warm row**; [the final runs](#final-runs) have the figures.
 
 The row is 16 8-core virtual machines on busy shared hosts, with 400 million synthetic listings and no replicas.
 Every run after a restart begins from a clone of the same data directory. The generator does not check search answers.
@@ -90,3 +90,29 @@ So the limit of 2 s leaves about two points to gain, and I gave up about one of 
 - Parsing the request on each node is 2.3% of a node's profile, which does not pay for a second codec.
 
 ## Final runs
+
+Commits b09c641 and 1e32ea8 alternately, three runs each. Each had 60 s of warm-up, and then these phases of 20 to 25 s. The commits also
+differ by the work on the query phase (219–227 µs before, 115–120 after) and on edits, **which is most of the gain**.
+
+| Offered searches : edits | Before: served | Top-k p99 | Edit p99 | After: served | Top-k p99 | Edit p99 |
+|---|---|---|---|---|---|---|
+| 11,000 : 0 | 11,003, 10,307, 10,999 | 308, 816, 580 | | All | 68, 65, 65 | |
+| 4,000 : 30,000 | All | 105, 128, 105 | 51, 56, 53 | All | 91, 82, 87 | 46, 46, 48 |
+| 8,000 : 30,000 | 7,776, 7,730, 7,950 | 1,042, 992, 777 | 100, 100, 95 | All | 180, 180, 241 | 78, 78, 82 |
+| 12,000 : 30,000 | 8,843, 8,285, 8,360 | 1,149, 1,266, 1,266 | 91, 116, 100 | 11,826, all, all | 992, 241, 293 | 155, 105, 122 |
+| 16,700 : 30,000 | 9,673, 8,318, 9,096 | 1,149, 1,094, 1,149 | 100, 105, 105 | 15,070, 14,775, 14,987 | 1,330, 1,330, 1,149 | 128, 208, 141 |
+| 26,000 : 0 | 16,270, 15,547, 15,618 | 900, 900, 900 | | 25,977, 24,984, 25,254 | 455, 640, 609 | |
+
+In the last phase a search took 5.37, 5.50 and 5.63 ms before, and 3.24, 3.37 and 3.33 after. Of the 3.24, query phases are 1.56, the rest
+of the search threads 0.69 (before: 0.95), transport 0.54 (0.68) and HTTP 0.22. Higher rates batch better and hit the cache more, which is
+part of that gain: at 11,000 those four come to 4.4 ms, and to 6.0 before. Beside 16,700 searches, an edit was searchable within 2.0 to 2.3 s
+at p99, by polls that were themselves shed.
+
+Resident data now reaches its limit during merges: up to 6,400 query phases a second in the row counted a memory shortage, and none before.
+
+The last run continued, with 1 to 2 cores of merges at the higher rates. Beside 30,000 edits it served all of 4,000, 8,000, 12,000 and 16,700
+searches a second, at 23 / 82, 34 / 134, 48 / 208 and 95 / 308 ms, and later 16,700 again at 100 / 339. The earlier commit had no such continuation.
+
+The first reconciliation of that run lacked 132,000 to 141,000 events in each sink. My script had created the consumers 30 s after the
+edits began, by which time about 140,000 were sent. With new consumers, all 1,048,231 edits of a further 35 s reached each of four sinks
+once and in order, by count and digest.
