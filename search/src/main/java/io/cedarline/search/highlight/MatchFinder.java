@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.DelegatingAnalyzerWrapper;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.uhighlight.FieldOffsetStrategy;
 import org.apache.lucene.search.uhighlight.OffsetsEnum;
@@ -25,11 +27,26 @@ final class MatchFinder extends UnifiedHighlighter {
 
   MatchFinder(StringFieldType field, Query query, boolean requiresFieldMatch) {
     super(
-        builderWithoutSearcher(field.getIndexAnalyzer())
+        builderWithoutSearcher(createAnalyzer(field))
             .withWeightMatches(false)
             .withFieldMatcher(createFieldMatcher(field, requiresFieldMatch)));
     UHComponents components = getHighlightComponents(field.getName(), query, extractTerms(query));
     strategy = getOffsetStrategy(getOptimizedOffsetSource(components), components);
+  }
+
+  /** Returns the index analyzer of {@code field}, with its gap between the values of an array. */
+  private static Analyzer createAnalyzer(StringFieldType field) {
+    return new DelegatingAnalyzerWrapper(Analyzer.GLOBAL_REUSE_STRATEGY) {
+      @Override
+      protected Analyzer getWrappedAnalyzer(String fieldName) {
+        return field.getIndexAnalyzer();
+      }
+
+      @Override
+      public int getPositionIncrementGap(String fieldName) {
+        return field.getPositionGap();
+      }
+    };
   }
 
   /** Returns a test for the fields whose clauses are highlighted in {@code field}. */

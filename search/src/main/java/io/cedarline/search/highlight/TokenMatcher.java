@@ -76,7 +76,7 @@ final class TokenMatcher {
       try (TokenStream stream = analyzer.tokenStream(field.getName(), text.substring(start, end))) {
         readValue(stream, start, memory);
       }
-      position += analyzer.getPositionIncrementGap(field.getName());
+      position += field.getPositionGap();
       start = end + 1;
     }
   }

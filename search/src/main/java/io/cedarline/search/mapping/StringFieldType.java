@@ -39,6 +39,11 @@ public abstract sealed class StringFieldType extends FieldType
 
   public abstract Analyzer getIndexAnalyzer();
 
+  /** Returns the positions left empty between two values of an array. */
+  public int getPositionGap() {
+    return 0;
+  }
+
   public abstract Analyzer getSearchAnalyzer();
 
   /** Returns the analyzer for phrase queries. */

@@ -82,8 +82,8 @@ public final class TextFieldType extends StringFieldType {
         : 0;
   }
 
-  /** Returns the positions left empty between two values of an array. */
-  int getPositionGap() {
+  @Override
+  public int getPositionGap() {
     return positionGap;
   }
 

@@ -136,6 +136,23 @@ class HighlighterFuzzTest {
   }
 
   @Test
+  void phraseDoesNotMatchAcrossTheValuesOfAnArray() throws IOException {
+    StringFieldType field = (StringFieldType) SCHEMA.findFields("text.plain").getFirst();
+    BooleanQuery terms =
+        HighlightedTerms.compile(
+            new CompileContext(SCHEMA, new IndexSearcher(new MultiReader()), 0),
+            QueryParser.parse(TestSchemas.parseJson("{'match_phrase':{'text.plain':'red oak'}}")));
+    String text = "red\0oak\0red oak";
+
+    assertThat(new TokenMatcher(field, terms, true).findMatches(text, _ -> {}))
+        .extracting(Match::start)
+        .containsExactly(8, 12);
+    assertThat(new MatchFinder(field, terms, true).findMatches(text, _ -> {}))
+        .extracting(Match::start)
+        .containsExactly(8, 12);
+  }
+
+  @Test
   void fragmentsAreEscapedPartsOfOneValue() throws IOException {
     IndexSearcher searcher = new IndexSearcher(new MultiReader());
     int markedCount = 0;
