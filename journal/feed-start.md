@@ -110,3 +110,20 @@ seconds delivered 10 of 120 documents before, and deliver all now. The cost for 
 
 Seeds 2632, 6562 and 9651 failed `P5_NO_SKIPPED_EVENTS` without a skipped event. The simulated operator had deleted a failed consumer, and the
 checker still required its later events. [The proof](test-changes.md#consumers-whose-start-time-was-trimmed) is with the change.
+
+### Still open: slow snapshots of pull consumers
+
+At bba20c6c, five of seeds 1 to 100,000 fail `PROGRESS_AFTER_HEALING`: 53686, 61043, 81256, 85744 and 89250. In each, a pull consumer's
+snapshot is unfinished after three minutes, with 63 to 99% of the hash space scanned. Its oldest uncommitted event is 0.6 to 3.4 s old, so the
+scan still advances. A failed seed ends before the final comparison of its feeds.
+
+None was traced. By the code, a pull consumer gets one window per commit, and a small window holds few of its copies, for two reasons:
+
+- A step is 1/256 of the window, so each entry has a single document and its own progress record.
+- The window counts the whole log, with client edits and the other consumers' copies and acknowledgements.
+
+| Option | Verdict |
+|---|---|
+| A longer timeout, or more frequent commits in the simulator | It loosens the test. |
+| Steps of 64 KiB, or the whole window if that is less | It changes nothing at the default. But most simulated indices would be copied in one step, so no fault would fall inside a scan. |
+| Count only the consumer's own copies in its window | Not built. It looks right, because a busy shard would no longer slow a snapshot. A new leader must recover that count. |
