@@ -378,3 +378,12 @@ No test of the search engine ran searches on several threads, and `ExhaustiveCom
 Reading found one defect. When building the summaries of an aggregation ran out of memory, the unfinished collectors stayed reserved,
 so the plain scan that followed was refused too: a search failed where its first run had succeeded. A failed attempt now
 releases everything that it has reserved.
+
+## Forwarding of repeated searches, and scarce memory
+
+A reader who wrote neither change checked these.
+
+| Change | Verdict |
+|---|---|
+| `SearchForwardingTest` first sends each body once, because a row now forwards only repeated searches. | As strict. No assertion changed, and a new case covers the first search. |
+| `ExhaustiveComparisonTest` has 768 KiB of scarce memory, not 1 MiB, for general and ranked searches. | As strict. Resident data shrank, and the test still requires a shortage, a fallback and equal answers. |
