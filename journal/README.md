@@ -105,6 +105,7 @@ One entry for each design decision, with its options, measurements and failures.
 | [speed-comparison](speed-comparison.md) | The comparison after the speed work |
 | [store-per-replica](store-per-replica.md) | A document store per replica |
 | [storefront-benchmark](storefront-benchmark.md) | Measuring the searches that shops send |
+| [storefront-comparison](storefront-comparison.md) | Storefront searches beside OpenSearch, with a holdout mix |
 | [suspect-stalls](suspect-stalls.md) | Stalls of the suspect rule |
 | [tasks](tasks.md) | A task stores its goal and its decisions, not its steps |
 | [test-changes](test-changes.md) | Review of changes to fault tests |
