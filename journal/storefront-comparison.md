@@ -211,7 +211,8 @@ A mix phase has only 700 to 4,000 searches, and `instant_results` alone has fewe
 
 In Cedarline's first run, 1,093 of the 2,620 searches of the 20 s warm-up failed, although the node was 12 minutes old and had served the tuned mixes. So did 682 of 728
 with `instant_results` alone. The first error of each phase, the only one recorded, was a 429 for a search that had waited over 1 s. The clients do not back off,
-which inflates these counts. No other phase in these tables had a failure. OpenSearch queued such searches instead.
+which inflates these counts. The concurrent `bench steady`, at one search per second, had 21 failures, and its checks passed.
+No other phase in these tables had a failure. OpenSearch queued such searches instead.
 
 ### Answers
 
