@@ -335,3 +335,98 @@ No node logged an error.
 |---|---|
 | Slow recovery | Green came 95 to 105 s after the restart for three `WIPE_DISK` faults late in their runs (seeds 9081, 9087, 9088) and one `ROLLING_RESTART` (9081). The limit is 180 s, and the median from a fault's start was 23 s. See [the causes](slow-recovery.md). |
 | A warning with a stack trace | The local runs logged "the handler of RPC [shard.repair.inspect] failed" 99 times, each with `StoreClosedException`, and not only around a SIGTERM. [Since fixed](expiry-and-repair.md#a-capture-that-closes-during-its-inspection). |
+
+## Campaign at 34580bc and 37920a2
+
+A model that had written none of the code made 31 runs on 8-core virtual machines, with 139,378,765 acknowledged writes. All are
+listed, none was repeated, and none had a violation. The only code change from 34580bc to 37920a2 is a fix of the highlighter, which
+`verify` does not use. The long runs had started by then, so 37920a2 got only short local runs.
+
+### Local clusters
+
+Each had its own machine, all faults, and `--fault-interval 1s --base-port 11000`. The duration was 8 minutes at 34580bc, and 2 at 37920a2.
+
+| Commit | Seed | Nodes | Acknowledged writes | Faults | Reshards, rollovers, repairs | Longest time from a fault's start to green | Final wait for the feeds |
+|---|---|---|---|---|---|---|---|
+| 34580bc | 12061 | 5 | 5,024,088 | 15 | 3, 5, 3 | 71 s | 58 s |
+| 34580bc | 12062 | 3 | 7,510,744 | 20 | 3, 7, 2 | 79 s | 96 s |
+| 34580bc | 12063 | 5 | 4,426,231 | 16 | 3, 5, 2 | 86 s | 68 s |
+| 34580bc | 12064 | 3 | 6,862,620 | 20 | 3, 5, 2 | 47 s | 89 s |
+| 34580bc | 12065 | 5 | 4,496,245 | 17 | 3, 4, 2 | 76 s | 74 s |
+| 34580bc | 12066 | 3 | 10,010,192 | 22 | 3, 6, 3 | 74 s | 108 s |
+| 34580bc | 12067 | 5 | 6,051,948 | 18 | 3, 6, 3 | 76 s | 57 s |
+| 34580bc | 12068 | 3 | 9,106,350 | 19 | 3, 7, 3 | 84 s | 96 s |
+| 34580bc | 12069 | 5 | 5,252,109 | 16 | 3, 5, 2 | 64 s | 85 s |
+| 34580bc | 12070 | 3 | 6,395,732 | 19 | 3, 6, 2 | 80 s | 105 s |
+| 34580bc | 12071 | 5 | 4,866,548 | 17 | 3, 5, 2 | 71 s | 72 s |
+| 34580bc | 12072 | 3 | 10,710,854 | 23 | 3, 6, 2 | 40 s | 128 s |
+| 34580bc | 12073 | 5 | 5,215,729 | 17 | 3, 5, 3 | 86 s | 46 s |
+| 34580bc | 12074 | 3 | 5,840,362 | 20 | 3, 5, 2 | 39 s | 105 s |
+| 34580bc | 12075 | 5 | 4,555,121 | 15 | 3, 4, 2 | 98 s | 71 s |
+| 34580bc | 12076 | 3 | 6,091,908 | 19 | 3, 6, 2 | 68 s | 78 s |
+| 34580bc | 12077 | 5 | 4,791,596 | 18 | 3, 4, 3 | 83 s | 64 s |
+| 34580bc | 12078 | 3 | 5,959,277 | 16 | 3, 6, 3 | 80 s | 92 s |
+| 34580bc | 12079 | 5 | 4,164,609 | 14 | 3, 5, 2 | 90 s | 67 s |
+| 34580bc | 12080 | 3 | 6,613,430 | 19 | 3, 5, 2 | 70 s | 76 s |
+| 37920a2 | 12161 | 5 | 1,405,929 | 6 | 3, 2, 3 | 42 s | 15 s |
+| 37920a2 | 12163 | 5 | 1,200,356 | 2 | 3, 3, 3 | 102 s | 19 s |
+| 37920a2 | 12165 | 5 | 1,396,575 | 4 | 3, 2, 2 | 43 s | 16 s |
+| 37920a2 | 12181 | 5 | 793,815 | 6 | 3, 2, 3 | 37 s | 1 s |
+| 37920a2 | 12182 | 3 | 1,126,561 | 6 | 3, 2, 1 | 42 s | 21 s |
+| 37920a2 | 12183 | 5 | 1,176,003 | 4 | 3, 2, 2 | 53 s | 20 s |
+| 37920a2 | 12184 | 3 | 1,466,659 | 5 | 3, 3, 2 | 57 s | 28 s |
+| 37920a2 | 12185 | 5 | 1,202,572 | 5 | 3, 2, 2 | 31 s | 22 s |
+| 37920a2 | 12186 | 3 | 1,759,658 | 7 | 3, 3, 2 | 29 s | 19 s |
+| 37920a2 | 12187 | 5 | 1,599,537 | 5 | 3, 3, 2 | 38 s | 18 s |
+| 34580bc | Total | | 123,945,693 | 360 | 60, 107, 47 | | |
+| 37920a2 | Total | | 13,127,665 | 50 | 30, 24, 22 | | |
+
+Each of the 17 kinds of fault occurred 19 to 23 times at 34580bc. All but `KILL_QUEUE` occurred at 37920a2. The feeds held 571,543,570
+events. A retry resolved 648,813 ambiguous writes; 229,939 others had no retry, and 134,512 of those committed.
+
+### Six nodes on separate machines
+
+At 34580bc, `verify --url --rate 5000 --max-shards 32` and the queue ran on a seventh machine. A power loss dropped unsynced writes and
+the restart marker. Seed 12060 ran for 540 s, and had 2,305,407 acknowledged writes, 4 reshards, 6 rollovers and 4 repairs.
+
+| Second | Fault |
+|---|---|
+| 27, 461 | Power loss of one node |
+| 56 | A partition into two and four nodes, for 15 s |
+| 86 | Power loss of all nodes: every link between them was cut at once, and each then lost power within 4 s. Health was green 14 s after the cut. |
+| 141, 433 | One node cannot send, and later another cannot receive, for 12 s each |
+| 166 | A paused node, for 10 s |
+| 189 | 10% packet loss, with jitter, reordering and duplication, on three nodes for 20 s |
+| 222 | One clock 20 minutes ahead and one behind, for 25 s |
+| 260 | A partition into three pairs, for 26 s, which leaves no metadata majority |
+| 308 | A metadata voter restarts with an empty disk. Health was green 14 s later. |
+| 358 | A rolling restart, one node every 8 s |
+
+About 8,100 writes were acknowledged without the metadata majority. An index creation on each side waited, and was acknowledged
+3 s after the partition healed.
+
+### Coverage of the promises
+
+The checks are those of the previous campaign, and so are [the gaps](#coverage-of-the-promises). Counts are those of the local runs.
+
+| Promise | Checked by these runs | Not checked, in addition to those gaps |
+|---|---|---|
+| P1 | Every acknowledged write; 5,025,443 gets; staleness and refresh in 105,125 searches; fsync, by power loss | Power loss during a split, which the previous campaign had |
+| P2 | Exactly once in four feeds; event contents; 6,457,837 repeated answers | Consumers that start with a snapshot: `verify` creates none |
+| P3 | No housekeeping event without opting in; markers; expiry | |
+| P4 | Each document's order in every feed | The order of a snapshot and later edits |
+| P5 | No acknowledgement in 46 losses of the majority; all feeds agree | |
+| Acknowledged metadata changes hold | 4,676 alias switches and index deletions | |
+| Housekeeping and recovery keep the catalog available | Green within 3 minutes after each local fault | The [closed port and warm-up](../docs/cluster.md#starting-a-node) of a starting node: they need a million documents on a node, and each run had 50,000 |
+| No request ends a node | No local process exited by itself | |
+| API | Documented statuses; the order of bulk items; each hit is a committed version that matches | Highlighting |
+
+### Also seen, and not changed
+
+No process logged an error or a stack trace.
+
+| | |
+|---|---|
+| Slowest recoveries | The median from a fault's start to green was 22 s. The five longest, 86 to 102 s, were `ROLLING_RESTART` of five nodes, and include the restarts: in seeds 12075 and 12079 each took 13 to 20 s, and green came 13 and 16 s after the last. `WIPE_DISK` took up to 84 s (seed 12068), 77 s of it after the restart. The limit is 180 s. |
+| Feed backlog | After the 8-minute runs, the feeds needed another 46 to 128 s to catch up. The six-node run, with its lower rate, needed under a second. Each local run shared 8 busy cores among the nodes, the queue and the verifier. Which of them limits the rate was not investigated. |
+| Warnings | The local runs logged 944: 620 for a missing metadata leader, 137 for a repair without some replicas, 112 for a failed delivery to a sink, 68 for a failed placement step or copy, and 7 for a learner that did not answer the comparison of its copy. The six-node run logged 28, of which 26 were for a missing metadata leader. |
