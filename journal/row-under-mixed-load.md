@@ -116,3 +116,8 @@ searches a second, at 23 / 82, 34 / 134, 48 / 208 and 95 / 308 ms, and later 16,
 The first reconciliation of that run lacked 132,000 to 141,000 events in each sink. My script had created the consumers 30 s after the
 edits began, by which time about 140,000 were sent. With new consumers, all 1,048,231 edits of a further 35 s reached each of four sinks
 once and in order, by count and digest.
+
+## OpenSearch did not start on a row
+
+OpenSearch 3.5 was set up on sixteen other machines, to load the same listings. On an address other than loopback it requires 65,535
+file descriptors. The machines' hard limit is 20,000, and raising it was refused, so the row has no comparison with it.

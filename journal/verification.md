@@ -430,3 +430,14 @@ No process logged an error or a stack trace.
 | Slowest recoveries | The median from a fault's start to green was 22 s. The five longest, 86 to 102 s, were `ROLLING_RESTART` of five nodes, and include the restarts: in seeds 12075 and 12079 each took 13 to 20 s, and green came 13 and 16 s after the last. `WIPE_DISK` took up to 84 s (seed 12068), 77 s of it after the restart. The limit is 180 s. |
 | Feed backlog | After the 8-minute runs, the feeds needed another 46 to 128 s to catch up. The six-node run, with its lower rate, needed under a second. Each local run shared 8 busy cores among the nodes, the queue and the verifier. Which of them limits the rate was not investigated. |
 | Warnings | The local runs logged 944: 620 for a missing metadata leader, 137 for a repair without some replicas, 112 for a failed delivery to a sink, 68 for a failed placement step or copy, and 7 for a learner that did not answer the comparison of its copy. The six-node run logged 28, of which 26 were for a missing metadata leader. |
+
+## Other runs between the last two campaigns
+
+| Commit | Run | Result |
+|---|---|---|
+| b09c641 | Simulator, seeds 1 to 100,005 | All pass. It precedes snapshot consumers. |
+| a262b41 | Simulator, about 53,000 seeds | [11 fail](feed-start.md#simulator-failures). |
+| bba20c6 | Simulator, seeds 1 to 100,000 | [5 fail](feed-start.md#still-open-slow-snapshots-of-pull-consumers). |
+| 9fc4af9 | `verify`, five nodes, 6 minutes | **3 violations of `RECOVERY`.** A build replaced the running nodes' jars, which caused `NoClassDefFoundError`. |
+| e50d2df | The same from a separate checkout, seed 801 | Passes, with 18 faults. |
+| 37920a2 | `verify`, three nodes, 7 minutes, seeds 9729 to 9732 | All pass: 23,803,118 acknowledged writes and 65 faults. The campaign's totals leave these out. |
