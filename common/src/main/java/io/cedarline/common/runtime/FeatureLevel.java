@@ -10,6 +10,9 @@ public final class FeatureLevel {
   /** The level of a cluster that has never committed one. */
   public static final int FIRST = 1;
 
+  /** The first level that release 0.2.0 does not support. */
+  public static final int SECOND = 2;
+
   private final LevelRange supported;
   private final AtomicInteger committed;
 
