@@ -1,6 +1,7 @@
 package io.cedarline.shard;
 
 import io.cedarline.common.id.ShardId;
+import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.shard.backup.ExportCursor;
 import io.cedarline.shard.backup.ExportPage;
 import io.cedarline.shard.command.ShardCommand;
@@ -9,6 +10,7 @@ import io.cedarline.shard.event.EventPage;
 import io.cedarline.shard.mutation.ClientMutation;
 import io.cedarline.shard.mutation.OutcomeQuery;
 import io.cedarline.shard.mutation.WriteOutcome;
+import io.cedarline.shard.state.RangePeriod;
 import io.cedarline.shard.store.ScanPage;
 import java.time.Duration;
 import java.util.List;
@@ -106,6 +108,9 @@ public interface ShardReplica {
 
   /** Reads a page of a backup, linearizably. This shard must hold the cursor's first hash. */
   CompletableFuture<ExportPage> exportPage(ExportCursor cursor);
+
+  /** Returns the mappings before {@code latest} under which committed documents are indexed. */
+  CompletableFuture<List<RangePeriod>> exportMappings(IndexDefinition latest);
 
   /** Commits rows of a backup on the leader, without events. Fails with a 409 outside a restore. */
   CompletableFuture<Void> importRows(List<ScanPage.Row> rows);

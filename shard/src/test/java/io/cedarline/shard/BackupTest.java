@@ -9,8 +9,12 @@ import static io.cedarline.shard.ShardCluster.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.RoutingHash;
 import io.cedarline.common.id.ShardId;
+import io.cedarline.common.index.IndexDefinition;
+import io.cedarline.search.mapping.IndexSchema;
+import io.cedarline.search.mapping.TestSchemas;
 import io.cedarline.shard.backup.BackupRows;
 import io.cedarline.shard.backup.ExportCursor;
 import io.cedarline.shard.backup.ExportPage;
@@ -18,11 +22,13 @@ import io.cedarline.shard.command.ShardCommand;
 import io.cedarline.shard.event.Event;
 import io.cedarline.shard.event.Origin;
 import io.cedarline.shard.mutation.IdempotencyKey;
+import io.cedarline.shard.state.RangePeriod;
 import io.cedarline.shard.store.ScanPage.Row;
 import io.cedarline.shard.store.StoredValue;
 import io.cedarline.shard.store.TableKey;
 import io.cedarline.storage.document.StoreKey;
 import io.cedarline.storage.document.Table;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -150,6 +156,56 @@ class BackupTest {
     assertThat(target.readEvents(ROOT, floorSequence))
         .extracting(Event::documentId)
         .containsExactly("d1");
+  }
+
+  @Test
+  void restoredDocumentsKeepTheMappingsOfTheirSourceShards() throws IOException {
+    List<String> ids = new ArrayList<>(source.loadDocuments(20, "{'title':'lamp'}"));
+    source.execute(ROOT, new ShardCommand.Split());
+    List<ShardId> shards = ROOT.getChildren();
+    IndexDefinition first = source.getDefinition(1);
+    String update = "{'properties':{'title':{'type':'text','fields':{'raw':{'type':'keyword'}}}}}";
+    IndexDefinition latest =
+        first.withMappings(IndexSchema.of(first).mergeMappings(TestSchemas.parseJson(update)));
+    // The second shard has not logged the new mappings when the backup ends.
+    source.execute(shards.getFirst(), new ShardCommand.UpdateDefinition(latest));
+    int expectedCount = 0;
+    for (int i = 0; i < 20; i++) {
+      String id = "new" + i;
+      ids.add(id);
+      source.write(shards, index(id, "key", "{'title':'lamp'}"));
+      expectedCount += shards.getFirst().range().contains(RoutingHash.compute(id)) ? 1 : 0;
+    }
+    assertThat(expectedCount).isBetween(1, 19);
+    exportRemainder(shards, ExportCursor.startAt(ROOT));
+    List<RangePeriod> periods =
+        RangePeriod.mergeAll(
+            shards.stream()
+                .flatMap(
+                    shard ->
+                        source
+                            .nodes
+                            .awaitResult(source.getLeader(shard).exportMappings(latest))
+                            .stream()));
+
+    target.execute(ROOT, new ShardCommand.UpdateDefinition(latest));
+    target.execute(ROOT, new ShardCommand.BeginImport(FIRST_SEQUENCE, 0));
+    periods.forEach(period -> target.execute(ROOT, new ShardCommand.ImportMappings(period)));
+    importRows(0);
+    target.execute(ROOT, new ShardCommand.FinishImport());
+    target.nodes.runFor(Duration.ofMinutes(2));
+    target.restartAll();
+    target.awaitSearchableIds(1, ids);
+
+    for (var node : target.nodes.getNodes()) {
+      try (ShardView view =
+          node.getFactory().acquireViews(INDEX_UUID, 1, HashRange.ALL).getFirst()) {
+        assertThat(view.getReader().getLuceneReader().getDocCount("title.raw"))
+            .isEqualTo(expectedCount);
+      }
+    }
+    assertThat(target.nodes.awaitResult(target.getLeader(ROOT).exportMappings(latest)))
+        .isEqualTo(periods);
   }
 
   @Test

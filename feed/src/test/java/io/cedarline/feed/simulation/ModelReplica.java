@@ -1,6 +1,7 @@
 package io.cedarline.feed.simulation;
 
 import io.cedarline.common.id.ShardId;
+import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.common.runtime.WorkerPool;
 import io.cedarline.common.simulation.SimulatedRuntime;
 import io.cedarline.replication.NotLeaderException;
@@ -20,6 +21,7 @@ import io.cedarline.shard.event.HistoryTrimmedException;
 import io.cedarline.shard.mutation.ClientMutation;
 import io.cedarline.shard.mutation.OutcomeQuery;
 import io.cedarline.shard.mutation.WriteOutcome;
+import io.cedarline.shard.state.RangePeriod;
 import io.cedarline.shard.store.ScanPage;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -173,6 +175,11 @@ final class ModelReplica implements ShardReplica {
   @Override
   public CompletableFuture<Void> awaitSearchable(boolean immediate) {
     throw new AssertionError("the feed must not depend on search");
+  }
+
+  @Override
+  public CompletableFuture<List<RangePeriod>> exportMappings(IndexDefinition latest) {
+    throw new AssertionError("the feed must not depend on backups");
   }
 
   @Override

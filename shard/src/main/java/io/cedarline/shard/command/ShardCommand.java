@@ -9,6 +9,7 @@ import io.cedarline.common.id.ReplicaId;
 import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.shard.consumer.ConsumerRegistration;
 import io.cedarline.shard.consumer.CursorLimit;
+import io.cedarline.shard.state.RangePeriod;
 import java.util.List;
 import java.util.UUID;
 
@@ -65,6 +66,11 @@ public sealed interface ShardCommand {
    */
   record BeginImport(long firstSequence, long keyWatermark) implements ShardCommand {}
 
+  /**
+   * Adds a period of the source's mappings to a restore, before its rows. Needs feature level 2.
+   */
+  record ImportMappings(RangePeriod period) implements ShardCommand {}
+
   /** Ends a restore: the shard refuses imported rows from now on. */
   record FinishImport() implements ShardCommand {}
 
@@ -88,6 +94,7 @@ public sealed interface ShardCommand {
       case 12 -> new FinishImport();
       case 14 -> new SetCursorLimit(input.readUuid(), CursorLimit.read(input));
       case 13 -> new Fence(input.readVarLong());
+      case 20 -> new ImportMappings(RangePeriod.read(input));
       default -> throw new CorruptDataException("unknown shard command tag " + tag);
     };
   }
@@ -111,6 +118,7 @@ public sealed interface ShardCommand {
       case RecordRebuild rebuild -> rebuild.replica.write(output.writeByte(10));
       case BeginImport begin ->
           output.writeByte(11).writeVarLong(begin.firstSequence).writeVarLong(begin.keyWatermark);
+      case ImportMappings mappings -> mappings.period.write(output.writeByte(20));
       case FinishImport _ -> output.writeByte(12);
       case Fence fence -> output.writeByte(13).writeVarLong(fence.stateVersion);
     }

@@ -3,6 +3,7 @@ package io.cedarline.shard.host;
 import io.cedarline.common.codec.CorruptDataException;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.id.ShardId;
+import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.common.index.Limits;
 import io.cedarline.common.runtime.Futures;
 import io.cedarline.common.runtime.WorkerPool;
@@ -30,6 +31,7 @@ import io.cedarline.shard.mutation.OutcomeQuery;
 import io.cedarline.shard.mutation.WriteOutcome;
 import io.cedarline.shard.repair.RepairProtocol.InspectRequest;
 import io.cedarline.shard.repair.RepairProtocol.SliceReport;
+import io.cedarline.shard.state.RangePeriod;
 import io.cedarline.shard.state.ShardState;
 import io.cedarline.shard.store.ScanPage;
 import io.cedarline.shard.store.StoredValue;
@@ -171,6 +173,19 @@ final class LocalReplica implements ShardReplica, ShardStateMachine.Observer {
         .getBudget()
         .admit(
             getShardId(), Limits.MAX_DOCUMENT_BYTES, () -> callAtReadIndex(() -> readPage(cursor)));
+  }
+
+  @Override
+  public CompletableFuture<List<RangePeriod>> exportMappings(IndexDefinition latest) {
+    return callAtReadIndex(
+        () -> {
+          ShardState state = context.getState();
+          requireDefinition(state);
+          return CompletableFuture.completedFuture(
+              state
+                  .generations()
+                  .exportPeriods(latest, getShardId().range(), state.nextSequence()));
+        });
   }
 
   private CompletableFuture<ExportPage> readPage(ExportCursor cursor) {

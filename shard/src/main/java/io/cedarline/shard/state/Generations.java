@@ -2,6 +2,9 @@ package io.cedarline.shard.state;
 
 import io.cedarline.common.codec.BinaryReader;
 import io.cedarline.common.codec.BinaryWriter;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.id.HashRange;
 import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.common.index.IndexSettings;
 import io.cedarline.search.mapping.IndexSchema;
@@ -22,6 +25,7 @@ public record Generations(
     MappingHistory history) {
 
   static final Generations EMPTY = new Generations(null, null, 0, MappingHistory.EMPTY);
+  private static final ErrorType ROLLED_OVER = new ErrorType(409, "index_rolled_over_exception");
 
   /**
    * A generation under construction.
@@ -41,17 +45,17 @@ public record Generations(
     }
   }
 
-  static Generations read(BinaryReader input) {
+  static Generations read(BinaryReader input, int formatVersion) {
     return new Generations(
         input.readNullable(IndexDefinition::read),
         input.readNullable(Pending::read),
         input.readVarInt(),
-        MappingHistory.read(input));
+        MappingHistory.read(input, formatVersion));
   }
 
-  void write(BinaryWriter output) {
+  void write(BinaryWriter output, int formatVersion) {
     output.writeNullable(active, IndexDefinition::write).writeNullable(pending, Pending::write);
-    history.write(output.writeVarLong(highestGeneration));
+    history.write(output.writeVarLong(highestGeneration), formatVersion);
   }
 
   /** Returns the active settings, or the defaults before the first definition. */
@@ -98,6 +102,29 @@ public record Generations(
       return withPending(new Pending(definition, pending.nextHash, pending.failure));
     }
     return this;
+  }
+
+  /**
+   * Returns the periods that an index with the definition {@code latest} needs in order to index
+   * the documents of this shard as this shard does. Throws a 409 for another generation.
+   */
+  public List<RangePeriod> exportPeriods(
+      IndexDefinition latest, HashRange range, long nextSequence) {
+    if (active == null || active.generation() != latest.generation()) {
+      throw new CedarlineException(
+          ROLLED_OVER,
+          "index [%s] is switching to another generation; repeat the backup"
+              .formatted(latest.name()));
+    }
+    return update(latest, nextSequence)
+        .history
+        .streamRangePeriods(range)
+        .filter(period -> period.definition().version() < latest.version())
+        .toList();
+  }
+
+  Generations importPeriod(RangePeriod period) {
+    return new Generations(active, pending, highestGeneration, history.importPeriod(period));
   }
 
   Generations begin(IndexDefinition definition) {

@@ -2,6 +2,8 @@ package io.cedarline.shard.state;
 
 import io.cedarline.common.codec.BinaryReader;
 import io.cedarline.common.codec.BinaryWriter;
+import io.cedarline.common.id.HashRange;
+import io.cedarline.common.id.RangePositions;
 import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.search.mapping.IndexSchema;
 import java.util.List;
@@ -11,9 +13,14 @@ import java.util.stream.Stream;
  * The replaced definitions of the active generation that index a source differently from their
  * successors, oldest first. A replica that rebuilds its search index uses them, so that it matches
  * the replicas that indexed each document when it was written.
+ *
+ * @param imported the periods of a restored index's source, which precede {@code periods}
  */
-public record MappingHistory(List<Period> periods) {
-  public static final MappingHistory EMPTY = new MappingHistory(List.of());
+public record MappingHistory(List<Period> periods, List<RangePeriod> imported) {
+  public static final MappingHistory EMPTY = new MappingHistory(List.of(), List.of());
+
+  /** The first version of the {@link StateStore} format that has {@code imported}. */
+  static final int IMPORT_FORMAT_VERSION = 4;
 
   /** {@code definition} indexes the documents with sequence numbers below {@code endSequence}. */
   public record Period(long endSequence, IndexDefinition definition) {
@@ -26,12 +33,33 @@ public record MappingHistory(List<Period> periods) {
     }
   }
 
-  static MappingHistory read(BinaryReader input) {
-    return new MappingHistory(input.readList(Period::read));
+  static MappingHistory read(BinaryReader input, int formatVersion) {
+    return new MappingHistory(
+        input.readList(Period::read),
+        formatVersion >= IMPORT_FORMAT_VERSION ? input.readList(RangePeriod::read) : List.of());
   }
 
-  void write(BinaryWriter output) {
+  void write(BinaryWriter output, int formatVersion) {
     output.writeList(periods, Period::write);
+    if (formatVersion >= IMPORT_FORMAT_VERSION) {
+      output.writeList(imported, RangePeriod::write);
+    }
+  }
+
+  MappingHistory importPeriod(RangePeriod period) {
+    return new MappingHistory(
+        periods, RangePeriod.mergeAll(Stream.concat(imported.stream(), Stream.of(period))));
+  }
+
+  /** Returns all periods, for a shard with the hashes {@code range}. */
+  Stream<RangePeriod> streamRangePeriods(HashRange range) {
+    return Stream.concat(
+        imported.stream().map(period -> period.restrictTo(range)),
+        periods.stream()
+            .map(
+                period ->
+                    new RangePeriod(
+                        period.definition, RangePositions.of(range, period.endSequence))));
   }
 
   MappingHistory recordChange(IndexDefinition previous, IndexDefinition next, long nextSequence) {
@@ -41,11 +69,18 @@ public record MappingHistory(List<Period> periods) {
       return this;
     }
     return new MappingHistory(
-        Stream.concat(periods.stream(), Stream.of(new Period(nextSequence, previous))).toList());
+        Stream.concat(periods.stream(), Stream.of(new Period(nextSequence, previous))).toList(),
+        imported);
   }
 
-  /** Returns the schema that indexes the document written at {@code sequence}. */
-  public IndexSchema selectSchema(long sequence, IndexSchema latest) {
+  /** Returns the schema that indexes the document of {@code hash} written at {@code sequence}. */
+  public IndexSchema selectSchema(long hash, long sequence, IndexSchema latest) {
+    for (RangePeriod period : imported) {
+      if (sequence < period.endSequences().findPosition(hash).orElse(0)
+          && period.definition().generation() == latest.getDefinition().generation()) {
+        return IndexSchema.of(period.definition());
+      }
+    }
     for (Period period : periods) {
       if (sequence < period.endSequence
           && period.definition.generation() == latest.getDefinition().generation()) {

@@ -30,8 +30,13 @@ public final class StateStore {
     if (stored == null
         || stored.appliedIndex() == 0
         || !stored.generations().equals(state.generations())) {
-      BinaryWriter generations = new BinaryWriter().writeByte(FORMAT_VERSION);
-      state.generations().write(generations);
+      // Only a restore at feature level 2 imports periods.
+      int generationsVersion =
+          state.generations().history().imported().isEmpty()
+              ? FORMAT_VERSION
+              : MappingHistory.IMPORT_FORMAT_VERSION;
+      BinaryWriter generations = new BinaryWriter().writeByte(generationsVersion);
+      state.generations().write(generations, generationsVersion);
       batch.putShardDefinition(state.shardId(), generations.toByteArray());
     }
   }
@@ -47,10 +52,15 @@ public final class StateStore {
       throw new CorruptDataException("shard [" + shardId + "] has a state but no definitions");
     }
     BinaryReader generationsInput = new BinaryReader(generations);
-    readFormatVersion(generationsInput);
+    int generationsVersion =
+        generationsInput.readVersion(
+            "shard state", OLDEST_FORMAT_VERSION, MappingHistory.IMPORT_FORMAT_VERSION);
     BinaryReader input = new BinaryReader(state);
     return ShardState.read(
-        input, readFormatVersion(input), shardId, Generations.read(generationsInput));
+        input,
+        readFormatVersion(input),
+        shardId,
+        Generations.read(generationsInput, generationsVersion));
   }
 
   private static int readFormatVersion(BinaryReader input) {

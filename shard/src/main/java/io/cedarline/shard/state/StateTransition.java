@@ -119,6 +119,11 @@ final class StateTransition {
       case ShardCommand.RecordRebuild rebuild ->
           repair = repair.recordRebuild(rebuild.replica().number());
       case ShardCommand.BeginImport begin -> beginImport(begin);
+      case ShardCommand.ImportMappings mappings -> {
+        if (importPhase == ImportPhase.OPEN) {
+          generations = generations.importPeriod(mappings.period().restrictTo(range));
+        }
+      }
       case ShardCommand.FinishImport _ -> importPhase = ImportPhase.CLOSED;
       case ShardCommand.Fence fence -> fenceVersion = Math.max(fenceVersion, fence.stateVersion());
     }

@@ -174,7 +174,7 @@ final class Indexer implements AutoCloseable {
 
   private DocumentVersion createVersion(TableKey key, Document document) {
     return new DocumentVersion(
-        history.selectSchema(document.sequence(), schema),
+        history.selectSchema(key.key().hash(), document.sequence(), schema),
         key.getDocumentId(),
         key.key().hash(),
         document.sequence(),
