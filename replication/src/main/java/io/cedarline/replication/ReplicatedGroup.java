@@ -92,6 +92,12 @@ public interface ReplicatedGroup {
   long getRetainedByteCount(long fromIndex);
 
   /**
+   * Returns the size of the retained entries from {@code fromIndex} to {@code toIndex}, inclusive,
+   * with each entry at its own size. It blocks and fails as {@link #readCommittedEntries} does.
+   */
+  long measureByteCount(long fromIndex, long toIndex);
+
+  /**
    * Allows the log to drop the entries up to {@code index} (inclusive). The caller guarantees that
    * neither recovery nor a consumer needs them. The log may keep them longer.
    */

@@ -10,6 +10,7 @@ import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.RangePositions;
 import io.cedarline.replication.testing.TestNode;
 import io.cedarline.shard.command.ShardCommand;
+import io.cedarline.shard.consumer.FeedState;
 import io.cedarline.shard.event.EventPage;
 import io.cedarline.shard.event.HistoryTrimmedException;
 import io.cedarline.shard.event.Origin;
@@ -114,5 +115,53 @@ class HistoryTest {
     assertThat(log.getFirstIndex()).isLessThanOrEqualTo(firstMissedIndex);
 
     trimming.waitUntil(() -> log.getFirstIndex() > firstMissedIndex);
+  }
+
+  private static void writeDocuments(ShardCluster shard, String prefix, int count, int textLength) {
+    for (int i = 0; i < count; i++) {
+      shard.write(index(prefix + i, "k", "{'text':'" + "x ".repeat(textLength / 2) + "'}"));
+    }
+  }
+
+  private static long getRetainedEventCount(ShardCluster shard) {
+    shard.nodes.runFor(ShardCluster.CHECKPOINT_INTERVAL.multipliedBy(3));
+    FeedState state = shard.getLeader(ROOT).getFeedState();
+    return state.nextSequence() - state.floorSequence();
+  }
+
+  @Test
+  void retentionCountsTheSizeOfEachEntry() {
+    ShardCluster retaining = new ShardCluster(1, "{'feed.retention_bytes':'8000b'}");
+    writeDocuments(retaining, "large", 10, 3000);
+    writeDocuments(retaining, "small", 3, 10);
+
+    // Two large documents and the small ones take less than 8,000 bytes.
+    assertThat(getRetainedEventCount(retaining)).isEqualTo(3 + 3);
+  }
+
+  @Test
+  void retentionIsInAdditionToWhatAConsumerHolds() {
+    ShardCluster retaining = new ShardCluster(1, "{'feed.retention_bytes':'8000b'}");
+    writeDocuments(retaining, "earlier", 10, 3000);
+    retaining.addConsumer(Origin.CLIENT);
+    writeDocuments(retaining, "held", 10, 3000);
+
+    assertThat(getRetainedEventCount(retaining)).isEqualTo(3 + 10);
+  }
+
+  @Test
+  void timeBeforeARestoreIsTrimmedEvenIfTheLogIsNot() {
+    ShardCluster restored = new ShardCluster();
+    long earlierMillis = restored.getEpochMillis();
+    restored.execute(ROOT, new ShardCommand.BeginImport(500, 0));
+    restored.execute(ROOT, new ShardCommand.FinishImport());
+    restored.nodes.runFor(Duration.ofSeconds(1));
+    long laterMillis = restored.getEpochMillis();
+    restored.loadDocuments(1, "{}");
+    ShardReplica leader = restored.getLeader(ROOT);
+
+    assertThat(restored.nodes.awaitResult(leader.findSequenceAt(laterMillis))).isEqualTo(500);
+    assertThatThrownBy(() -> restored.nodes.awaitResult(leader.findSequenceAt(earlierMillis)))
+        .hasMessageContaining("no longer retains its events");
   }
 }

@@ -10,10 +10,12 @@ import io.cedarline.raft.RaftNode;
 import io.cedarline.replication.LogUnavailableException;
 import io.cedarline.replication.ReplicaStatus;
 import io.cedarline.replication.ReplicatedGroup;
+import io.cedarline.storage.log.GroupLog;
 import io.cedarline.storage.log.LogStore;
 import io.cedarline.storage.log.LogTrimmedException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -145,8 +147,17 @@ final class LocalGroup implements ReplicatedGroup {
 
   @Override
   public List<LogEntry> readCommittedEntries(long fromIndex, long toIndex, int maxBytes) {
+    return readLog(fromIndex, log -> log.readEntries(fromIndex, toIndex, maxBytes));
+  }
+
+  @Override
+  public long measureByteCount(long fromIndex, long toIndex) {
+    return readLog(fromIndex, log -> log.measureByteCount(fromIndex, toIndex));
+  }
+
+  private <T> T readLog(long fromIndex, Function<GroupLog, T> reader) {
     try {
-      return replica.getGroupLog().readEntries(fromIndex, toIndex, maxBytes);
+      return reader.apply(replica.getGroupLog());
     } catch (RuntimeException e) {
       if (!(e instanceof LogTrimmedException)) {
         reportCorruption(e);

@@ -6,7 +6,6 @@ import io.cedarline.common.runtime.WorkerPool;
 import io.cedarline.shard.backup.ImportPhase;
 import io.cedarline.shard.consumer.ConsumerPosition;
 import io.cedarline.shard.log.HistoryReader;
-import io.cedarline.shard.log.HistoryReader.Position;
 import io.cedarline.shard.log.LogRecord;
 import io.cedarline.shard.mutation.HousekeepingMutation.SnapshotCopy;
 import io.cedarline.shard.state.ShardState;
@@ -16,9 +15,7 @@ import io.cedarline.shard.task.ReplicaContext.PacedResult;
 import io.cedarline.shard.write.HousekeepingEvaluator;
 import io.cedarline.shard.write.Leadership;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -46,12 +43,6 @@ public final class SnapshotLogger implements Job {
   private final ReplicaContext context;
   private final HistoryReader history;
   private final SnapshotThrottle throttle;
-
-  /**
-   * The log index of each consumer's acknowledged position, which is searched once per
-   * acknowledgement.
-   */
-  private final Map<UUID, Position> acknowledgedPositions = new HashMap<>();
 
   /** The consumers whose window was full at their last step. Any thread may read it. */
   private final Set<UUID> suspendedConsumers = ConcurrentHashMap.newKeySet();
@@ -84,7 +75,6 @@ public final class SnapshotLogger implements Job {
     List<ConsumerPosition> consumers =
         state.history().consumers().stream().filter(each -> each.snapshot().isRunning()).toList();
     if (consumers.isEmpty() || context.isDiskLow() || state.importPhase() == ImportPhase.OPEN) {
-      acknowledgedPositions.clear();
       suspendedConsumers.clear();
       return Job.skipStep();
     }
@@ -115,19 +105,10 @@ public final class SnapshotLogger implements Job {
     if (sequence >= state.nextSequence()) {
       return CompletableFuture.completedFuture(0L);
     }
-    Position known = acknowledgedPositions.get(consumer.registration().uuid());
-    if (known != null && known.sequence() == sequence) {
-      return CompletableFuture.completedFuture(context.group().getRetainedByteCount(known.index()));
-    }
     return leadership
         .scope()
-        .supplyAsync(WorkerPool.READ, () -> history.locate(state.getBounds(), sequence).index())
-        .thenApply(
-            index -> {
-              acknowledgedPositions.put(
-                  consumer.registration().uuid(), new Position(index, sequence));
-              return context.group().getRetainedByteCount(index);
-            });
+        .supplyAsync(
+            WorkerPool.READ, () -> history.measureRetainedBytes(state.getBounds(), sequence));
   }
 
   private CompletableFuture<Duration> logPage(

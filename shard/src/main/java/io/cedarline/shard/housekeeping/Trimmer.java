@@ -2,7 +2,6 @@ package io.cedarline.shard.housekeeping;
 
 import io.cedarline.common.runtime.WorkerPool;
 import io.cedarline.shard.backup.ImportPhase;
-import io.cedarline.shard.consumer.ConsumerPosition;
 import io.cedarline.shard.log.HistoryReader;
 import io.cedarline.shard.log.HistoryReader.Bounds;
 import io.cedarline.shard.log.HistoryReader.Position;
@@ -17,8 +16,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Raises the logged trim floor, keeping what any consumer has not acknowledged and the last {@code
- * index.feed.retention_bytes}. Each replica then drops the entries below the floor by itself.
+ * Raises the logged trim floor, keeping what any consumer has not acknowledged and at least {@code
+ * index.feed.retention_bytes} before that. Each replica then drops the entries below the floor by
+ * itself.
  */
 public final class Trimmer implements Job {
   private static final Duration INTERVAL = Duration.ofSeconds(2);
@@ -39,13 +39,17 @@ public final class Trimmer implements Job {
   @Override
   public CompletableFuture<Duration> runStep() {
     ShardState state = context.getState();
-    long index = findFirstIndexWithinRetention(state);
-    if (index == state.history().floor().index()) {
+    long retentionBytes =
+        context.isDiskLow() || state.importPhase() == ImportPhase.OPEN
+            ? 0
+            : state.generations().getSettings().getFeedRetentionBytes();
+    // The estimate reads no file. If it is too low, it only postpones the trim.
+    if (context.group().getRetainedByteCount(state.history().floor().index()) <= retentionBytes) {
       return CompletableFuture.completedFuture(INTERVAL);
     }
     return leadership
         .scope()
-        .supplyAsync(WorkerPool.READ, () -> chooseFloor(state, index))
+        .supplyAsync(WorkerPool.READ, () -> chooseFloor(state, retentionBytes))
         .thenApply(
             floor -> {
               logFloor(floor);
@@ -53,34 +57,26 @@ public final class Trimmer implements Job {
             });
   }
 
-  private long findFirstIndexWithinRetention(ShardState state) {
-    long retentionBytes =
-        context.isDiskLow() || state.importPhase() == ImportPhase.OPEN
-            ? 0
-            : state.generations().getSettings().getFeedRetentionBytes();
-    long low = state.history().floor().index();
-    long high = state.appliedIndex();
-    while (low < high) {
-      long middle = (low + high) >>> 1;
-      if (context.group().getRetainedByteCount(middle) <= retentionBytes) {
-        high = middle;
-      } else {
-        low = middle + 1;
-      }
-    }
-    return low;
-  }
-
-  private Position chooseFloor(ShardState state, long index) {
+  private Position chooseFloor(ShardState state, long retentionBytes) {
     Bounds bounds = state.getBounds();
-    Position floor = history.readPosition(bounds, index);
-    long neededSequence =
+    long firstHeldIndex =
         state
             .history()
             .findSlowestConsumer()
-            .map(ConsumerPosition::getLowestAcknowledged)
-            .orElse(Long.MAX_VALUE);
-    return neededSequence < floor.sequence() ? history.locate(bounds, neededSequence) : floor;
+            .map(consumer -> history.locate(bounds, consumer.getLowestAcknowledged()))
+            .orElse(bounds.end())
+            .index();
+    long low = bounds.floor().index();
+    long high = Math.min(firstHeldIndex, state.appliedIndex());
+    while (low < high) {
+      long middle = (low + high + 1) >>> 1;
+      if (context.group().measureByteCount(middle, firstHeldIndex - 1) >= retentionBytes) {
+        low = middle;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return history.readPosition(bounds, low);
   }
 
   /** A consumer may have been created meanwhile, so the floor is checked again. */

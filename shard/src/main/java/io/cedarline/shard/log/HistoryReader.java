@@ -157,10 +157,7 @@ public final class HistoryReader {
     long high = bounds.end.index;
     ShardEntry oldest = findShardEntry(bounds, low);
     if (bounds.floor.sequence > 0 && oldest != null && oldest.priorEventMillis() >= epochMillis) {
-      throw new HistoryTrimmedException(
-          shardId,
-          Instant.ofEpochMilli(epochMillis),
-          Instant.ofEpochMilli(oldest.priorEventMillis()));
+      throw createTrimmedError(epochMillis, oldest.priorEventMillis());
     }
     while (low < high) {
       long middle = (low + high) >>> 1;
@@ -171,7 +168,26 @@ public final class HistoryReader {
         low = middle + 1;
       }
     }
-    // An entry from before an import starts at a sequence number that was skipped.
-    return Math.max(bounds.floor.sequence, readPosition(bounds, low).sequence);
+    ShardEntry first = findShardEntry(bounds, low);
+    if (first == null) {
+      return bounds.end.sequence;
+    }
+    // The entry that begins a restore counts as an event, and starts before the skipped numbers.
+    if (first.firstSequence() < bounds.floor.sequence) {
+      throw createTrimmedError(epochMillis, first.getLatestEventMillis());
+    }
+    return first.firstSequence();
+  }
+
+  private HistoryTrimmedException createTrimmedError(long requestedMillis, long floorMillis) {
+    return new HistoryTrimmedException(
+        shardId, Instant.ofEpochMilli(requestedMillis), Instant.ofEpochMilli(floorMillis));
+  }
+
+  /** Returns the size of the log from the entry that holds {@code fromSequence} on. */
+  public long measureRetainedBytes(Bounds bounds, long fromSequence) {
+    Position position = locate(bounds, fromSequence);
+    rememberPosition(position);
+    return group.measureByteCount(position.index, Long.MAX_VALUE);
   }
 }

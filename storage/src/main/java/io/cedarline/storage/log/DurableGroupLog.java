@@ -87,10 +87,7 @@ record DurableGroupLog(GroupState state, GroupCommitter committer, LogCopier cop
       try {
         slice.segment().read(Math.min(toIndex, slice.lastIndex()), collector);
       } catch (CorruptDataException e) {
-        if (slice.segment().isDeleted()) {
-          throw new LogTrimmedException(getShardId(), fromIndex);
-        }
-        throw e;
+        throw translateReadFailure(e, slice, fromIndex);
       }
     }
     return collector.getEntries();
@@ -115,6 +112,24 @@ record DurableGroupLog(GroupState state, GroupCommitter committer, LogCopier cop
         .mapToLong(
             slice -> slice.segment().estimateByteCount(slice.firstIndex(), slice.lastIndex()))
         .sum();
+  }
+
+  @Override
+  public long measureByteCount(long fromIndex, long toIndex) {
+    long byteCount = 0;
+    for (Slice slice : state.listSlices(fromIndex, toIndex)) {
+      try {
+        byteCount += slice.segment().measureByteCount(slice.firstIndex(), slice.lastIndex());
+      } catch (CorruptDataException e) {
+        throw translateReadFailure(e, slice, fromIndex);
+      }
+    }
+    return byteCount;
+  }
+
+  private RuntimeException translateReadFailure(
+      CorruptDataException failure, Slice slice, long fromIndex) {
+    return slice.segment().isDeleted() ? new LogTrimmedException(getShardId(), fromIndex) : failure;
   }
 
   @Override

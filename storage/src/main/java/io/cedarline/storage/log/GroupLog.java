@@ -80,6 +80,13 @@ public interface GroupLog {
   long getByteCount(long fromIndex);
 
   /**
+   * Returns the size of the retained entries from {@code fromIndex} to {@code toIndex}, inclusive.
+   * Unlike {@link #getByteCount}, which can be wrong by a segment, it counts each entry at its own
+   * size. It blocks and fails as {@link #readEntries} does.
+   */
+  long measureByteCount(long fromIndex, long toIndex);
+
+  /**
    * Drops the entries below {@code newFirstIndex}, which is at most {@code getLastIndex() + 1}. It
    * has no effect if they are already dropped. Files are deleted once the trim is durable.
    */

@@ -84,8 +84,30 @@ final class Segment {
     return deleted;
   }
 
+  /** Assumes that all entries have the same size. */
   synchronized long estimateByteCount(long fromIndex, long toIndex) {
     return byteCount * (toIndex - fromIndex + 1) / Math.max(1, lastIndex - firstIndex + 1);
+  }
+
+  /** Returns the size of the entries from {@code fromIndex} to {@code toIndex}. May block. */
+  long measureByteCount(long fromIndex, long toIndex) {
+    long cachedByteCount = 0;
+    long lastFileIndex;
+    SegmentInfo info;
+    synchronized (this) {
+      if (fromIndex == firstIndex && toIndex == lastIndex) {
+        return byteCount;
+      }
+      long firstCachedIndex = getFirstCachedIndex();
+      for (long index = Math.max(fromIndex, firstCachedIndex); index <= toIndex; index++) {
+        cachedByteCount += cachedEntries.get((int) (index - firstCachedIndex)).estimateByteCount();
+      }
+      lastFileIndex = Math.min(toIndex, firstCachedIndex - 1);
+      info = content.info();
+    }
+    return fromIndex > lastFileIndex
+        ? cachedByteCount
+        : cachedByteCount + file.measureByteCount(info, fromIndex, lastFileIndex);
   }
 
   private long getFirstCachedIndex() {

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * A file of consecutive entries that only grows. Each append adds blocks, then an index of all
@@ -93,20 +94,61 @@ record SegmentFile(Disk disk, Path path) {
 
   /** Gives {@code collector} its next entries, up to {@code toIndex}, which the file must hold. */
   void read(SegmentInfo info, long toIndex, EntryCollector collector) {
+    visitBlocks(
+        info,
+        collector.getNextIndex(),
+        (file, block, _) -> {
+          readBlock(file, block, toIndex, collector);
+          return collector.acceptsUpTo(toIndex);
+        });
+  }
+
+  /**
+   * Returns the size of the entries from {@code fromIndex} to {@code toIndex}, which the file must
+   * hold. It reads only the blocks that the range covers in part.
+   */
+  long measureByteCount(SegmentInfo info, long fromIndex, long toIndex) {
+    LongAdder byteCount = new LongAdder();
+    visitBlocks(
+        info,
+        fromIndex,
+        (file, block, firstIndex) -> {
+          long lastIndex = firstIndex + block.entryCount() - 1;
+          if (fromIndex <= firstIndex && lastIndex <= toIndex) {
+            byteCount.add(block.length());
+          } else {
+            EntryCollector collector =
+                new EntryCollector(Math.max(fromIndex, firstIndex), Long.MAX_VALUE);
+            readBlock(file, block, toIndex, collector);
+            collector.getEntries().forEach(entry -> byteCount.add(entry.estimateByteCount()));
+          }
+          return lastIndex < toIndex;
+        });
+    return byteCount.sum();
+  }
+
+  private interface BlockVisitor {
+    /**
+     * Returns whether to continue after {@code block}, which starts at entry {@code firstIndex}.
+     */
+    boolean visitBlock(DiskFile file, Block block, long firstIndex);
+  }
+
+  /** Starts at the block that holds {@code fromIndex}. */
+  private void visitBlocks(SegmentInfo info, long fromIndex, BlockVisitor visitor) {
     try (DiskFile file = disk.open(path)) {
       long blockIndexBytes = info.fileBytes() - info.blockIndexOffset();
-      long blockFirstIndex = info.firstIndex();
+      long firstIndex = info.firstIndex();
       for (Block block :
           readPart(file, info.blockIndexOffset(), blockIndexBytes).readList(Block::read)) {
-        blockFirstIndex += block.entryCount();
-        if (blockFirstIndex > collector.getNextIndex()) {
-          readBlock(file, block, toIndex, collector);
-        }
-        if (!collector.acceptsUpTo(toIndex)) {
+        if (firstIndex + block.entryCount() > fromIndex
+            && !visitor.visitBlock(file, block, firstIndex)) {
           return;
         }
+        firstIndex += block.entryCount();
       }
-      throw new CorruptDataException("[" + path + "] lacks index " + collector.getNextIndex());
+      throw new CorruptDataException(
+          "[" + path + "] lacks index " + Math.max(fromIndex, firstIndex));
     } catch (UncheckedIOException e) {
       if (e.getCause() instanceof NoSuchFileException) {
         throw new CorruptDataException("[" + path + "] is missing", e);

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cedarline.raft.HardState;
+import io.cedarline.raft.LogEntry;
 import io.cedarline.storage.disk.DiskFile;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -211,5 +212,32 @@ final class LogStoreTest {
     fixture.disk.losePower();
     fixture.restartProcess();
     assertThat(GroupModel.read(fixture.getGroup(SHARD)).entries()).hasSize(100);
+  }
+
+  @Test
+  void measuredSizeFollowsUnevenEntriesInMemoryAndInFiles() {
+    List<LogEntry> entries = new ArrayList<>();
+    for (int index = 1; index <= 60; index++) {
+      byte[] payload = new byte[index % 10 == 1 ? 3000 : 100];
+      entries.add(new LogEntry(1, index, new LogEntry.Command(payload)));
+      log.append(null, List.of(entries.getLast()), () -> {});
+      fixture.runBackgroundWork();
+    }
+
+    assertMeasuredSizes(log, entries);
+    fixture.restartProcess();
+    assertMeasuredSizes(fixture.getGroup(SHARD), entries);
+  }
+
+  private static void assertMeasuredSizes(GroupLog groupLog, List<LogEntry> entries) {
+    for (int fromIndex = 1; fromIndex <= entries.size(); fromIndex++) {
+      long payloadByteCount = 0;
+      for (int toIndex = fromIndex; toIndex <= entries.size(); toIndex++) {
+        payloadByteCount += ((LogEntry.Command) entries.get(toIndex - 1).payload()).bytes().length;
+        long maxHeaderByteCount = 32L * (toIndex - fromIndex + 1);
+        assertThat(groupLog.measureByteCount(fromIndex, toIndex))
+            .isBetween(payloadByteCount, payloadByteCount + maxHeaderByteCount);
+      }
+    }
   }
 }
