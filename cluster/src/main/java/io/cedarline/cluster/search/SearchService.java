@@ -322,7 +322,7 @@ public final class SearchService {
     boolean usesCache =
         context.options().usesCache() && !request.mayReadClock() && request.pointInTime() == null;
     for (IndexDefinition index : indices) {
-      IndexSettings settings = IndexSchema.of(index).getSettings();
+      IndexSettings settings = IndexSchema.of(index).requireUsable().getSettings();
       checkResultWindow(index, settings.getMaxResultWindow(), request);
       usesCache &= settings.isRequestCacheEnabled();
     }

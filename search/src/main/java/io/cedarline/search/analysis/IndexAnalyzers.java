@@ -102,6 +102,7 @@ public final class IndexAnalyzers {
 
   /** Builds a custom analyzer whose components are names or inline definitions. */
   public Analyzer createTransientAnalyzer(ObjectNode definition) {
+    PatternLimits.findExpressions(definition).forEach(PatternLimits::validateExpression);
     return components.createAnalyzer("_anonymous", definition);
   }
 

@@ -43,7 +43,7 @@ final class Patterns {
     String expression = (pattern.flags() & Pattern.LITERAL) == 0 ? pattern.pattern() : "";
     try {
       String _ =
-          Pattern.compile("|" + expression, pattern.flags() & ~Pattern.LITERAL)
+          MeteredPattern.compileExpression("|" + expression, pattern.flags() & ~Pattern.LITERAL)
               .matcher("")
               .replaceFirst(replacement);
     } catch (IndexOutOfBoundsException e) {

@@ -37,6 +37,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The parsed settings, analyzers and mappings of one version of an index. Immutable. */
 public final class IndexSchema {
+  private static final ErrorType INVALID_DEFINITION =
+      new ErrorType(400, "invalid_index_definition_exception");
+
   /** Keeps even the largest schema cacheable, because every write looks it up. */
   private static final int MAX_SCHEMA_WEIGHT = 8 << 20;
 
@@ -54,12 +57,42 @@ public final class IndexSchema {
   private final MappingParser parser;
   private final ParsedMappings mappings;
 
-  private IndexSchema(IndexDefinition definition) {
+  /** Why the stored analyzers or mappings cannot be built, or null. */
+  private final @Nullable String defect;
+
+  private IndexSchema(
+      IndexDefinition definition,
+      IndexSettings settings,
+      IndexAnalyzers analyzers,
+      JsonNode canonicalMappings,
+      @Nullable String defect) {
     this.definition = definition;
-    settings = IndexSettings.fromJson(definition.settingsJson());
-    analyzers = IndexAnalyzers.of(settings);
+    this.settings = settings;
+    this.analyzers = analyzers;
+    this.defect = defect;
     parser = new MappingParser(analyzers);
-    mappings = ParsedMappings.parse(parseMappingsJson(), parser);
+    mappings = ParsedMappings.parse(canonicalMappings, parser);
+  }
+
+  private static IndexSchema readStored(IndexDefinition definition) {
+    // Only a rollover could store unreadable settings, and its defect keeps them from applying.
+    IndexSettings settings = IndexSettings.DEFAULT;
+    try {
+      settings = IndexSettings.fromJson(definition.settingsJson());
+      return new IndexSchema(
+          definition,
+          settings,
+          IndexAnalyzers.of(settings),
+          parseMappingsJson(definition.mappingsJson()),
+          null);
+    } catch (CedarlineException e) {
+      return new IndexSchema(
+          definition,
+          settings,
+          IndexAnalyzers.of(IndexSettings.DEFAULT),
+          Json.MAPPER.createObjectNode(),
+          e.getReason());
+    }
   }
 
   public static int estimateHeapBytes(IndexDefinition definition) {
@@ -68,9 +101,30 @@ public final class IndexSchema {
     return Math.clamp(8192 + 16 * jsonLength, 0, MAX_SCHEMA_WEIGHT);
   }
 
-  /** Returns the schema of a definition whose mappings came from this class. */
+  /**
+   * Returns the schema of a stored definition, without the rules for a new one. If its analyzers or
+   * mappings cannot be built, the schema has its settings but no fields, so that its shards still
+   * apply their logs: see {@link #requireUsable}.
+   */
   public static IndexSchema of(IndexDefinition definition) {
-    return INSTANCES.get(definition, IndexSchema::new);
+    return INSTANCES.get(definition, IndexSchema::readStored);
+  }
+
+  /** Returns why this index can neither index nor search documents, if it cannot. */
+  public Optional<String> findDefect() {
+    return Optional.ofNullable(defect)
+        .map(
+            reason ->
+                "the stored definition of index [%s] is invalid; correct it with [_rollover], or delete the index: %.1000s"
+                    .formatted(definition.name(), reason));
+  }
+
+  /** Returns this schema, or throws a 400 if {@link #findDefect} finds a defect. */
+  public IndexSchema requireUsable() {
+    if (defect != null) {
+      throw new CedarlineException(INVALID_DEFINITION, findDefect().orElseThrow());
+    }
+    return this;
   }
 
   /**
@@ -80,18 +134,24 @@ public final class IndexSchema {
    * @return the value for {@link IndexDefinition#mappingsJson}
    */
   public static String normalizeMappings(IndexSettings settings, JsonNode mappings) {
+    return normalizeMappings(settings, mappings, new DefinitionValidator(null));
+  }
+
+  private static String normalizeMappings(
+      IndexSettings newSettings, JsonNode mappings, DefinitionValidator validator) {
+    IndexSettings settings = validator.validateSettings(newSettings);
     MappingNormalizer normalizer = new MappingNormalizer(settings, Json.MAPPER.createObjectNode());
     if (!mappings.isMissingNode()) {
       normalizer.mergeRoot(mappings);
     }
-    return validateMappings(settings, normalizer.build());
+    return validator.validateMappings(settings, normalizer.build());
   }
 
   /** Returns the mappings JSON after {@code update}, which may add fields but not redefine them. */
   public String mergeMappings(JsonNode update) {
-    MappingNormalizer normalizer = createNormalizer();
+    MappingNormalizer normalizer = requireUsable().createNormalizer();
     normalizer.mergeRoot(update);
-    return validateMappings(settings, normalizer.build());
+    return validateMappings(normalizer.build());
   }
 
   /**
@@ -102,39 +162,28 @@ public final class IndexSchema {
   public String deriveMappings(IndexSettings newSettings, @Nullable JsonNode update) {
     JsonNode current = parseMappingsJson();
     return normalizeMappings(
-        newSettings, update == null ? current : MappingOverlay.applyUpdate(current, update));
+        newSettings,
+        update == null ? current : MappingOverlay.applyUpdate(current, update),
+        new DefinitionValidator(this));
   }
 
-  private static String validateMappings(IndexSettings settings, ObjectNode canonicalMappings) {
-    MappingParser parser = new MappingParser(IndexAnalyzers.of(settings));
-    ParsedMappings parsed = ParsedMappings.parse(canonicalMappings, parser);
-    for (ObjectNode templateMapping : parsed.dynamicRules().getConstantMappings()) {
-      String name = "dynamic_templates";
-      MappingNormalizer scratch = new MappingNormalizer(settings, Json.MAPPER.createObjectNode());
-      MappingNode _ = parser.parseNode(name, scratch.mergeField(name, templateMapping));
-    }
-    Optional<String> expiryField = settings.getExpiryField();
-    if (expiryField.isPresent()
-        && !(parsed.fields().get(expiryField.get()) instanceof DateFieldType type
-            && type.isIndexed()
-            && parsed.nestedPaths().findLevel(type.getName()).equals(NestedPaths.ROOT))) {
-      throw new CedarlineException(
-          ErrorType.ILLEGAL_ARGUMENT,
-          "[index.expiry.field] ["
-              + expiryField.get()
-              + "] must be mapped as an indexed date outside nested objects");
-    }
-    return canonicalMappings.toString();
+  private String validateMappings(ObjectNode canonicalMappings) {
+    return new DefinitionValidator(this).validateMappings(settings, canonicalMappings);
   }
 
   /** Returns whether a source that {@code previous} accepted may now be indexed differently. */
   public boolean changesIndexingOf(IndexSchema previous) {
-    return MappingChanges.affectExistingSources(previous.parseMappingsJson(), parseMappingsJson());
+    return defect != null
+        || previous.defect != null
+        || MappingChanges.affectExistingSources(previous.parseMappingsJson(), parseMappingsJson());
   }
 
-  private ObjectNode parseMappingsJson() {
-    return Json.parseObject(
-        definition.mappingsJson().getBytes(UTF_8), ErrorType.MAPPER_PARSING, "mappings");
+  ObjectNode parseMappingsJson() {
+    return parseMappingsJson(definition.mappingsJson());
+  }
+
+  static ObjectNode parseMappingsJson(String mappingsJson) {
+    return Json.parseObject(mappingsJson.getBytes(UTF_8), ErrorType.MAPPER_PARSING, "mappings");
   }
 
   private MappingNormalizer createNormalizer() {
@@ -161,6 +210,10 @@ public final class IndexSchema {
   /** Returns a leaf field or multi-field. Objects and metadata fields have no field type. */
   public @Nullable FieldType findField(String path) {
     return mappings.fields().get(path);
+  }
+
+  DynamicRules getDynamicRules() {
+    return mappings.dynamicRules();
   }
 
   public NestedPaths getNestedPaths() {
@@ -205,6 +258,7 @@ public final class IndexSchema {
    */
   public Optional<String> validate(
       ObjectNode source, LongConsumer costListener, Runnable longTextListener) {
+    requireUsable();
     Supplier<MappingNormalizer> normalizerFactory =
         () -> {
           // New fields make the settings and mappings be parsed several times.
@@ -222,7 +276,7 @@ public final class IndexSchema {
     if (validator.mayExceedAnalysisLimits()) {
       longTextListener.run();
     }
-    return validator.getExtendedMappings().map(extended -> validateMappings(settings, extended));
+    return validator.getExtendedMappings().map(this::validateMappings);
   }
 
   /** Throws a 400 unless all text of {@code source} can be indexed. Too slow for an event loop. */

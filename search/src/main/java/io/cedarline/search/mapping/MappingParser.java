@@ -94,7 +94,6 @@ final class MappingParser {
     if (!parameters.getEntries("meta").stream().allMatch(entry -> entry.getValue().isTextual())) {
       throw parameters.createValueError("meta", "an object of strings");
     }
-    validateNullValue(type, parameters);
     return type;
   }
 
@@ -110,17 +109,5 @@ final class MappingParser {
       case "geo_point" -> new GeoPointFieldType(path, parameters);
       default -> NumberFieldType.create(path, typeName, parameters);
     };
-  }
-
-  private static void validateNullValue(FieldType type, JsonOptions parameters) {
-    JsonNode nullValue = type.getNullValue();
-    if (nullValue == null || type.isNull(nullValue)) {
-      return;
-    }
-    try {
-      type.indexValue(nullValue, new DocumentFields());
-    } catch (CedarlineException e) {
-      throw parameters.createError("invalid [null_value]: " + e.getReason());
-    }
   }
 }

@@ -5,6 +5,7 @@ import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.common.runtime.WorkerPool;
+import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.shard.log.LogRecord;
 import io.cedarline.shard.state.Generations;
 import io.cedarline.shard.state.ShardState;
@@ -59,6 +60,10 @@ public final class RolloverValidator implements Job {
   private Result validatePages(ShardState state, Generations.Pending pending) {
     DocumentValidator validator = new DocumentValidator(List.of(pending.definition()));
     long nextHash = pending.nextHash();
+    Optional<String> defect = IndexSchema.of(pending.definition()).findDefect();
+    if (defect.isPresent()) {
+      return new Result(nextHash, defect.get(), Optional.empty());
+    }
     for (int i = 0; i < PAGES_PER_STEP; i++) {
       ShardId remainder = state.findRemainder(nextHash);
       if (remainder == null) {
