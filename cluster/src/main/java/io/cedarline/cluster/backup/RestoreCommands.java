@@ -1,6 +1,8 @@
 package io.cedarline.cluster.backup;
 
 import io.cedarline.cluster.index.CreateIndex;
+import io.cedarline.cluster.metadata.CommandTarget;
+import io.cedarline.cluster.metadata.CommandTarget.Access;
 import io.cedarline.cluster.metadata.MetadataCommand;
 import io.cedarline.cluster.metadata.PlacingCommand;
 import io.cedarline.cluster.routing.LeaderDirectory;
@@ -27,6 +29,11 @@ public final class RestoreCommands {
     }
 
     @Override
+    public List<CommandTarget> listTargets(ClusterState state) {
+      return creation.listTargets(state);
+    }
+
+    @Override
     public ClusterState apply(ClusterState state, long epochMillis) {
       IndexDefinition definition = creation.definition();
       ClusterStateBuilder builder = state.toBuilder();
@@ -43,6 +50,11 @@ public final class RestoreCommands {
 
   /** Opens a restored index to clients. */
   public record FinishRestore(UUID indexUuid) implements MetadataCommand {
+    @Override
+    public List<CommandTarget> listTargets(ClusterState state) {
+      return CommandTarget.ofIndex(state, indexUuid, Access.WRITE);
+    }
+
     @Override
     public ClusterState apply(ClusterState state, long epochMillis) {
       return setRestoring(state, indexUuid, false);

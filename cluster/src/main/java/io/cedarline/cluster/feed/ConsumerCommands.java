@@ -1,5 +1,7 @@
 package io.cedarline.cluster.feed;
 
+import io.cedarline.cluster.metadata.CommandTarget;
+import io.cedarline.cluster.metadata.CommandTarget.Access;
 import io.cedarline.cluster.metadata.MetadataClient;
 import io.cedarline.cluster.metadata.MetadataCommand;
 import io.cedarline.cluster.state.ClusterState;
@@ -11,6 +13,7 @@ import io.cedarline.common.error.ErrorType;
 import io.cedarline.feed.ConsumerConfig;
 import io.cedarline.feed.FeedErrors;
 import io.cedarline.feed.SinkConfig;
+import java.util.List;
 import java.util.UUID;
 
 /** The metadata commands that change consumers. */
@@ -25,6 +28,13 @@ public final class ConsumerCommands {
    */
   public record CreateConsumer(ConsumerSpec spec, UUID uuid, UUID cursorKey)
       implements MetadataCommand {
+    @Override
+    public List<CommandTarget> listTargets(ClusterState state) {
+      return List.of(
+          CommandTarget.ofWrite(CommandTarget.Type.CONSUMER, spec.name()),
+          new CommandTarget(CommandTarget.Type.INDEX_OR_ALIAS, spec.index(), Access.READ));
+    }
+
     @Override
     public ClusterState apply(ClusterState state, long epochMillis) {
       IndexMetadata index = IndexNames.resolveSingleOrRestoring(state, spec.index());
@@ -53,6 +63,11 @@ public final class ConsumerCommands {
   /** Removes a consumer, which releases the history that it holds. */
   public record DeleteConsumer(String name) implements MetadataCommand {
     @Override
+    public List<CommandTarget> listTargets(ClusterState state) {
+      return List.of(CommandTarget.ofWrite(CommandTarget.Type.CONSUMER, name));
+    }
+
+    @Override
     public ClusterState apply(ClusterState state, long epochMillis) {
       if (!state.consumers().containsKey(name)
           && state.hasPendingChange(PendingFence.Type.CONSUMER, name)) {
@@ -66,6 +81,11 @@ public final class ConsumerCommands {
   /** Pauses or resumes delivery. */
   public record SetConsumerPaused(String name, boolean paused) implements MetadataCommand {
     @Override
+    public List<CommandTarget> listTargets(ClusterState state) {
+      return List.of(CommandTarget.ofWrite(CommandTarget.Type.CONSUMER, name));
+    }
+
+    @Override
     public ClusterState apply(ClusterState state, long epochMillis) {
       return state.toBuilder().putConsumer(getConsumer(state, name).withPaused(paused)).build();
     }
@@ -73,6 +93,11 @@ public final class ConsumerCommands {
 
   /** Redirects a push consumer. It keeps its identity, so the sink's cursor stays valid. */
   public record SetConsumerSink(String name, SinkConfig sink) implements MetadataCommand {
+    @Override
+    public List<CommandTarget> listTargets(ClusterState state) {
+      return List.of(CommandTarget.ofWrite(CommandTarget.Type.CONSUMER, name));
+    }
+
     @Override
     public ClusterState apply(ClusterState state, long epochMillis) {
       ConsumerConfig consumer = getConsumer(state, name);

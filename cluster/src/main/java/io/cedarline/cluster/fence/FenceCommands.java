@@ -1,5 +1,8 @@
 package io.cedarline.cluster.fence;
 
+import io.cedarline.cluster.metadata.CommandTarget;
+import io.cedarline.cluster.metadata.CommandTarget.Access;
+import io.cedarline.cluster.metadata.ControllerCommand;
 import io.cedarline.cluster.metadata.MetadataClient;
 import io.cedarline.cluster.metadata.MetadataCommand;
 import io.cedarline.cluster.state.ClusterState;
@@ -9,6 +12,7 @@ import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /** The metadata commands that end pending fences. */
 public final class FenceCommands {
@@ -17,7 +21,7 @@ public final class FenceCommands {
   /**
    * Changes nothing. Like every command, it returns once no node holds a lease on an older state.
    */
-  public record PublicationBarrier() implements MetadataCommand {
+  public record PublicationBarrier() implements ControllerCommand {
     @Override
     public ClusterState apply(ClusterState state, long epochMillis) {
       return state;
@@ -25,7 +29,7 @@ public final class FenceCommands {
   }
 
   /** Records that the changes to an index up to {@code version} hold everywhere. */
-  public record CompleteFence(UUID indexUuid, long version) implements MetadataCommand {
+  public record CompleteFence(UUID indexUuid, long version) implements ControllerCommand {
     @Override
     public ClusterState apply(ClusterState state, long epochMillis) {
       PendingFence fence = state.pendingFences().get(indexUuid);
@@ -51,6 +55,28 @@ public final class FenceCommands {
 
   /** The operator's statement that the shards of an index which lack the fence serve no client. */
   public record OverrideFence(String indexName) implements MetadataCommand {
+    @Override
+    public List<CommandTarget> listTargets(ClusterState state) {
+      // The override must not cover a change that became pending after the request.
+      return Stream.concat(
+              Stream.of(CommandTarget.ofWrite(CommandTarget.Type.INDEX_OR_ALIAS, indexName)),
+              state.pendingFences().values().stream()
+                  .filter(fence -> fence.indexName().equals(indexName))
+                  .flatMap(fence -> fence.changes().stream())
+                  .map(OverrideFence::createTarget))
+          .toList();
+    }
+
+    private static CommandTarget createTarget(PendingFence.Change change) {
+      CommandTarget.Type type =
+          switch (change.type()) {
+            case CONSUMER -> CommandTarget.Type.CONSUMER;
+            case CREDENTIAL -> CommandTarget.Type.CREDENTIAL;
+            default -> CommandTarget.Type.INDEX_OR_ALIAS;
+          };
+      return new CommandTarget(type, change.name(), Access.READ);
+    }
+
     @Override
     public ClusterState apply(ClusterState state, long epochMillis) {
       // A name cannot be used again while its deletion is pending, so it has one fence at most.

@@ -1,6 +1,7 @@
 package io.cedarline.cluster.index;
 
 import io.cedarline.cluster.fence.FenceWaiter;
+import io.cedarline.cluster.metadata.CommandTarget;
 import io.cedarline.cluster.metadata.PlacingCommand;
 import io.cedarline.cluster.placement.ConfirmPlacement;
 import io.cedarline.cluster.placement.InitialPlacement;
@@ -17,6 +18,7 @@ import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.common.index.IndexSettings;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Adds an index with a validated definition, places its shards and adds its aliases. */
 public record CreateIndex(
@@ -35,6 +37,14 @@ public record CreateIndex(
   @Override
   public CreateIndex withRespondingNodes(List<NodeInfo> nodes) {
     return new CreateIndex(definition, aliases, nodes);
+  }
+
+  @Override
+  public List<CommandTarget> listTargets(ClusterState state) {
+    return Stream.concat(
+            Stream.of(CommandTarget.ofWrite(CommandTarget.Type.INDEX_OR_ALIAS, definition.name())),
+            new UpdateAliases(aliases).listTargets(state).stream())
+        .toList();
   }
 
   @Override

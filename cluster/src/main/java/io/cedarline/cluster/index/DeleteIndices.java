@@ -1,5 +1,7 @@
 package io.cedarline.cluster.index;
 
+import io.cedarline.cluster.metadata.CommandTarget;
+import io.cedarline.cluster.metadata.CommandTarget.Access;
 import io.cedarline.cluster.metadata.MetadataCommand;
 import io.cedarline.cluster.state.ClusterState;
 import io.cedarline.cluster.state.ClusterStateBuilder;
@@ -20,6 +22,11 @@ public record DeleteIndices(String expression, boolean ignoreUnavailable)
     implements MetadataCommand {
 
   static final ErrorType INDEX_IN_USE = new ErrorType(409, "resource_in_use_exception");
+
+  @Override
+  public List<CommandTarget> listTargets(ClusterState state) {
+    return CommandTarget.ofExpression(expression, Access.WRITE);
+  }
 
   @Override
   public ClusterState apply(ClusterState state, long epochMillis) {

@@ -1,5 +1,6 @@
 package io.cedarline.cluster.index;
 
+import io.cedarline.cluster.metadata.CommandTarget;
 import io.cedarline.cluster.metadata.MetadataCommand;
 import io.cedarline.cluster.state.ClusterState;
 import io.cedarline.cluster.state.IndexMetadata;
@@ -22,6 +23,16 @@ public record ReplaceDefinitions(List<IndexDefinition> definitions, boolean cove
 
   /** The command was derived from an outdated state. The sender derives it again. */
   public static final ErrorType OUTDATED = new ErrorType(409, "concurrent_modification_exception");
+
+  @Override
+  public List<CommandTarget> listTargets(ClusterState state) {
+    // Dynamic mappings are not requests of an operator, and their versions protect them.
+    return coversAllGenerations
+        ? definitions.stream()
+            .map(each -> CommandTarget.ofWrite(CommandTarget.Type.INDEX_OR_ALIAS, each.name()))
+            .toList()
+        : List.of();
+  }
 
   @Override
   public ClusterState apply(ClusterState state, long epochMillis) {

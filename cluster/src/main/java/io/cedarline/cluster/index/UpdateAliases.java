@@ -2,6 +2,8 @@ package io.cedarline.cluster.index;
 
 import static java.util.Comparator.comparing;
 
+import io.cedarline.cluster.metadata.CommandTarget;
+import io.cedarline.cluster.metadata.CommandTarget.Access;
 import io.cedarline.cluster.metadata.MetadataCommand;
 import io.cedarline.cluster.state.Alias;
 import io.cedarline.cluster.state.ClusterState;
@@ -24,6 +26,20 @@ public record UpdateAliases(List<AliasAction> actions) implements MetadataComman
 
   /** Each action copies the state on the metadata leader's loop. */
   private static final int MAX_ACTION_COUNT = 100;
+
+  @Override
+  public List<CommandTarget> listTargets(ClusterState state) {
+    List<CommandTarget> targets = new ArrayList<>();
+    for (AliasAction action : actions) {
+      if (action.type() == AliasAction.Type.REMOVE_INDEX) {
+        targets.addAll(CommandTarget.ofExpression(action.indices(), Access.WRITE));
+      } else {
+        targets.addAll(CommandTarget.ofExpression(action.indices(), Access.READ));
+        targets.addAll(CommandTarget.ofExpression(action.alias(), Access.WRITE));
+      }
+    }
+    return targets;
+  }
 
   @Override
   public ClusterState apply(ClusterState state, long epochMillis) {

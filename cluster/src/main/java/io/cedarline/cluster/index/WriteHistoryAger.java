@@ -2,8 +2,8 @@ package io.cedarline.cluster.index;
 
 import io.cedarline.cluster.metadata.ClusterController;
 import io.cedarline.cluster.metadata.ClusterSnapshot;
+import io.cedarline.cluster.metadata.ControllerCommand;
 import io.cedarline.cluster.metadata.MetadataClient;
-import io.cedarline.cluster.metadata.MetadataCommand;
 import io.cedarline.cluster.routing.Deadline;
 import io.cedarline.cluster.state.ClusterState;
 import io.cedarline.cluster.state.ClusterStateBuilder;
@@ -27,7 +27,7 @@ public final class WriteHistoryAger implements ClusterController {
    * Adds one interval, which began after {@code sinceVersion}, to each age that was last set at or
    * before that version. Overlapping measurements of two leaders therefore count once.
    */
-  public record AgeWriteHistories(long sinceVersion) implements MetadataCommand {
+  public record AgeWriteHistories(long sinceVersion) implements ControllerCommand {
     @Override
     public ClusterState apply(ClusterState state, long epochMillis) {
       ClusterStateBuilder builder = state.toBuilder();

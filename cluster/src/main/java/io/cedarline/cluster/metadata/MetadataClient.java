@@ -14,6 +14,9 @@ public interface MetadataClient {
   /** The metadata group has no reachable leader, and the request changed nothing. */
   ErrorType NO_LEADER = new ErrorType(503, "cluster_manager_not_discovered_exception");
 
+  /** A request for the same object may be later than this one, which changed nothing. */
+  ErrorType SUPERSEDED = new ErrorType(503, "request_superseded_exception");
+
   Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
 
   /** How long {@link #resolve} waits for the metadata leader. */
@@ -44,7 +47,8 @@ public interface MetadataClient {
   /**
    * Applies {@code command} at most once, through retries and leader changes. Completes with a
    * state that includes it, once every reachable node has it. Fails with the command's own
-   * exception, with {@link #NO_LEADER}, or with {@code OUTCOME_UNKNOWN}.
+   * exception, with {@link #NO_LEADER}, with {@link #SUPERSEDED}, or with {@code OUTCOME_UNKNOWN}.
+   * After the last, the command cannot follow a later command with a conflicting target.
    */
   CompletableFuture<ClusterState> submit(MetadataCommand command, Duration timeout);
 

@@ -1,6 +1,7 @@
 package io.cedarline.cluster.metadata;
 
 import io.cedarline.cluster.state.ClusterState;
+import java.util.List;
 
 /**
  * A change to the cluster state. An implementation is a public record that maps to JSON, and is
@@ -15,4 +16,11 @@ public interface MetadataCommand {
    * @param epochMillis the leader's wall-clock time
    */
   ClusterState apply(ClusterState state, long epochMillis);
+
+  /**
+   * Returns the objects that this command names. The leader rejects the command as {@link
+   * MetadataClient#SUPERSEDED} if its sender had not seen the result of a command with a
+   * conflicting target, even of one that changed nothing.
+   */
+  List<CommandTarget> listTargets(ClusterState state);
 }

@@ -79,6 +79,11 @@ final class MetadataImage {
     return receipts.get(requestId);
   }
 
+  /** Returns the state version that was logged with the last command, or 0. */
+  long getLastCommandVersion() {
+    return receipts.isEmpty() ? evictedVersion : receipts.lastEntry().getValue().version();
+  }
+
   /** Returns whether every receipt that was logged after state {@code version} is still here. */
   boolean hasReceiptsSince(long version) {
     return evictedVersion <= version;

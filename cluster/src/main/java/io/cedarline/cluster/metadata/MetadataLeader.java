@@ -54,6 +54,7 @@ final class MetadataLeader {
   private final NodeMonitor monitor;
   private final NodeProbe probe;
   private final StatePublisher publisher;
+  private final TargetVersions targetVersions;
   private final List<Request> queuedRequests = new ArrayList<>();
   private final List<Request> proposedRequests = new ArrayList<>();
 
@@ -75,6 +76,7 @@ final class MetadataLeader {
     this.localState = localState;
     this.controllers = controllers;
     monitor = new NodeMonitor(clock);
+    targetVersions = new TargetVersions(image.getLastCommandVersion());
     probe = new NodeProbe(new NodeQueries(clock, group.getLoop(), transport));
     publisher = new StatePublisher(transport, formation, group.getLoop(), image::getState);
   }
@@ -188,7 +190,7 @@ final class MetadataLeader {
       if (image.findReceipt(requestId) == null && !receipts.containsKey(requestId)) {
         Rejection rejection = null;
         try {
-          state = evaluate(request, state);
+          state = evaluate(request, state, version);
         } catch (RuntimeException e) {
           rejection = createRejection(request, e);
         }
@@ -203,10 +205,31 @@ final class MetadataLeader {
     queuedRequests.clear();
   }
 
-  private ClusterState evaluate(Request request, ClusterState state) {
-    if (!image.hasReceiptsSince(request.submission.known().version())) {
+  private ClusterState evaluate(Request request, ClusterState state, long version) {
+    long knownVersion = request.submission.known().version();
+    if (!image.hasReceiptsSince(knownVersion)) {
       throw createEvictedError();
     }
+    List<CommandTarget> targets = request.command.listTargets(state);
+    ClusterState next;
+    try {
+      next = applyCommand(request, state);
+    } catch (CedarlineException e) {
+      // A delayed command must not contradict a rejection either, such as the 404 of a deletion.
+      targetVersions.recordCommand(targets, version);
+      throw e;
+    }
+    if (targetVersions.hasConflict(targets, knownVersion)) {
+      throw new CedarlineException(
+          MetadataClient.SUPERSEDED,
+          "the request was delayed and changed nothing, because a later request may concern the"
+              + " same object; repeat it if it still applies");
+    }
+    targetVersions.recordCommand(targets, version);
+    return next;
+  }
+
+  private ClusterState applyCommand(Request request, ClusterState state) {
     long epochMillis = clock.getEpochMillis();
     ClusterState fenced = FencePlanner.addFences(state, request.command.apply(state, epochMillis));
     return new WriteHistoryPlanner(state, fenced, epochMillis).updateHistories();
@@ -233,6 +256,9 @@ final class MetadataLeader {
       Receipt receipt = image.findReceipt(request.submission.requestId());
       if (receipt == null) {
         request.receipt.completeExceptionally(createEvictedError());
+      } else if (Rejection.isSuperseded(receipt.rejection())) {
+        // This answer states nothing that other nodes must know first.
+        request.receipt.complete(receipt);
       } else {
         published.thenRunAsync(
             () -> request.receipt.complete(Objects.requireNonNull(receipt)), group.getLoop());

@@ -35,6 +35,10 @@ final class MetadataProtocol {
 
   /** Why a command changed nothing. */
   record Rejection(ErrorType type, String reason) {
+    static boolean isSuperseded(@Nullable Rejection rejection) {
+      return rejection != null && rejection.type.equals(MetadataClient.SUPERSEDED);
+    }
+
     CedarlineException toException() {
       return new CedarlineException(type, reason);
     }

@@ -1,5 +1,6 @@
 package io.cedarline.cluster.metadata;
 
+import io.cedarline.cluster.metadata.CommandTarget.Access;
 import io.cedarline.cluster.state.ClusterState;
 import io.cedarline.cluster.state.NodeMetadata;
 import io.cedarline.common.error.CedarlineException;
@@ -11,6 +12,11 @@ import java.util.List;
 /** Commits a feature level, if every registered node is running and supports it. */
 public record RaiseFeatureLevel(int level) implements MetadataCommand {
   private static final ErrorType REFUSED = new ErrorType(409, "feature_level_exception");
+
+  @Override
+  public List<CommandTarget> listTargets(ClusterState state) {
+    return List.of(new CommandTarget(CommandTarget.Type.NODE, null, Access.READ));
+  }
 
   @Override
   public ClusterState apply(ClusterState state, long epochMillis) {

@@ -1,6 +1,5 @@
 package io.cedarline.cluster.metadata;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.cedarline.cluster.metadata.MetadataProtocol.Heartbeat;
@@ -29,6 +28,12 @@ import java.util.random.RandomGenerator;
 
 /** Sends requests to the metadata leader, and stores the updates in its answers. Thread-safe. */
 public final class RoutedMetadataClient implements MetadataClient {
+  /**
+   * A command that is superseded within this time met a concurrent one, or had a lagging state.
+   * After a longer delay, its client may have abandoned it and continued on another node.
+   */
+  private static final Duration MAX_RESUBMISSION_DELAY = Duration.ofSeconds(5);
+
   private final NodeId localNode;
   private final Clock clock;
   private final LocalState localState;
@@ -77,17 +82,26 @@ public final class RoutedMetadataClient implements MetadataClient {
 
   @Override
   public CompletableFuture<ClusterState> submit(MetadataCommand command, Duration timeout) {
+    return submitBeforeDeadline(command, Deadline.after(clock, timeout));
+  }
+
+  private CompletableFuture<ClusterState> submitBeforeDeadline(
+      MetadataCommand command, Deadline deadline) {
+    // No attempt starts after the deadline, so each carries a version that was read before it.
     Submission submission =
         commandTypes.encode(generateUuid(), StateVersion.of(getState()), command);
-    return callLeader(MetadataProtocol.SUBMIT, submission, timeout, true)
+    Deadline resubmissionDeadline = Deadline.after(clock, deadline.limit(MAX_RESUBMISSION_DELAY));
+    return callLeader(MetadataProtocol.SUBMIT, submission, deadline.getRemaining(), true)
         .thenCompose(
             result -> {
               Rejection rejection = result.rejection();
-              return storeUpdate(result.update())
-                  .thenCompose(
-                      state ->
-                          rejection == null
-                              ? completedFuture(state)
+              CompletableFuture<ClusterState> stored = storeUpdate(result.update());
+              return rejection == null
+                  ? stored
+                  : stored.thenCompose(
+                      _ ->
+                          Rejection.isSuperseded(rejection) && !resubmissionDeadline.hasPassed()
+                              ? submitBeforeDeadline(command, deadline)
                               : failedFuture(rejection.toException()));
             });
   }

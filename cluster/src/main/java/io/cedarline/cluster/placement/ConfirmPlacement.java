@@ -1,5 +1,6 @@
 package io.cedarline.cluster.placement;
 
+import io.cedarline.cluster.metadata.ControllerCommand;
 import io.cedarline.cluster.metadata.PlacingCommand;
 import io.cedarline.cluster.state.ClusterState;
 import io.cedarline.cluster.state.ClusterStateBuilder;
@@ -18,7 +19,7 @@ import java.util.UUID;
  * See journal/two-voters.md.
  */
 public record ConfirmPlacement(UUID indexUuid, List<NodeInfo> respondingNodes)
-    implements PlacingCommand {
+    implements PlacingCommand, ControllerCommand {
 
   /** Returns whether {@code route} is replicated, but could not replace a voter that is lost. */
   public static boolean isRequiredFor(ShardRoute route) {

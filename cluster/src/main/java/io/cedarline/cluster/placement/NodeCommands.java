@@ -1,5 +1,6 @@
 package io.cedarline.cluster.placement;
 
+import io.cedarline.cluster.metadata.CommandTarget;
 import io.cedarline.cluster.metadata.MetadataCommand;
 import io.cedarline.cluster.state.ClusterState;
 import io.cedarline.cluster.state.IndexMetadata;
@@ -8,6 +9,7 @@ import io.cedarline.cluster.state.ShardRoute;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.NodeId;
+import java.util.List;
 import java.util.stream.Stream;
 
 /** The metadata commands that administer nodes. */
@@ -23,6 +25,11 @@ public final class NodeCommands {
    */
   public record SetDraining(NodeId node, boolean draining, boolean allowsShrink)
       implements MetadataCommand {
+    @Override
+    public List<CommandTarget> listTargets(ClusterState state) {
+      return List.of(CommandTarget.ofWrite(CommandTarget.Type.NODE, node.name()));
+    }
+
     @Override
     public ClusterState apply(ClusterState state, long epochMillis) {
       NodeMetadata metadata = requireNode(state, node);
@@ -64,6 +71,11 @@ public final class NodeCommands {
 
   /** Removes a stopped node that is no member of any group. */
   public record RemoveNode(NodeId node) implements MetadataCommand {
+    @Override
+    public List<CommandTarget> listTargets(ClusterState state) {
+      return List.of(CommandTarget.ofWrite(CommandTarget.Type.NODE, node.name()));
+    }
+
     @Override
     public ClusterState apply(ClusterState state, long epochMillis) {
       boolean live = requireNode(state, node).live();

@@ -1,5 +1,6 @@
 package io.cedarline.cluster.security;
 
+import io.cedarline.cluster.metadata.CommandTarget;
 import io.cedarline.cluster.metadata.MetadataClient;
 import io.cedarline.cluster.metadata.MetadataCommand;
 import io.cedarline.cluster.state.ClusterState;
@@ -8,6 +9,7 @@ import io.cedarline.cluster.state.PendingFence;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.security.Principal;
+import java.util.List;
 
 /** The metadata commands that change credentials. They carry hashes, never secrets. */
 public final class CredentialCommands {
@@ -19,6 +21,11 @@ public final class CredentialCommands {
 
   /** Adds a credential, or replaces a user. A key is never replaced, since clients hold it. */
   public record PutCredential(Credential credential) implements MetadataCommand {
+    @Override
+    public List<CommandTarget> listTargets(ClusterState state) {
+      return List.of(CommandTarget.ofWrite(CommandTarget.Type.CREDENTIAL, credential.name()));
+    }
+
     @Override
     public ClusterState apply(ClusterState state, long epochMillis) {
       Credential existing = state.credentials().get(credential.name());
@@ -41,6 +48,11 @@ public final class CredentialCommands {
   /** Replaces the permissions of a user, and keeps the password. */
   public record SetUserPermissions(Principal principal) implements MetadataCommand {
     @Override
+    public List<CommandTarget> listTargets(ClusterState state) {
+      return List.of(CommandTarget.ofWrite(CommandTarget.Type.CREDENTIAL, principal.name()));
+    }
+
+    @Override
     public ClusterState apply(ClusterState state, long epochMillis) {
       Credential user = state.credentials().get(principal.name());
       if (user == null || user.kind() != Credential.Kind.USER) {
@@ -55,6 +67,11 @@ public final class CredentialCommands {
 
   /** Removes a user or an API key. */
   public record DeleteCredential(Credential.Kind kind, String name) implements MetadataCommand {
+    @Override
+    public List<CommandTarget> listTargets(ClusterState state) {
+      return List.of(CommandTarget.ofWrite(CommandTarget.Type.CREDENTIAL, name));
+    }
+
     @Override
     public ClusterState apply(ClusterState state, long epochMillis) {
       Credential existing = state.credentials().get(name);

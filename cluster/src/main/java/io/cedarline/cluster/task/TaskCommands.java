@@ -1,6 +1,9 @@
 package io.cedarline.cluster.task;
 
 import io.cedarline.cluster.index.ReplaceDefinitions;
+import io.cedarline.cluster.metadata.CommandTarget;
+import io.cedarline.cluster.metadata.CommandTarget.Access;
+import io.cedarline.cluster.metadata.ControllerCommand;
 import io.cedarline.cluster.metadata.MetadataCommand;
 import io.cedarline.cluster.routing.LeaderDirectory;
 import io.cedarline.cluster.state.ClusterState;
@@ -36,6 +39,11 @@ final class TaskCommands {
   /** Starts a reshard. If one with the same target is running, that one stands for it. */
   record StartReshard(String taskId, UUID indexUuid, int shardCount) implements MetadataCommand {
     @Override
+    public List<CommandTarget> listTargets(ClusterState state) {
+      return CommandTarget.ofIndex(state, indexUuid, Access.WRITE);
+    }
+
+    @Override
     public ClusterState apply(ClusterState state, long epochMillis) {
       IndexMetadata index = getIndex(state, indexUuid);
       if (findRunningTask(state, indexUuid, Task.Type.RESHARD)
@@ -62,6 +70,11 @@ final class TaskCommands {
   /** Starts to build {@code definition}, which was derived from the preceding version. */
   record StartRollover(String taskId, IndexDefinition definition) implements MetadataCommand {
     @Override
+    public List<CommandTarget> listTargets(ClusterState state) {
+      return CommandTarget.ofIndex(state, definition.uuid(), Access.WRITE);
+    }
+
+    @Override
     public ClusterState apply(ClusterState state, long epochMillis) {
       IndexMetadata index = getIndex(state, definition.uuid());
       checkNoConflict(state, index);
@@ -80,6 +93,11 @@ final class TaskCommands {
    * have been damaged since; a scheduled repair leaves it alone.
    */
   record StartRepair(String taskId, UUID indexUuid, boolean scheduled) implements MetadataCommand {
+    @Override
+    public List<CommandTarget> listTargets(ClusterState state) {
+      return scheduled ? List.of() : CommandTarget.ofIndex(state, indexUuid, Access.READ);
+    }
+
     @Override
     public ClusterState apply(ClusterState state, long epochMillis) {
       IndexMetadata index = getIndex(state, indexUuid);
@@ -103,7 +121,7 @@ final class TaskCommands {
   }
 
   record RecordProgress(String taskId, long target, Task.Progress progress)
-      implements MetadataCommand {
+      implements ControllerCommand {
     @Override
     public ClusterState apply(ClusterState state, long epochMillis) {
       return findRunningTask(state, taskId, target)
@@ -117,7 +135,7 @@ final class TaskCommands {
    * decision counts.
    */
   record DecideRollover(String taskId, long target, @Nullable String failure)
-      implements MetadataCommand {
+      implements ControllerCommand {
     @Override
     public ClusterState apply(ClusterState state, long epochMillis) {
       Task task = findRunningTask(state, taskId, target).orElse(null);
@@ -138,7 +156,7 @@ final class TaskCommands {
   }
 
   record CompleteTask(String taskId, long target, Task.Progress progress)
-      implements MetadataCommand {
+      implements ControllerCommand {
     @Override
     public ClusterState apply(ClusterState state, long epochMillis) {
       Task task = findRunningTask(state, taskId, target).orElse(null);

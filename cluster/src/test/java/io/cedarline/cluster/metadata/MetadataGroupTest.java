@@ -33,7 +33,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class MetadataGroupTest {
-  record MarkDraining(NodeId node) implements MetadataCommand {
+  record MarkDraining(NodeId node) implements ControllerCommand {
     @Override
     public ClusterState apply(ClusterState state, long epochMillis) {
       return state.toBuilder().putNode(state.nodes().get(node).withDraining(true)).build();

@@ -4,6 +4,7 @@ import io.cedarline.common.id.NodeId;
 import io.cedarline.common.transport.Lane;
 import io.cedarline.common.transport.Rpc;
 import io.cedarline.common.transport.Transport;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -30,6 +31,8 @@ public final class SimulatedNetwork {
   private final Set<Link> blockedLinks = new HashSet<>();
   private final Map<Connection, Long> lastArrivalNanos = new HashMap<>();
   private NetworkConditions conditions = NetworkConditions.RELIABLE;
+  private final List<Runnable> delayedTransmissions = new ArrayList<>();
+  private Predicate<Packet> delayFilter = _ -> false;
   private Predicate<Packet> dropFilter = _ -> false;
   private BiConsumer<Packet, byte[]> messageObserver = (_, _) -> {};
   private final Map<String, Rpc<?, ?>> registeredRpcs = new TreeMap<>();
@@ -53,6 +56,11 @@ public final class SimulatedNetwork {
   /** Drops every message that {@code filter} matches when it is sent, until {@link #heal}. */
   public void setDropFilter(Predicate<Packet> filter) {
     dropFilter = filter;
+  }
+
+  /** Delays every message that {@code filter} matches until {@link #heal}, as TCP does. */
+  public void setDelayFilter(Predicate<Packet> filter) {
+    delayFilter = filter;
   }
 
   /** Passes every encoded request and response to {@code observer}. */
@@ -93,10 +101,13 @@ public final class SimulatedNetwork {
     partition(Set.of(node), transports.keySet());
   }
 
-  /** Removes all partitions and the drop filter. The conditions stay. */
+  /** Removes all partitions and filters. The conditions stay. */
   public void heal() {
     blockedLinks.clear();
     dropFilter = _ -> false;
+    delayFilter = _ -> false;
+    delayedTransmissions.forEach(Runnable::run);
+    delayedTransmissions.clear();
   }
 
   /** Returns the transport of the running process of {@code node}, or null if there is none. */
@@ -114,6 +125,10 @@ public final class SimulatedNetwork {
     scheduler.addToTrace(packet.rpcName().hashCode() + ((long) byteCount << 32));
     if (packet.sender().equals(packet.target())) {
       scheduler.scheduleAt(scheduler.getNanoTime() + 1, arrival);
+      return;
+    }
+    if (delayFilter.test(packet)) {
+      delayedTransmissions.add(() -> transmit(packet, lane, byteCount, arrival));
       return;
     }
     if (blockedLinks.contains(new Link(packet.sender(), packet.target()))
