@@ -125,6 +125,24 @@ class DiskDamageIT {
     cluster.awaitGreen();
   }
 
+  @Test
+  void startWithoutTheLogDirectoryIsRefusedAndChangesNoFile() throws Exception {
+    ManagedProcess node = cluster.getNode(2);
+    node.kill();
+    Path logDirectory = node.getDataDirectory().resolve("log");
+    Path movedDirectory = Files.move(logDirectory, logDirectory.resolveSibling("moved"));
+    List<String> modificationTimes = listModificationTimes(node);
+
+    node.start();
+
+    assertThat(node.getExitCode()).succeedsWithin(Duration.ofMinutes(2)).isEqualTo(1);
+    assertThat(Files.readString(node.getLogFile())).contains("stores] holds data");
+    assertThat(listModificationTimes(node)).isEqualTo(modificationTimes);
+    Files.move(movedDirectory, logDirectory);
+    cluster.restart(List.of(node));
+    cluster.awaitGreen();
+  }
+
   @ParameterizedTest
   @CsvSource({
     "log/segments/*, FLIP_MANY",

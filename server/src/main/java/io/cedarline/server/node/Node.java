@@ -36,6 +36,7 @@ import io.cedarline.storage.log.LogStoreOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -157,6 +158,10 @@ public final class Node implements AutoCloseable {
       NodeConfig config, ThreadedRuntime runtime, Disk disk, NettyTransport transport)
       throws IOException {
     Path directory = config.dataDirectory();
+    DurableLogStore.requireLogForState(
+        disk,
+        directory.resolve("log"),
+        List.of(directory.resolve("stores"), directory.resolve("documents")));
     // The log comes first, because its lock keeps a second process out of the whole directory.
     DurableLogStore logStore =
         DurableLogStore.open(

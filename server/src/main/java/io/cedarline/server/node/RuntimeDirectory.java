@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.cedarline.storage.disk.Disk;
 import io.cedarline.storage.log.RestartMarker;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
@@ -38,9 +39,16 @@ final class RuntimeDirectory {
     }
     Path file = directory.resolve(computeDigest(dataDirectory.toString()) + ".marker");
     Files.write(file, new byte[0], StandardOpenOption.CREATE);
-    // Within one boot, a copy that replaces the file has another inode.
-    String scope = Files.readString(BOOT_ID_FILE) + Files.getAttribute(file, "unix:ino");
-    return new RestartMarker(disk, file, computeDigest(scope));
+    return new RestartMarker(disk, file, computeScope(file), RuntimeDirectory::computeScope);
+  }
+
+  /** Within one boot, a file that replaces another has another inode. */
+  private static UUID computeScope(Path file) {
+    try {
+      return computeDigest(Files.readString(BOOT_ID_FILE) + Files.getAttribute(file, "unix:ino"));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static UUID computeDigest(String text) {

@@ -1,10 +1,12 @@
 package io.cedarline.storage.log;
 
+import io.cedarline.common.codec.CorruptDataException;
 import io.cedarline.common.id.ReplicaId;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.runtime.NodeRuntime;
 import io.cedarline.raft.HardState;
 import io.cedarline.raft.Membership;
+import io.cedarline.storage.disk.AtomicFile;
 import io.cedarline.storage.disk.Disk;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,6 +23,7 @@ public final class DurableLogStore implements LogStore {
   private final Disk.Lock directoryLock;
   private final UUID diskId;
   private final UUID continuityId;
+  private final long runNumber;
   private final DiskStatus diskStatus;
   private final DiskReserve reserve;
   private final LogExecutors executors;
@@ -34,19 +37,18 @@ public final class DurableLogStore implements LogStore {
       RestartMarker marker,
       LogStoreOptions options) {
     this.directoryLock = directoryLock;
-    LogRecovery recovery =
-        LogRecovery.recover(directory, marker.read(), options, runtime.createRandom());
+    LogRecovery recovery = LogRecovery.recover(directory, marker, options, runtime.createRandom());
     Incarnation incarnation = recovery.incarnation();
     diskId = incarnation.diskId();
     continuityId = incarnation.continuityId();
+    runNumber = incarnation.number();
     diskStatus = recovery.status();
     reserve = new DiskReserve(directory, options.reserveBytes());
     reserve.prepareStart();
     Checkpointer checkpointer = new Checkpointer(directory, incarnation, options, reserve);
     recovery.commit(checkpointer);
     WriteAheadLog wal = WriteAheadLog.open(directory, options.walBytes(), incarnation.id());
-    RestartMarker.Writer markerWriter = marker.openWriter(incarnation.id());
-    markerWriter.write(recovery.sequence());
+    RestartMarker.Writer markerWriter = marker.openWriter(incarnation, recovery.sequence());
     executors = new LogExecutors(runtime);
     committer =
         new GroupCommitter(
@@ -79,6 +81,23 @@ public final class DurableLogStore implements LogStore {
     }
   }
 
+  /**
+   * Throws {@link CorruptDataException} if {@code directory} holds no log although one of {@code
+   * stateDirectories} has content. Call it before {@link #open}, which would create an empty log,
+   * beside which all state is deleted as garbage. Changes no file.
+   */
+  public static void requireLogForState(Disk disk, Path directory, List<Path> stateDirectories) {
+    AtomicFile<Manifest> manifestFile = new LogDirectory(disk, directory).getManifestFile();
+    for (Path stateDirectory : stateDirectories) {
+      if (!manifestFile.exists()
+          && disk.exists(stateDirectory)
+          && !disk.list(stateDirectory).isEmpty()) {
+        throw new CorruptDataException(
+            "[%s] is missing, but [%s] holds data".formatted(manifestFile.path(), stateDirectory));
+      }
+    }
+  }
+
   private void checkSpace() {
     reserve.update();
     executors.scheduleOnCheckpointThread(SPACE_CHECK_INTERVAL, this::checkSpace);
@@ -103,6 +122,11 @@ public final class DurableLogStore implements LogStore {
   @Override
   public UUID getContinuityId() {
     return continuityId;
+  }
+
+  @Override
+  public long getRunNumber() {
+    return runNumber;
   }
 
   @Override

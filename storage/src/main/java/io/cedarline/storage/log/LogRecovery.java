@@ -26,14 +26,16 @@ record LogRecovery(
 
   static LogRecovery recover(
       LogDirectory directory,
-      Optional<Position> marker,
+      RestartMarker marker,
       LogStoreOptions options,
       RandomGenerator random) {
     // A killed process may have renamed a manifest into place without syncing the directory.
     directory.disk().syncDirectory(directory.path());
     AtomicFile<Manifest> manifestFile = directory.getManifestFile();
     if (manifestFile.exists()) {
-      return replay(directory, manifestFile.read(), marker, options, generateUuid(random));
+      Manifest manifest = manifestFile.read();
+      Optional<Position> position = marker.read(manifest.incarnation().diskId());
+      return replay(directory, manifest, position, options, generateUuid(random));
     }
     if (directory.disk().exists(directory.getWalPath())) {
       throw new CorruptDataException("[" + manifestFile.path() + "] is missing");

@@ -28,6 +28,9 @@ public interface LogStore extends AutoCloseable {
   /** Returns an id that changes at every opening whose status is not {@link DiskStatus#CURRENT}. */
   UUID getContinuityId();
 
+  /** Returns how often the directory has been opened. Copies of it count independently. */
+  long getRunNumber();
+
   DiskStatus getDiskStatus();
 
   /** Returns all groups, including those with {@link GroupLog#isCorrupt}. */

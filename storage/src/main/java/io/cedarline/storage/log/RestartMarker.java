@@ -1,14 +1,19 @@
 package io.cedarline.storage.log;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.cedarline.common.codec.BinaryReader;
 import io.cedarline.common.codec.BinaryWriter;
 import io.cedarline.storage.disk.Checksums;
 import io.cedarline.storage.disk.Disk;
 import io.cedarline.storage.disk.DiskFile;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Function;
 
 /**
  * The file that records the last position that the node reported as durable, so that a restart can
@@ -18,18 +23,28 @@ import java.util.UUID;
  * <p>Layout: format version (1 byte), scope (16), incarnation (16), batch sequence number (8),
  * CRC32C (4). A marker of another version or scope proves nothing, and counts as missing.
  *
- * @param scopeId changes whenever the file may be a restored copy, such as at every boot
+ * <p>A copy of the disk at another path has another marker, so a run there leaves this one valid.
+ * The sibling file {@code DISK_ID.latest} therefore holds the file name, in UTF-8, of the marker of
+ * the disk's latest run. No other marker counts.
+ *
+ * @param scopeId the scope of the file that the previous run left at {@code path}
+ * @param scopeByFile yields an id that changes whenever the file is replaced, and at every boot
  */
-public record RestartMarker(Disk disk, Path path, UUID scopeId) {
+public record RestartMarker(Disk disk, Path path, UUID scopeId, Function<Path, UUID> scopeByFile) {
   private static final int FORMAT_VERSION = 2;
   private static final int FILE_BYTES = 1 + 16 + 16 + 8 + Checksums.CHECKSUM_BYTES;
 
   /** A batch of one run of the store. */
   record Position(UUID incarnation, long sequence) {}
 
-  /** Returns the recorded position, unless the file is missing or unreadable. */
-  Optional<Position> read() {
-    if (!disk.exists(path) || disk.getFileSize(path) < FILE_BYTES) {
+  /** For a {@code disk} whose files have no identity. */
+  public RestartMarker(Disk disk, Path path, UUID scopeId) {
+    this(disk, path, scopeId, _ -> scopeId);
+  }
+
+  /** Returns the recorded position, unless the file is missing, unreadable or superseded. */
+  Optional<Position> read(UUID diskId) {
+    if (!disk.exists(path) || disk.getFileSize(path) < FILE_BYTES || isSuperseded(diskId)) {
       return Optional.empty();
     }
     try (DiskFile file = disk.open(path)) {
@@ -43,10 +58,41 @@ public record RestartMarker(Disk disk, Path path, UUID scopeId) {
     }
   }
 
-  Writer openWriter(UUID incarnation) {
+  private Path getLatestPath(UUID diskId) {
+    return path.resolveSibling(diskId + ".latest");
+  }
+
+  private byte[] encodeFileName() {
+    return path.getFileName().toString().getBytes(UTF_8);
+  }
+
+  private boolean isSuperseded(UUID diskId) {
+    if (!disk.exists(getLatestPath(diskId))) {
+      return false;
+    }
+    try (DiskFile file = disk.open(getLatestPath(diskId))) {
+      return !Arrays.equals(file.read(0, Math.toIntExact(file.getSize())), encodeFileName());
+    }
+  }
+
+  /**
+   * Starts the marker of a run, whose recovery must be durable. It is a new file with a new scope,
+   * so that the bytes of an earlier run are invalid in it.
+   */
+  Writer openWriter(Incarnation incarnation, long sequence) {
     disk.createDirectories(Objects.requireNonNull(path.getParent()));
-    return new Writer(
-        disk.exists(path) ? disk.open(path) : disk.create(path), scopeId, incarnation);
+    Path latestPath = getLatestPath(incarnation.diskId());
+    if (!disk.exists(latestPath) || isSuperseded(incarnation.diskId())) {
+      try (DiskFile file = disk.create(latestPath)) {
+        file.write(0, ByteBuffer.wrap(encodeFileName()));
+      }
+    }
+    Path temporaryPath = path.resolveSibling(path.getFileName() + ".tmp");
+    Writer writer =
+        new Writer(disk.create(temporaryPath), scopeByFile.apply(temporaryPath), incarnation.id());
+    writer.write(sequence);
+    disk.rename(temporaryPath, path);
+    return writer;
   }
 
   /** Each update is one write within a page, which the death of the process cannot tear. */
