@@ -10,6 +10,7 @@ import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.RangePositions;
 import io.cedarline.replication.testing.TestNode;
 import io.cedarline.shard.command.ShardCommand;
+import io.cedarline.shard.consumer.CursorLimit;
 import io.cedarline.shard.consumer.FeedState;
 import io.cedarline.shard.event.EventPage;
 import io.cedarline.shard.event.HistoryTrimmedException;
@@ -163,5 +164,33 @@ class HistoryTest {
     assertThat(restored.nodes.awaitResult(leader.findSequenceAt(laterMillis))).isEqualTo(500);
     assertThatThrownBy(() -> restored.nodes.awaitResult(leader.findSequenceAt(earlierMillis)))
         .hasMessageContaining("no longer retains its events");
+  }
+
+  private void acknowledgeDelivery(long position, CursorLimit limit) {
+    ShardCommand.Acknowledge acknowledgement =
+        new ShardCommand.Acknowledge(CONSUMER_UUID, RangePositions.of(HashRange.ALL, position));
+    cluster.execute(ROOT, new ShardCommand.AcknowledgeDelivery(acknowledgement, limit.version()));
+  }
+
+  @Test
+  void lateAcknowledgementDoesNotUndoARewindAndNoRewindPassesTheFloor() {
+    cluster.addConsumer(Origin.CLIENT);
+    cluster.loadDocuments(100, "{}");
+    acknowledgeDelivery(90, CursorLimit.NONE);
+    CursorLimit limit = CursorLimit.NONE.withoutMaxPosition();
+    ShardCommand rewind = new ShardCommand.RewindConsumer(CONSUMER_UUID, 20, limit);
+
+    cluster.execute(ROOT, rewind);
+    acknowledgeDelivery(100, CursorLimit.NONE);
+    assertThat(getFloorAfterTrimming()).isEqualTo(20);
+
+    acknowledgeDelivery(60, limit);
+    cluster.execute(ROOT, rewind);
+    assertThat(getFloorAfterTrimming()).isEqualTo(60);
+
+    ShardCommand belowFloor =
+        new ShardCommand.RewindConsumer(CONSUMER_UUID, 59, limit.withoutMaxPosition());
+    assertThatThrownBy(() -> cluster.execute(ROOT, belowFloor))
+        .hasMessageContaining("trimming sequence number 59");
   }
 }

@@ -135,7 +135,7 @@ final class ConsumerMonitor {
   private CompletableFuture<ShardReport> reportAppliedState(
       ShardReplica replica, ConsumerConfig consumer) {
     return publisher
-        .getProgress(consumer.uuid(), replica.getShardId())
+        .getProgress(consumer, replica.getShardId())
         .thenCompose(progress -> measureLag(replica, consumer, progress));
   }
 
@@ -152,17 +152,38 @@ final class ConsumerMonitor {
               .formatted(replica.getShardId());
       return CompletableFuture.completedFuture(new ShardReport(State.FAILED, null, null, error));
     }
+    // A sink that has not answered this leader may have been replaced or restored since the last
+    // acknowledgement.
+    long confirmedPosition =
+        progress
+            .delivered()
+            .findMinimum()
+            .orElse(
+                consumer.sink() == null ? logged.getLowestAcknowledged() : logged.startSequence());
+    boolean isLowerBound =
+        progress.delivered().entries().isEmpty()
+            && confirmedPosition < logged.getLowestAcknowledged();
     return lagMeter
         .measureLag(replica, consumer, logged, progress.delivered())
-        .thenApply(lag -> createReport(replica, logged, progress, lag));
+        .thenApply(
+            lag ->
+                isLowerBound
+                    ? new ShardLag(
+                        Math.max(1, lag.eventCount()), true, lag.millis(), lag.retainedBytes())
+                    : lag)
+        .thenApply(lag -> createReport(replica, logged, confirmedPosition, progress, lag));
   }
 
   private static ShardReport createReport(
-      ShardReplica replica, ConsumerPosition logged, DeliveryProgress progress, ShardLag lag) {
+      ShardReplica replica,
+      ConsumerPosition logged,
+      long confirmedPosition,
+      DeliveryProgress progress,
+      ShardLag lag) {
     SnapshotScan scan = logged.snapshot();
     if (!scan.isRunning()) {
       SnapshotStatus snapshot =
-          logged.getLowestAcknowledged() < scan.endSequence()
+          confirmedPosition < scan.endSequence()
               ? new SnapshotStatus(SnapshotStatus.State.DELIVERING, 0)
               : SnapshotStatus.COMPLETED;
       return new ShardReport(toState(progress), lag, snapshot, progress.error());

@@ -81,7 +81,8 @@ public final class FeedService {
     CommitWaiters waiters = new CommitWaiters(loop);
     RangeReader reader = new RangeReader(waiters, runtime.getExecutor(WorkerPool.READ));
     pullCoordinator =
-        new PullCoordinator(loop, new RoutedReadClient(router, reader), readMemoryBytes);
+        new PullCoordinator(
+            loop, new RoutedReadClient(router, reader), runtime.getFeatureLevel(), readMemoryBytes);
     recentEvents = new RecentEvents(fences, router);
     startTimeValidator = new StartTimeValidator(runtime.getClock(), fences, router);
     monitor = new ConsumerMonitor(metadata, router, localShards, publisher, runtime.getClock());
@@ -221,18 +222,23 @@ public final class FeedService {
                     ErrorType.ILLEGAL_ARGUMENT,
                     "consumer [" + name + "] has a sink, whose cursor alone releases history");
               }
-              return acknowledgePositions(
-                  consumer, FeedCursor.decode(cursor, consumer).positions(), timeout);
+              return acknowledgePositions(consumer, FeedCursor.decode(cursor, consumer), timeout);
             });
   }
 
   private CompletableFuture<Void> acknowledgePositions(
-      ConsumerConfig consumer, RangePositions positions, Duration timeout) {
+      ConsumerConfig consumer, FeedCursor cursor, Duration timeout) {
     List<CompletableFuture<Void>> acknowledgements = new ArrayList<>();
     for (ShardId shard : router.getShards(consumer.indexUuid(), HashRange.ALL)) {
-      RangePositions part = positions.restrictTo(shard.range());
+      RangePositions part = cursor.positions().restrictTo(shard.range());
       if (!part.entries().isEmpty()) {
-        ShardCommand command = new ShardCommand.Acknowledge(consumer.uuid(), part);
+        ShardCommand.Acknowledge acknowledgement =
+            new ShardCommand.Acknowledge(consumer.uuid(), part);
+        RangePositions epochIds = cursor.epochIds().restrictTo(shard.range());
+        ShardCommand command =
+            epochIds.entries().isEmpty()
+                ? acknowledgement
+                : new ShardCommand.CommitCursor(acknowledgement, epochIds);
         acknowledgements.add(
             router.executeCommand(shard.indexUuid(), shard.range(), command, timeout));
       }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.cluster.ClusterNode;
 import io.cedarline.cluster.feed.ConsumerStatus.State;
+import io.cedarline.cluster.metadata.RaiseFeatureLevel;
 import io.cedarline.cluster.simulation.SimulatedCluster;
 import io.cedarline.cluster.simulation.SimulatedNode;
 import io.cedarline.cluster.simulation.TestDocuments;
@@ -15,12 +16,16 @@ import io.cedarline.cluster.state.Task;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.RangePositions;
 import io.cedarline.common.id.ShardId;
+import io.cedarline.common.runtime.LevelRange;
+import io.cedarline.feed.ShardLag;
 import io.cedarline.feed.SinkConfig;
 import io.cedarline.feed.pull.PullRequest;
 import io.cedarline.feed.pull.PullResult;
+import io.cedarline.feed.simulation.SimulatedSink;
 import io.cedarline.shard.consumer.ConsumerStart;
 import io.cedarline.shard.event.Origin;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -49,6 +54,46 @@ class FeedServiceTest {
 
   private void createPushConsumer(String name, Origin origin) {
     cluster.await(getFeed().createConsumer(createPushSpec(name, origin), TIMEOUT));
+  }
+
+  private void createPullConsumer(String name) {
+    ConsumerSpec spec =
+        new ConsumerSpec(name, INDEX, List.of(Origin.CLIENT), ConsumerStart.NOW, false, null);
+    cluster.await(getFeed().createConsumer(spec, TIMEOUT));
+  }
+
+  private PullResult readAudit(String cursor, int maxEventCount) {
+    return cluster.await(
+        getFeed().readEvents("audit", new PullRequest(cursor, null, maxEventCount, Duration.ZERO)));
+  }
+
+  private void redirectPricing(String topic) {
+    cluster.await(getFeed().setSink("pricing", new SinkConfig("http://127.0.0.1", topic), TIMEOUT));
+  }
+
+  private ConsumerStatus getPricingStatus() {
+    return cluster.await(getFeed().getStatus("pricing"));
+  }
+
+  private List<SimulatedNode.Backup> copyDisks() {
+    cluster.runFor(SETTLE_DURATION);
+    return cluster.getNodes().stream().map(SimulatedNode::createBackup).toList();
+  }
+
+  private void startFromDisks(List<SimulatedNode.Backup> backups) {
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    for (int i = 0; i < backups.size(); i++) {
+      cluster.getNode(i).restoreBackup(backups.get(i));
+    }
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.awaitStartup();
+  }
+
+  private void restartFirstLeader() {
+    SimulatedNode leader = cluster.awaitLeader(getRoutes().getFirst().shardId());
+    leader.kill();
+    leader.start();
+    cluster.awaitStartup();
   }
 
   private void writeDocuments(int count) {
@@ -125,9 +170,7 @@ class FeedServiceTest {
   @Test
   void commitSurvivesTheLossOfPowerOnAllNodesAndASplit() {
     startCluster(3, "\"number_of_shards\":2,\"feed.retention_bytes\":\"0b\"");
-    ConsumerSpec spec =
-        new ConsumerSpec("audit", INDEX, List.of(Origin.CLIENT), ConsumerStart.NOW, false, null);
-    cluster.await(getFeed().createConsumer(spec, TIMEOUT));
+    createPullConsumer("audit");
     writeDocuments(50);
     PullResult first = cluster.await(getFeed().readEvents("audit", createRead(20)));
     reshardIndex(4);
@@ -191,24 +234,14 @@ class FeedServiceTest {
     startCluster(3, "\"number_of_shards\":1");
     createPushConsumer("pricing", Origin.CLIENT);
     writeDocuments(5);
-    cluster.runFor(SETTLE_DURATION);
-    List<SimulatedNode.Backup> backups =
-        cluster.getNodes().stream().map(SimulatedNode::createBackup).toList();
+    List<SimulatedNode.Backup> backups = copyDisks();
     writeDocuments(10);
     assertThat(awaitTopicEvents("pricing")).hasSize(15);
 
     cluster.getSink().getTopic("pricing").setReachable(false);
-    cluster.getNodes().forEach(SimulatedNode::losePower);
-    for (int i = 0; i < backups.size(); i++) {
-      cluster.getNode(i).restoreBackup(backups.get(i));
-    }
-    cluster.getNodes().forEach(SimulatedNode::start);
-    cluster.awaitStartup();
+    startFromDisks(backups);
     writeDocuments(30);
-    SimulatedNode leader = cluster.awaitLeader(getRoutes().getFirst().shardId());
-    leader.kill();
-    leader.start();
-    cluster.awaitStartup();
+    restartFirstLeader();
     reshardIndex(2);
     cluster.getSink().getTopic("pricing").setReachable(true);
 
@@ -245,5 +278,152 @@ class FeedServiceTest {
         getFeed().setSink("pricing", new SinkConfig("http://127.0.0.1", "empty"), TIMEOUT));
     assertThat(awaitTopicEvents("empty")).hasSize(30);
     assertThat(cluster.await(getFeed().getStatus("pricing")).state()).isEqualTo(State.RUNNING);
+  }
+
+  private void answerOneRequest(SimulatedSink.Topic topic) {
+    int requestCount = topic.getRequests().size();
+    topic.setReachable(true);
+    cluster.getScheduler().runUntil(() -> topic.getRequests().size() > requestCount);
+    topic.setReachable(false);
+    cluster.runFor(SETTLE_DURATION);
+  }
+
+  @Test
+  void acceptedRefillHoldsItsHistoryThroughAFailoverAndASplit() {
+    startCluster(3, "\"number_of_shards\":1,\"feed.retention_bytes\":\"0b\"");
+    createPushConsumer("pricing", Origin.CLIENT);
+    createPullConsumer("audit");
+    writeDocuments(30);
+    assertThat(awaitTopicEvents("pricing")).hasSize(30);
+    SimulatedSink.Topic topic = cluster.getSink().getTopic("pricing");
+
+    topic.restore(getPricingStatus().config().toFeedId(), RangePositions.EMPTY);
+    answerOneRequest(topic);
+    cluster.await(getFeed().deleteConsumer("audit", TIMEOUT));
+    restartFirstLeader();
+    reshardIndex(2);
+    writeDocuments(10);
+    cluster.runFor(Duration.ofSeconds(20));
+    topic.setReachable(true);
+
+    assertThat(awaitTopicEvents("pricing")).hasSize(40).doesNotHaveDuplicates();
+    cluster.runFor(SETTLE_DURATION);
+    assertThat(getPricingStatus().lag()).isEqualTo(ShardLag.NONE);
+  }
+
+  private void assertCursorIsRefused(String cursor) {
+    assertThatThrownBy(() -> readAudit(cursor, 1000)).hasMessageContaining("has lost");
+    assertThatThrownBy(() -> cluster.await(getFeed().commitCursor("audit", cursor, TIMEOUT)))
+        .hasMessageContaining("has lost");
+  }
+
+  @Test
+  void pullCursorAfterLostEventsStaysRefusedAndOneBeforeThemContinues() {
+    startCluster(3, "\"number_of_shards\":1");
+    createPullConsumer("audit");
+    writeDocuments(5);
+    List<SimulatedNode.Backup> backups = copyDisks();
+    writeDocuments(5);
+    String validCursor = readAudit(null, 5).cursor();
+    String sameTermCursor = readAudit(validCursor, 1).cursor();
+    restartFirstLeader();
+    writeDocuments(5);
+    String laterTermCursor = readAudit(sameTermCursor, 1000).cursor();
+
+    startFromDisks(backups);
+    writeDocuments(30);
+    List.of(sameTermCursor, laterTermCursor).forEach(this::assertCursorIsRefused);
+    restartFirstLeader();
+    reshardIndex(2);
+    List.of(sameTermCursor, laterTermCursor).forEach(this::assertCursorIsRefused);
+
+    PullResult page = readAudit(validCursor, 1000);
+    assertThat(page.events()).hasSize(30);
+    assertThat(readAudit(null, 1000).events()).hasSize(35);
+    cluster.await(getFeed().commitCursor("audit", page.cursor(), TIMEOUT));
+    assertThat(readAudit(null, 1000).events()).isEmpty();
+  }
+
+  @Test
+  void refusedSinkStaysRefusedWhenTheConsumerReturnsToItUntilItIsCorrected() {
+    startCluster(3, "\"number_of_shards\":1");
+    createPushConsumer("pricing", Origin.CLIENT);
+    List<SimulatedNode.Backup> backups = copyDisks();
+    writeDocuments(10);
+    assertThat(awaitTopicEvents("pricing")).hasSize(10);
+    startFromDisks(backups);
+    writeDocuments(30);
+    cluster.runFor(SETTLE_DURATION);
+    redirectPricing("empty");
+    assertThat(awaitTopicEvents("empty")).hasSize(30);
+    restartFirstLeader();
+    reshardIndex(2);
+
+    redirectPricing("pricing");
+    assertThat(awaitTopicEvents("pricing")).hasSize(10);
+    assertThat(getPricingStatus().lastError()).contains("number 10,", "can have sent, at 0");
+
+    SimulatedSink.Topic topic = cluster.getSink().getTopic("pricing");
+    topic.restore(getPricingStatus().config().toFeedId(), RangePositions.EMPTY);
+    assertThat(awaitTopicEvents("pricing")).hasSize(30);
+    assertThat(getPricingStatus().state()).isEqualTo(State.RUNNING);
+  }
+
+  @Test
+  void statusReportsNoCompleteSinkBeforeTheNewSinkHasEveryEvent() {
+    startCluster(3, "\"number_of_shards\":1");
+    writeDocuments(20);
+    SinkConfig sink = new SinkConfig("http://127.0.0.1", "pricing");
+    ConsumerSpec spec =
+        new ConsumerSpec(
+            "pricing", INDEX, List.of(Origin.CLIENT), ConsumerStart.SNAPSHOT, false, sink);
+    cluster.await(getFeed().createConsumer(spec, TIMEOUT));
+    assertThat(awaitTopicEvents("pricing")).hasSize(20);
+    SimulatedSink.Topic topic = cluster.getSink().getTopic("empty");
+    topic.setReachable(false);
+
+    redirectPricing("empty");
+    assertThat(getPricingStatus().lag()).matches(lag -> lag.eventCount() > 0 && lag.estimated());
+    assertThat(getPricingStatus().snapshot().state()).isEqualTo(SnapshotStatus.State.DELIVERING);
+
+    answerOneRequest(topic);
+    assertThat(getPricingStatus().lag()).matches(lag -> lag.eventCount() == 20 && !lag.estimated());
+    assertThat(getPricingStatus().snapshot().state()).isEqualTo(SnapshotStatus.State.DELIVERING);
+
+    topic.setReachable(true);
+    assertThat(awaitTopicEvents("empty")).hasSize(20);
+    assertThat(getPricingStatus().lag().eventCount()).isZero();
+    assertThat(getPricingStatus().snapshot()).isEqualTo(SnapshotStatus.COMPLETED);
+  }
+
+  @Test
+  void cursorOfTheFirstFeatureLevelStaysValidAndGainsEpochsWithoutAnElection() {
+    cluster = new SimulatedCluster(1, SimulatedCluster.Options.createDefault(1));
+    SimulatedNode node = cluster.addNode(null);
+    node.kill();
+    node.setSupportedLevels(new LevelRange(1, 1));
+    node.start();
+    cluster.awaitStartup();
+    cluster.await(node.getProcess().bootstrap(List.of()));
+    cluster.awaitAllNodes();
+    cluster.createIndex(INDEX, "{\"settings\":{\"number_of_shards\":1,\"number_of_replicas\":0}}");
+    createPullConsumer("audit");
+    node.setSupportedLevels(LevelRange.SUPPORTED);
+    restartFirstLeader();
+    writeDocuments(5);
+    String firstLevelCursor = readAudit(null, 3).cursor();
+    assertThat(Base64.getUrlDecoder().decode(firstLevelCursor)).startsWith(1);
+
+    cluster.await(node.getProcess().getMetadata().submit(new RaiseFeatureLevel(2), TIMEOUT));
+    List<SimulatedNode.Backup> backups = copyDisks();
+    writeDocuments(5);
+    PullResult page = readAudit(firstLevelCursor, 1000);
+    assertThat(page.events()).hasSize(7);
+
+    startFromDisks(backups);
+    writeDocuments(30);
+    assertCursorIsRefused(page.cursor());
+    cluster.await(getFeed().commitCursor("audit", firstLevelCursor, TIMEOUT));
+    assertThat(readAudit(null, 1000).events()).hasSize(32);
   }
 }

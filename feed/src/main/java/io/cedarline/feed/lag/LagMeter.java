@@ -83,11 +83,35 @@ public final class LagMeter {
             first ->
                 counter
                     .countBlocks(replica, first.interval.end(), end)
-                    .thenApply(blocks -> computeLag(first, blocks, filter, end)));
+                    .thenCompose(
+                        blocks ->
+                            findOldestMillis(replica, first, blocks, filter)
+                                .thenApply(
+                                    millis -> computeLag(first, blocks, filter, end, millis))));
+  }
+
+  /** Reads the first block that has an event of the consumer, if {@code first} has none. */
+  private static CompletableFuture<OptionalLong> findOldestMillis(
+      ShardReplica replica, FirstPage first, List<CountedInterval> blocks, EventFilter filter) {
+    CountedInterval block =
+        blocks.stream()
+            .filter(each -> each.getDensity(filter.consumer().registration()) > 0)
+            .findFirst()
+            .orElse(null);
+    if (first.matchCount > 0 || block == null) {
+      return CompletableFuture.completedFuture(first.oldestMillis);
+    }
+    return replica
+        .readEvents(block.start(), (int) (block.end() - block.start()), BlockCounter.MAX_PAGE_BYTES)
+        .thenApply(page -> FirstPage.summarize(page, filter).oldestMillis);
   }
 
   private ShardLag computeLag(
-      FirstPage first, List<CountedInterval> blocks, EventFilter filter, long end) {
+      FirstPage first,
+      List<CountedInterval> blocks,
+      EventFilter filter,
+      long end,
+      OptionalLong oldestMillis) {
     LogSample sample =
         new LogSample(Stream.concat(Stream.of(first.interval), blocks.stream()).toList(), end);
     List<RangePositions.Entry> entries = filter.positions().entries();
@@ -104,7 +128,7 @@ public final class LagMeter {
     }
     long eventCount = Math.max(first.matchCount + Math.round(laterCount), estimated ? 1 : 0);
     long epochMillis = clock.getEpochMillis();
-    long millis = eventCount == 0 ? 0 : epochMillis - first.oldestMillis.orElse(epochMillis);
+    long millis = eventCount == 0 ? 0 : epochMillis - oldestMillis.orElse(epochMillis);
     return new ShardLag(eventCount, estimated, Math.max(0, millis), 0);
   }
 }

@@ -3,6 +3,7 @@ package io.cedarline.feed.pull;
 import io.cedarline.common.codec.BinaryReader;
 import io.cedarline.common.codec.BinaryWriter;
 import io.cedarline.common.codec.CorruptDataException;
+import io.cedarline.common.codec.UnsupportedVersionException;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.RangePositions;
@@ -20,24 +21,30 @@ import org.apache.commons.codec.digest.HmacUtils;
  * a read has returned. It is unpadded URL-safe Base64 of:
  *
  * <pre>
- * version (1 byte), index UUID, consumer UUID, scope, positions,
+ * version (1 byte), index UUID, consumer UUID, scope, positions, from version 2 the epoch ids,
  * the first 16 bytes of the HMAC-SHA256 of all that, keyed by the consumer's cursor key
  * </pre>
  *
  * @param scope the hashes that the client reads: all, or one slice
  * @param positions within {@code scope}; a gap, left by a shard that has not answered yet, stands
  *     for the committed position
+ * @param epochIds for each position, the {@code Epochs} id of the event before it; a gap for a
+ *     position that was read below feature level 2
  */
-public record FeedCursor(HashRange scope, RangePositions positions) {
-  private static final int FORMAT_VERSION = 1;
+public record FeedCursor(HashRange scope, RangePositions positions, RangePositions epochIds) {
+  private static final int FORMAT_VERSION = 2;
   private static final int SIGNATURE_BYTES = 16;
   private static final int MAX_TEXT_LENGTH = 1 << 20;
 
   public String encode(ConsumerConfig consumer) {
-    BinaryWriter output = new BinaryWriter().writeByte(FORMAT_VERSION);
+    int version = epochIds.entries().isEmpty() ? 1 : FORMAT_VERSION;
+    BinaryWriter output = new BinaryWriter().writeByte(version);
     consumer.toFeedId().write(output);
     scope.write(output);
     positions.write(output);
+    if (version > 1) {
+      epochIds.write(output);
+    }
     output.writeRawBytes(computeSignature(consumer, output.toByteArray()), 0, SIGNATURE_BYTES);
     return Base64.getUrlEncoder().withoutPadding().encodeToString(output.toByteArray());
   }
@@ -51,7 +58,7 @@ public record FeedCursor(HashRange scope, RangePositions positions) {
       byte[] bytes = Base64.getUrlDecoder().decode(text);
       byte[] content = Arrays.copyOf(bytes, Math.max(0, bytes.length - SIGNATURE_BYTES));
       BinaryReader input = new BinaryReader(content);
-      input.expectVersion("the cursor", FORMAT_VERSION);
+      int version = input.readVersion("the cursor", 1, FORMAT_VERSION);
       if (!FeedId.read(input).equals(consumer.toFeedId())) {
         throw createError(
             "it belongs to another consumer, or to an earlier one named [" + consumer.name() + "]");
@@ -60,8 +67,11 @@ public record FeedCursor(HashRange scope, RangePositions positions) {
       if (!MessageDigest.isEqual(signature, computeSignature(consumer, content))) {
         throw createError("it was truncated or modified");
       }
-      return new FeedCursor(HashRange.read(input), RangePositions.read(input));
-    } catch (IllegalArgumentException | CorruptDataException e) {
+      return new FeedCursor(
+          HashRange.read(input),
+          RangePositions.read(input),
+          version > 1 ? RangePositions.read(input) : RangePositions.EMPTY);
+    } catch (IllegalArgumentException | CorruptDataException | UnsupportedVersionException e) {
       throw createError("it is malformed: " + e.getMessage());
     }
   }
@@ -77,7 +87,7 @@ public record FeedCursor(HashRange scope, RangePositions positions) {
     if (!scope.contains(slice)) {
       throw createError("it covers range [%s], but [slice] is range [%s]".formatted(scope, slice));
     }
-    return new FeedCursor(slice, positions.restrictTo(slice));
+    return new FeedCursor(slice, positions.restrictTo(slice), epochIds.restrictTo(slice));
   }
 
   private static CedarlineException createError(String detail) {

@@ -3,6 +3,7 @@ package io.cedarline.feed.pull;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.RangePositions;
 import io.cedarline.feed.FeedEvent;
+import io.cedarline.shard.consumer.Epochs;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -46,11 +47,13 @@ final class PageMerger {
 
   private final List<byte[]> events = new ArrayList<>();
   private RangePositions positions;
+  private RangePositions epochIds;
   private int remainingEventCount;
   private int remainingBytes = MAX_RESPONSE_BYTES;
 
-  PageMerger(RangePositions positions, int maxEventCount) {
-    this.positions = positions;
+  PageMerger(FeedCursor cursor, int maxEventCount) {
+    positions = cursor.positions();
+    epochIds = cursor.epochIds();
     remainingEventCount = maxEventCount;
   }
 
@@ -86,9 +89,16 @@ final class PageMerger {
       }
     }
     List<RangePositions.Entry> reached = new ArrayList<>();
+    List<RangePositions.Entry> reachedIds = new ArrayList<>();
     for (PagePrefix prefix : prefixes) {
-      reached.addAll(prefix.page.getPositionsAfter(prefix.eventCount).entries());
+      RangePositions end = prefix.page.getPositionsAfter(prefix.eventCount);
+      reached.addAll(end.entries());
+      Epochs epochs = prefix.page.epochs();
+      if (epochs != null) {
+        reachedIds.addAll(epochs.findIds(end).entries());
+      }
     }
+    epochIds = new RangePositions(reachedIds).fillGaps(epochIds);
     positions = positions.mergeByMaximum(new RangePositions(reached));
     return dueRanges;
   }
@@ -103,6 +113,10 @@ final class PageMerger {
 
   RangePositions getPositions() {
     return positions;
+  }
+
+  RangePositions getEpochIds() {
+    return epochIds;
   }
 
   int getRemainingEventCount() {

@@ -5,6 +5,7 @@ import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.RangePositions;
 import io.cedarline.common.runtime.EventLoop;
+import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.feed.ConsumerConfig;
 import io.cedarline.feed.FeedErrors;
 import java.time.Duration;
@@ -24,16 +25,19 @@ public final class PullCoordinator {
 
   private final EventLoop loop;
   private final RangeReadClient client;
+  private final FeatureLevel featureLevel;
   private final ReadSlots slots;
   private final UnresponsiveRanges unresponsive = new UnresponsiveRanges();
 
   /** In order of their start. The value tells whether a read has had {@link #MIN_WAIT}. */
   private final Map<PullOperation, Boolean> activeReads = new LinkedHashMap<>();
 
-  public PullCoordinator(EventLoop loop, RangeReadClient client, long memoryBytes) {
+  public PullCoordinator(
+      EventLoop loop, RangeReadClient client, FeatureLevel featureLevel, long memoryBytes) {
     slots = new ReadSlots(Math.clamp(memoryBytes / BYTES_PER_SLOT, 2, MAX_ACTIVE_READ_COUNT));
     this.loop = loop;
     this.client = client;
+    this.featureLevel = featureLevel;
   }
 
   /**
@@ -47,7 +51,7 @@ public final class PullCoordinator {
   private CompletableFuture<PullResult> startRead(ConsumerConfig consumer, PullRequest request) {
     FeedCursor cursor =
         request.cursor() == null
-            ? new FeedCursor(HashRange.ALL, RangePositions.EMPTY)
+            ? new FeedCursor(HashRange.ALL, RangePositions.EMPTY, RangePositions.EMPTY)
             : FeedCursor.decode(request.cursor(), consumer);
     if (request.slice() != null) {
       cursor = cursor.restrictTo(request.slice());
@@ -63,8 +67,12 @@ public final class PullCoordinator {
       throw new CedarlineException(
           ErrorType.REJECTED, MAX_ACTIVE_READ_COUNT + " feed reads are in progress on this node");
     }
+    // A cursor with epoch ids proves the level to a node that has not learned it yet.
+    boolean usesEpochs =
+        featureLevel.getCommitted() >= FeatureLevel.SECOND
+            || !cursor.epochIds().entries().isEmpty();
     PullOperation read =
-        new PullOperation(consumer, cursor, request, loop, client, unresponsive, slots);
+        new PullOperation(consumer, cursor, usesEpochs, request, loop, client, unresponsive, slots);
     activeReads.put(read, false);
     EventLoop.Timer timer = loop.schedule(MIN_WAIT, () -> activeReads.replace(read, true));
     return read.start()

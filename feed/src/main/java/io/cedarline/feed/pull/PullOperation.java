@@ -41,6 +41,7 @@ final class PullOperation {
 
   private final ConsumerConfig consumer;
   private final HashRange scope;
+  private final boolean usesEpochs;
   private final Duration maxWait;
   private final EventLoop loop;
   private final RangeReadClient client;
@@ -76,6 +77,7 @@ final class PullOperation {
   PullOperation(
       ConsumerConfig consumer,
       FeedCursor cursor,
+      boolean usesEpochs,
       PullRequest request,
       EventLoop loop,
       RangeReadClient client,
@@ -83,12 +85,13 @@ final class PullOperation {
       ReadSlots slots) {
     this.slots = slots;
     this.consumer = consumer;
+    this.usesEpochs = usesEpochs;
     this.loop = loop;
     this.client = client;
     this.unresponsive = unresponsive;
     scope = cursor.scope();
     maxWait = request.maxWait();
-    merger = new PageMerger(cursor.positions(), request.maxEventCount());
+    merger = new PageMerger(cursor, request.maxEventCount());
   }
 
   CompletableFuture<PullResult> start() {
@@ -164,6 +167,7 @@ final class PullOperation {
             consumer,
             range,
             merger.getPositions().restrictTo(range),
+            usesEpochs ? merger.getEpochIds().restrictTo(range) : null,
             Math.ceilDiv(merger.getRemainingEventCount(), rangeCount),
             Math.ceilDiv(merger.getRemainingBytes(), rangeCount),
             largeEventRanges.remove(range),
@@ -273,7 +277,8 @@ final class PullOperation {
 
     boolean mayReturn = waitExpired || !merger.getEvents().isEmpty();
     if (merger.isFull() || (mayReturn && (backlogged.isEmpty() || scanExpired))) {
-      String cursor = new FeedCursor(scope, merger.getPositions()).encode(consumer);
+      String cursor =
+          new FeedCursor(scope, merger.getPositions(), merger.getEpochIds()).encode(consumer);
       boolean reachedEnd =
           !merger.isFull()
               && backlogged.isEmpty()

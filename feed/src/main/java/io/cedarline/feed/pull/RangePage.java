@@ -6,6 +6,7 @@ import io.cedarline.common.codec.Codec;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.RangePositions;
 import io.cedarline.feed.FeedEvent;
+import io.cedarline.shard.consumer.Epochs;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param hasMore whether the shard had records from {@code nextSequence} on when the read began
  * @param snapshotPending whether the shard then had more of the consumer's snapshot to log
  * @param withheld describes the first event, if the page is empty because that event did not fit
+ * @param epochs covers the positions from {@code start} on; null if the read had no {@code
+ *     epochIds}
  */
 public record RangePage(
     HashRange range,
@@ -25,7 +28,8 @@ public record RangePage(
     long nextSequence,
     boolean hasMore,
     boolean snapshotPending,
-    @Nullable WithheldEvent withheld) {
+    @Nullable WithheldEvent withheld,
+    @Nullable Epochs epochs) {
 
   /** An event that is larger than the share of the response that its shard was given. */
   public record WithheldEvent(long timestampMillis, int byteCount) {
@@ -38,25 +42,41 @@ public record RangePage(
     }
   }
 
-  public static final Codec<RangePage> CODEC =
-      new Codec<>(
-          (page, output) -> {
-            page.range.write(output);
-            page.start.write(output);
-            output.writeList(page.events, FeedEvent::write);
-            output.writeVarLong(page.nextSequence).writeBoolean(page.hasMore);
-            output.writeBoolean(page.snapshotPending);
-            output.writeNullable(page.withheld, WithheldEvent::write);
-          },
-          input ->
-              new RangePage(
-                  HashRange.read(input),
-                  RangePositions.read(input),
-                  input.readList(FeedEvent::read),
-                  input.readVarLong(),
-                  input.readBoolean(),
-                  input.readBoolean(),
-                  input.readNullable(WithheldEvent::read)));
+  private static final int SNAPSHOT_PENDING_FLAG = 1;
+  private static final int EPOCHS_FLAG = 2;
+
+  public static final Codec<RangePage> CODEC = new Codec<>(RangePage::write, RangePage::read);
+
+  private void write(BinaryWriter output) {
+    range.write(output);
+    start.write(output);
+    output.writeList(events, FeedEvent::write);
+    output.writeVarLong(nextSequence).writeBoolean(hasMore);
+    output.writeByte(
+        (snapshotPending ? SNAPSHOT_PENDING_FLAG : 0) | (epochs == null ? 0 : EPOCHS_FLAG));
+    output.writeNullable(withheld, WithheldEvent::write);
+    if (epochs != null) {
+      epochs.write(output);
+    }
+  }
+
+  private static RangePage read(BinaryReader input) {
+    HashRange range = HashRange.read(input);
+    RangePositions start = RangePositions.read(input);
+    List<FeedEvent> events = input.readList(FeedEvent::read);
+    long nextSequence = input.readVarLong();
+    boolean hasMore = input.readBoolean();
+    int flags = input.readByte();
+    return new RangePage(
+        range,
+        start,
+        events,
+        nextSequence,
+        hasMore,
+        (flags & SNAPSHOT_PENDING_FLAG) != 0,
+        input.readNullable(WithheldEvent::read),
+        (flags & EPOCHS_FLAG) == 0 ? null : Epochs.read(input));
+  }
 
   /** Returns the position of a client that has received the first {@code eventCount} events. */
   RangePositions getPositionsAfter(int eventCount) {

@@ -1,15 +1,20 @@
 package io.cedarline.feed.pull;
 
+import io.cedarline.common.codec.BinaryReader;
+import io.cedarline.common.codec.BinaryWriter;
 import io.cedarline.common.codec.Codec;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.RangePositions;
 import io.cedarline.feed.ConsumerConfig;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks a shard for the events in its part of {@code range}.
  *
  * @param positions a gap stands for the committed position
+ * @param epochIds as in {@link FeedCursor}; null below feature level 2, where the page has no
+ *     epochs either
  * @param admitsLargeEvent whether the first event may exceed {@code maxByteCount}
  * @param longPoll whether the shard only reports if it has new records, after waiting up to {@link
  *     #POLL_DURATION} for one
@@ -18,6 +23,7 @@ public record RangeRead(
     ConsumerConfig consumer,
     HashRange range,
     RangePositions positions,
+    @Nullable RangePositions epochIds,
     int maxEventCount,
     int maxByteCount,
     boolean admitsLargeEvent,
@@ -26,22 +32,38 @@ public record RangeRead(
   /** Short, so that a poll whose read has already returned does not stay on an idle shard. */
   public static final Duration POLL_DURATION = Duration.ofSeconds(1);
 
-  public static final Codec<RangeRead> CODEC =
-      new Codec<>(
-          (read, output) -> {
-            read.consumer.write(output);
-            read.range.write(output);
-            read.positions.write(output);
-            output.writeVarLong(read.maxEventCount).writeVarLong(read.maxByteCount);
-            output.writeBoolean(read.admitsLargeEvent).writeBoolean(read.longPoll);
-          },
-          input ->
-              new RangeRead(
-                  ConsumerConfig.read(input),
-                  HashRange.read(input),
-                  RangePositions.read(input),
-                  input.readVarInt(),
-                  input.readVarInt(),
-                  input.readBoolean(),
-                  input.readBoolean()));
+  private static final int LONG_POLL_FLAG = 1;
+  private static final int EPOCH_IDS_FLAG = 2;
+
+  public static final Codec<RangeRead> CODEC = new Codec<>(RangeRead::write, RangeRead::read);
+
+  private void write(BinaryWriter output) {
+    consumer.write(output);
+    range.write(output);
+    positions.write(output);
+    output.writeVarLong(maxEventCount).writeVarLong(maxByteCount).writeBoolean(admitsLargeEvent);
+    output.writeByte((longPoll ? LONG_POLL_FLAG : 0) | (epochIds == null ? 0 : EPOCH_IDS_FLAG));
+    if (epochIds != null) {
+      epochIds.write(output);
+    }
+  }
+
+  private static RangeRead read(BinaryReader input) {
+    ConsumerConfig consumer = ConsumerConfig.read(input);
+    HashRange range = HashRange.read(input);
+    RangePositions positions = RangePositions.read(input);
+    int maxEventCount = input.readVarInt();
+    int maxByteCount = input.readVarInt();
+    boolean admitsLargeEvent = input.readBoolean();
+    int flags = input.readByte();
+    return new RangeRead(
+        consumer,
+        range,
+        positions,
+        (flags & EPOCH_IDS_FLAG) == 0 ? null : RangePositions.read(input),
+        maxEventCount,
+        maxByteCount,
+        admitsLargeEvent,
+        (flags & LONG_POLL_FLAG) != 0);
+  }
 }

@@ -11,10 +11,14 @@ import io.cedarline.feed.FeedEvent;
 import io.cedarline.feed.RenderingPage;
 import io.cedarline.shard.ShardReplica;
 import io.cedarline.shard.consumer.ConsumerPosition;
+import io.cedarline.shard.consumer.Epochs;
 import io.cedarline.shard.consumer.FeedState;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** Serves a {@link RangeRead} from a local replica. Thread-safe. */
 public final class RangeReader {
@@ -35,7 +39,7 @@ public final class RangeReader {
               return read.longPoll()
                   ? waiters
                       .awaitRecord(replica, filter.getFirstSequence(), RangeRead.POLL_DURATION)
-                      .thenApply(_ -> reportNewRecords(replica, range, filter))
+                      .thenApply(_ -> reportNewRecords(replica, read, range, filter))
                   : scanRange(replica, read, range, filter);
             });
   }
@@ -49,32 +53,39 @@ public final class RangeReader {
       ShardReplica replica, RangeRead read, HashRange range) {
     ConsumerConfig consumer = read.consumer();
     RangePositions positions = read.positions().restrictTo(range);
-    if (read.longPoll()
-        && positions.covers(range)
-        && isWithinLog(positions, replica.getFeedState())) {
+    if (read.longPoll() && positions.covers(range) && findCursorProblem(replica, read).isEmpty()) {
       return CompletableFuture.completedFuture(positions);
     }
     return replica
         .awaitCommittedState()
         .thenApply(
             _ -> {
-              FeedState state = replica.getFeedState();
-              if (!isWithinLog(positions, state)) {
-                throw new CedarlineException(
-                    FeedErrors.INVALID_CURSOR,
-                    "invalid [cursor]: it is beyond the end of shard [%s] at sequence number %d"
-                        .formatted(replica.getShardId(), state.nextSequence()));
+              Optional<String> problem = findCursorProblem(replica, read);
+              if (problem.isPresent()) {
+                throw new CedarlineException(FeedErrors.INVALID_CURSOR, problem.get());
               }
               ConsumerPosition logged =
-                  state
+                  replica
+                      .getFeedState()
                       .findConsumer(consumer.uuid())
                       .orElseThrow(() -> createNotReadyError(replica, consumer));
               return positions.fillGaps(logged.acknowledged().restrictTo(range));
             });
   }
 
-  private static boolean isWithinLog(RangePositions positions, FeedState state) {
-    return positions.entries().stream().allMatch(each -> each.position() <= state.nextSequence());
+  private static Optional<String> findCursorProblem(ShardReplica replica, RangeRead read) {
+    RangePositions epochIds = Objects.requireNonNullElse(read.epochIds(), RangePositions.EMPTY);
+    return replica
+        .getFeedState()
+        .findCursorProblem(replica.getShardId(), read.positions(), epochIds);
+  }
+
+  /** Must follow the scan, which can reach an epoch that began after its start. */
+  private static @Nullable Epochs selectEpochs(
+      ShardReplica replica, RangeRead read, EventFilter filter) {
+    return read.epochIds() == null
+        ? null
+        : replica.getFeedState().epochs().retainFrom(filter.getFirstSequence());
   }
 
   private static CedarlineException createNotReadyError(
@@ -86,7 +97,7 @@ public final class RangeReader {
 
   /** One commit can end hundreds of long polls, so they carry no events. */
   private static RangePage reportNewRecords(
-      ShardReplica replica, HashRange range, EventFilter filter) {
+      ShardReplica replica, RangeRead read, HashRange range, EventFilter filter) {
     long firstSequence = filter.getFirstSequence();
     FeedState state = replica.getFeedState();
     return new RangePage(
@@ -96,7 +107,8 @@ public final class RangeReader {
         firstSequence,
         firstSequence < state.nextSequence(),
         state.isSnapshotPending(filter.consumer().registration()),
-        null);
+        null,
+        selectEpochs(replica, read, filter));
   }
 
   private CompletableFuture<RangePage> scanRange(
@@ -110,14 +122,21 @@ public final class RangeReader {
             read.maxByteCount(),
             renderer)
         .start()
-        .thenApply(scan -> createPage(read, range, filter, scan, state))
+        .thenApply(
+            scan ->
+                createPage(read, range, filter, scan, state, selectEpochs(replica, read, filter)))
         .exceptionallyCompose(
             failure -> CompletableFuture.failedFuture(FeedErrors.translateFailure(failure)));
   }
 
   /** A scan can exceed its bytes by its last event. On many shards at once, that has no bound. */
   private static RangePage createPage(
-      RangeRead read, HashRange range, EventFilter filter, EventScan.Result scan, FeedState state) {
+      RangeRead read,
+      HashRange range,
+      EventFilter filter,
+      EventScan.Result scan,
+      FeedState state,
+      @Nullable Epochs epochs) {
     boolean snapshotPending = state.isSnapshotPending(read.consumer().registration());
     List<FeedEvent> events = scan.events();
     long byteCount = events.stream().mapToLong(event -> event.json().length).sum();
@@ -129,7 +148,8 @@ public final class RangeReader {
           scan.nextSequence(),
           scan.nextSequence() < state.nextSequence(),
           snapshotPending,
-          null);
+          null,
+          epochs);
     }
     FeedEvent last = events.getLast();
     RangePage.WithheldEvent withheld =
@@ -143,6 +163,7 @@ public final class RangeReader {
         last.sequence(),
         true,
         snapshotPending,
-        withheld);
+        withheld,
+        epochs);
   }
 }

@@ -89,7 +89,10 @@ final class ConsumerPublisher {
     closeDeliveries(delivery -> delivery.getReplica().equals(replica));
     if (replica.isLeader() && shardId.indexUuid().equals(consumer.indexUuid())) {
       closeDeliveries(delivery -> delivery.getReplica().getShardId().overlaps(shardId));
-      deliveries.put(shardId, new ShardDelivery(replica, consumer.uuid(), this::publishIfIdle));
+      deliveries.put(
+          shardId,
+          new ShardDelivery(
+              replica, consumer.uuid(), sink, runtime.getFeatureLevel(), this::publishIfIdle));
     }
   }
 

@@ -119,11 +119,14 @@ public final class FeedPublisher implements ShardListener {
     publishers.values().forEach(ConsumerPublisher::publishIfIdle);
   }
 
-  public CompletableFuture<DeliveryProgress> getProgress(UUID consumerUuid, ShardId shardId) {
+  /** Knows no progress while this node publishes to another sink than that of {@code consumer}. */
+  public CompletableFuture<DeliveryProgress> getProgress(ConsumerConfig consumer, ShardId shardId) {
     return CompletableFuture.supplyAsync(
         () -> {
-          ConsumerPublisher publisher = publishers.get(consumerUuid);
-          return publisher == null ? DeliveryProgress.UNKNOWN : publisher.getProgress(shardId);
+          ConsumerPublisher publisher = publishers.get(consumer.uuid());
+          return publisher == null || !publisher.getSink().equals(consumer.sink())
+              ? DeliveryProgress.UNKNOWN
+              : publisher.getProgress(shardId);
         },
         loop);
   }

@@ -1,14 +1,19 @@
 package io.cedarline.feed.push;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.RangePositions;
+import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.sink.BatchResult;
 import io.cedarline.common.sink.SinkBatch;
+import io.cedarline.feed.SinkConfig;
 import io.cedarline.shard.ShardReplica;
 import io.cedarline.shard.command.ShardCommand;
 import io.cedarline.shard.consumer.ConsumerPosition;
 import io.cedarline.shard.consumer.CursorLimit;
 import io.cedarline.shard.consumer.FeedState;
+import io.cedarline.shard.consumer.RefusedCursor;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -29,7 +34,9 @@ final class ShardDelivery {
 
   private final ShardReplica replica;
   private final UUID consumerUuid;
+  private final UUID sinkId;
   private final HashRange range;
+  private final FeatureLevel featureLevel;
   private final Runnable readyListener;
 
   /** The last cursor that the sink reported and that a leader can have sent, or empty. */
@@ -47,6 +54,9 @@ final class ShardDelivery {
   /** The last limit that this leader chose, which may not be committed yet. */
   private CursorLimit proposedLimit = CursorLimit.NONE;
 
+  /** The position of the last acknowledgement or rewind, which may not be committed yet. */
+  private long proposedPosition;
+
   /** Why delivery cannot continue from the sink's last cursor. */
   private @Nullable String cursorProblem;
 
@@ -57,10 +67,17 @@ final class ShardDelivery {
   private boolean closed;
 
   /** {@code readyListener} runs when delivery can continue, before the next tick. */
-  ShardDelivery(ShardReplica replica, UUID consumerUuid, Runnable readyListener) {
+  ShardDelivery(
+      ShardReplica replica,
+      UUID consumerUuid,
+      SinkConfig sink,
+      FeatureLevel featureLevel,
+      Runnable readyListener) {
+    this.featureLevel = featureLevel;
     this.readyListener = readyListener;
     this.replica = replica;
     this.consumerUuid = consumerUuid;
+    sinkId = UUID.nameUUIDFromBytes(sink.toAppendUri().toString().getBytes(UTF_8));
     range = replica.getShardId().range();
     maxSentPosition = replica.getFeedState().nextSequence();
   }
@@ -118,12 +135,17 @@ final class ShardDelivery {
     RangePositions cursor = result.cursor();
     long position = cursor.findMaximum().orElseThrow();
     long maxPosition = Math.min(maxSentPosition, getLatestLimit().maxPosition());
+    RefusedCursor refused = getLatestLimit().findRefusedCursor(sinkId).orElse(null);
+    if (refused != null
+        && position > refused.maxPosition()
+        && cursor.equals(refused.positions().restrictTo(range))) {
+      refuseUnsentPosition(position, refused.maxPosition(), loop);
+      return;
+    }
     if (position > maxPosition) {
-      refuseCursor(
-          "the sink is at sequence number %d, beyond the end of what shard [%s] can have sent, at %d"
-              .formatted(position, replica.getShardId(), maxPosition),
-          loop);
-      runIfStillLeader(() -> activateLimit(maxPosition, loop), loop);
+      refuseUnsentPosition(position, maxPosition, loop);
+      runIfStillLeader(
+          () -> logRefusal(new RefusedCursor(sinkId, cursor, maxPosition), loop), loop);
       return;
     }
     delivered = cursor;
@@ -138,16 +160,47 @@ final class ShardDelivery {
   private void acceptCursor(Executor loop) {
     cursorProblem = null;
     error = null;
-    if (getLatestLimit().isActive() || proposedLimit.equals(CursorLimit.NONE)) {
+    if (needsNewLimit()) {
       // The removal must also supersede this term's limit, which may not be logged yet.
-      proposedLimit = getLatestLimit().withMaxPosition(maxSentPosition).withoutMaxPosition();
+      proposedLimit =
+          getLatestLimit()
+              .withMaxPosition(maxSentPosition)
+              .withoutMaxPosition()
+              .withRefusedCursor(sinkId, null);
       logPendingChange(loop);
     }
-    // Until the removal of a limit commits, the next leader would refuse the position after a
-    // batch.
+    // Until that commits, the next leader would refuse the position after a batch, and a trim could
+    // pass a lower cursor.
     suspendedUntilTick = isLimitUncommitted();
     confirmed = !suspendedUntilTick;
     acknowledgeDuringSnapshot(loop);
+  }
+
+  /** Returns whether the log must record that the sink's cursor is accepted, before any batch. */
+  private boolean needsNewLimit() {
+    CursorLimit latest = getLatestLimit();
+    if (latest.isActive()
+        || latest.findRefusedCursor(sinkId).isPresent()
+        || proposedLimit.equals(CursorLimit.NONE)
+        || proposedLimit.version() < latest.version()) {
+      return true;
+    }
+    long acknowledgedPosition =
+        replica
+            .getFeedState()
+            .findConsumer(consumerUuid)
+            .map(ConsumerPosition::getLowestAcknowledged)
+            .orElse(0L);
+    return hasSecondLevel()
+        && getDeliveredPosition() < Math.max(acknowledgedPosition, proposedPosition);
+  }
+
+  private boolean hasSecondLevel() {
+    return featureLevel.getCommitted() >= FeatureLevel.SECOND;
+  }
+
+  private long getDeliveredPosition() {
+    return delivered.findMinimum().orElseThrow();
   }
 
   /**
@@ -159,6 +212,13 @@ final class ShardDelivery {
     if (logged != null && logged.snapshot().isRunning()) {
       logPendingChange(loop);
     }
+  }
+
+  private void refuseUnsentPosition(long position, long maxPosition, Executor loop) {
+    refuseCursor(
+        "the sink is at sequence number %d, beyond the end of what shard [%s] can have sent, at %d"
+            .formatted(position, replica.getShardId(), maxPosition),
+        loop);
   }
 
   private void refuseCursor(String problem, Executor loop) {
@@ -187,11 +247,17 @@ final class ShardDelivery {
             loop);
   }
 
-  private void activateLimit(long maxPosition, Executor loop) {
-    if (cursorProblem != null && !getLatestLimit().isActive()) {
-      proposedLimit = getLatestLimit().withMaxPosition(maxPosition);
-      logPendingChange(loop);
+  private void logRefusal(RefusedCursor refused, Executor loop) {
+    if (cursorProblem == null) {
+      return;
     }
+    if (!getLatestLimit().isActive()) {
+      proposedLimit = getLatestLimit().withMaxPosition(refused.maxPosition());
+    }
+    if (hasSecondLevel()) {
+      proposedLimit = getLatestLimit().withRefusedCursor(sinkId, refused);
+    }
+    logPendingChange(loop);
   }
 
   private CursorLimit getCommittedLimit() {
@@ -259,25 +325,40 @@ final class ShardDelivery {
       return;
     }
     if (isLimitUncommitted()) {
-      executeCommand(new ShardCommand.SetCursorLimit(consumerUuid, proposedLimit), loop);
+      executeCommand(createLimitCommand(), this::resumeAfterLimitChange, loop);
     } else if (cursorProblem == null && !logged.hasAcknowledged(delivered)) {
-      executeCommand(new ShardCommand.Acknowledge(consumerUuid, delivered), loop);
+      RangePositions positions = delivered;
+      proposedPosition = getDeliveredPosition();
+      executeCommand(
+          new ShardCommand.AcknowledgeDelivery(
+              new ShardCommand.Acknowledge(consumerUuid, positions), proposedLimit.version()),
+          () -> {
+            if (!positions.equals(delivered)) {
+              acknowledgeDuringSnapshot(loop);
+            }
+          },
+          loop);
     }
   }
 
-  private void executeCommand(ShardCommand command, Executor loop) {
+  /** An accepted cursor is always logged, because a higher acknowledgement may still be pending. */
+  private ShardCommand createLimitCommand() {
+    if (cursorProblem != null || !hasSecondLevel()) {
+      return new ShardCommand.SetCursorLimit(consumerUuid, proposedLimit);
+    }
+    proposedPosition = getDeliveredPosition();
+    return new ShardCommand.RewindConsumer(consumerUuid, proposedPosition, proposedLimit);
+  }
+
+  private void executeCommand(ShardCommand command, Runnable onSuccess, Executor loop) {
     commandInFlight = true;
     replica
         .execute(command)
         .whenCompleteAsync(
             (_, failure) -> {
               commandInFlight = false;
-              if (failure == null && command instanceof ShardCommand.SetCursorLimit) {
-                resumeAfterLimitChange();
-              } else if (failure == null
-                  && command instanceof ShardCommand.Acknowledge acknowledge
-                  && !acknowledge.positions().equals(delivered)) {
-                acknowledgeDuringSnapshot(loop);
+              if (failure == null) {
+                onSuccess.run();
               }
             },
             loop);

@@ -25,7 +25,8 @@ class FeedCursorTest {
       new FeedCursor(
           HashRange.ALL,
           RangePositions.of(QUARTERS.get(0), 5)
-              .mergeByMaximum(RangePositions.of(QUARTERS.get(2), 1L << 40)));
+              .mergeByMaximum(RangePositions.of(QUARTERS.get(2), 1L << 40)),
+          RangePositions.of(QUARTERS.get(2), Long.MAX_VALUE - 1));
   private static final String TEXT = CURSOR.encode(CONSUMER);
 
   private static void assertRefused(String text) {

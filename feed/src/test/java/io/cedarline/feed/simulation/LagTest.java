@@ -112,4 +112,15 @@ class LagTest {
     cluster.acknowledge(holder, RangePositions.of(HashRange.ALL, 100));
     assertEstimatedLag(RangePositions.of(HashRange.ALL, 30), 70);
   }
+
+  @Test
+  void ageIsThatOfTheConsumersOwnOldestEventAfterManyOtherRecords() {
+    commitEvents(5_000, Origin.RESHARD);
+    cluster.scheduler.runFor(Duration.ofSeconds(15));
+    commitEvents(1, Origin.CLIENT);
+    cluster.scheduler.runFor(Duration.ofSeconds(2));
+    commitEvents(2_000, Origin.CLIENT);
+
+    assertThat(measureLag(RangePositions.EMPTY).millis()).isBetween(2000L, 2100L);
+  }
 }

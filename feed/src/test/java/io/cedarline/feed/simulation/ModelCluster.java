@@ -12,6 +12,7 @@ import io.cedarline.common.id.RangePositions;
 import io.cedarline.common.id.RoutingHash;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.runtime.EventLoop;
+import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.runtime.WorkerPool;
 import io.cedarline.common.simulation.SimulatedRuntime;
 import io.cedarline.common.simulation.SimulatedScheduler;
@@ -65,6 +66,7 @@ final class ModelCluster {
   private final Map<String, ConsumerConfig> consumers = new TreeMap<>();
   private final List<Event> committedEvents = new ArrayList<>();
   private final Map<String, Integer> startIndexByConsumer = new HashMap<>();
+  private long electionCount;
 
   /** All shards start with their leader on node 0. */
   ModelCluster(long seed, int shardCount) {
@@ -80,6 +82,7 @@ final class ModelCluster {
 
   private Node startNode() {
     SimulatedRuntime runtime = new SimulatedRuntime(scheduler, "node");
+    runtime.getFeatureLevel().recordCommitted(FeatureLevel.SECOND);
     EventLoop loop = runtime.createEventLoop("feed");
     FeedPublisher publisher = new FeedPublisher(runtime, loop, sink.createClient(runtime));
     publisher.setConsumers(List.copyOf(consumers.values()));
@@ -95,6 +98,7 @@ final class ModelCluster {
   }
 
   private void electLeader(ModelShard shard, Node node) {
+    shard.beginEpoch(++electionCount);
     leaders.put(shard.id, new ModelReplica(shard, node));
   }
 
@@ -196,7 +200,7 @@ final class ModelCluster {
 
   DeliveryProgress getProgress(ConsumerConfig consumer, ShardId shardId) {
     FeedPublisher publisher = leaders.get(shardId).node.publisher();
-    return scheduler.awaitResult(publisher.getProgress(consumer.uuid(), shardId));
+    return scheduler.awaitResult(publisher.getProgress(consumer, shardId));
   }
 
   private Stream<Event> streamExpectedEvents(ConsumerConfig consumer) {

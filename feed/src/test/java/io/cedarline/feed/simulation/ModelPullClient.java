@@ -6,6 +6,7 @@ import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.json.Json;
+import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.runtime.Futures;
 import io.cedarline.common.simulation.SimulatedRuntime;
 import io.cedarline.feed.ConsumerConfig;
@@ -46,7 +47,9 @@ final class ModelPullClient implements RangeReadClient {
     this.slice = slice;
     random = cluster.scheduler.createRandom();
     SimulatedRuntime runtime = new SimulatedRuntime(cluster.scheduler, "coordinator");
-    coordinator = new PullCoordinator(runtime.createEventLoop("feed"), this, 0);
+    runtime.getFeatureLevel().recordCommitted(FeatureLevel.SECOND);
+    coordinator =
+        new PullCoordinator(runtime.createEventLoop("feed"), this, runtime.getFeatureLevel(), 0);
   }
 
   /** Reads from the current cursor without keeping the result. */

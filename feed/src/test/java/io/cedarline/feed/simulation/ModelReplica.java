@@ -101,7 +101,9 @@ final class ModelReplica implements ShardReplica {
         .thenRun(
             () -> {
               switch (command) {
-                case ShardCommand.Acknowledge acknowledge -> shard.acknowledge(acknowledge);
+                case ShardCommand.AcknowledgeDelivery delivery ->
+                    shard.acknowledgeDelivery(delivery);
+                case ShardCommand.RewindConsumer rewind -> shard.rewindConsumer(rewind);
                 case ShardCommand.SetCursorLimit set -> shard.setCursorLimit(set);
                 default -> throw new AssertionError("the feed must not execute " + command);
               }

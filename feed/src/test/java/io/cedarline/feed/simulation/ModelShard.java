@@ -6,8 +6,10 @@ import io.cedarline.shard.command.ShardCommand;
 import io.cedarline.shard.consumer.ConsumerPosition;
 import io.cedarline.shard.consumer.ConsumerRegistration;
 import io.cedarline.shard.consumer.ConsumerStart;
+import io.cedarline.shard.consumer.Epochs;
 import io.cedarline.shard.consumer.FeedState;
 import io.cedarline.shard.event.Event;
+import io.cedarline.shard.event.HistoryTrimmedException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +24,7 @@ final class ModelShard {
   final List<Event> history = new ArrayList<>();
 
   private final Map<UUID, ConsumerPosition> consumers = new TreeMap<>();
+  private Epochs epochs = Epochs.EMPTY;
   private long floorSequence;
   int acknowledgementCount;
   int readCount;
@@ -31,7 +34,12 @@ final class ModelShard {
   }
 
   FeedState getFeedState() {
-    return new FeedState(floorSequence, history.size(), 1, List.copyOf(consumers.values()));
+    return new FeedState(
+        floorSequence,
+        history.size(),
+        1,
+        List.copyOf(consumers.values()),
+        epochs.retainFrom(floorSequence));
   }
 
   void addConsumer(ConsumerRegistration registration) {
@@ -56,6 +64,25 @@ final class ModelShard {
             .orElseThrow();
   }
 
+  void acknowledgeDelivery(ShardCommand.AcknowledgeDelivery command) {
+    ConsumerPosition consumer = consumers.get(command.acknowledgement().consumerUuid());
+    if (consumer.cursorLimit().version() <= command.limitVersion()) {
+      acknowledge(command.acknowledgement());
+    }
+  }
+
+  void rewindConsumer(ShardCommand.RewindConsumer command) {
+    if (command.position() < floorSequence) {
+      throw new HistoryTrimmedException(id, command.position(), floorSequence);
+    }
+    consumers.computeIfPresent(
+        command.consumerUuid(), (_, old) -> old.rewindTo(command.position(), command.limit()));
+  }
+
+  void beginEpoch(long epochId) {
+    epochs = epochs.beginEpoch(epochId, history.size());
+  }
+
   void setCursorLimit(ShardCommand.SetCursorLimit command) {
     consumers.computeIfPresent(
         command.consumerUuid(), (_, old) -> old.withCursorLimit(command.limit()));
@@ -64,6 +91,7 @@ final class ModelShard {
   ModelShard createChild(ShardId childId) {
     ModelShard child = new ModelShard(childId);
     child.history.addAll(history);
+    child.epochs = epochs;
     child.floorSequence = floorSequence;
     consumers.forEach(
         (uuid, old) ->

@@ -154,7 +154,8 @@ class PullDeliveryTest {
   @Test
   void cursorBeyondTheLogFails() {
     client.cursor =
-        new FeedCursor(HashRange.ALL, RangePositions.of(HashRange.ALL, 1)).encode(consumer);
+        new FeedCursor(HashRange.ALL, RangePositions.of(HashRange.ALL, 1), RangePositions.EMPTY)
+            .encode(consumer);
     assertThatThrownBy(() -> client.readPage(5)).hasMessageContaining("beyond the end of shard");
   }
 

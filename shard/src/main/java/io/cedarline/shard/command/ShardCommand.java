@@ -30,7 +30,43 @@ public sealed interface ShardCommand {
    * Raises a consumer's acknowledged positions inside the shard's range. Fails with a 400 if one is
    * beyond the log, and with a 404 if the shard does not know the consumer.
    */
-  record Acknowledge(UUID consumerUuid, RangePositions positions) implements ShardCommand {}
+  record Acknowledge(UUID consumerUuid, RangePositions positions) implements ShardCommand {
+    private static Acknowledge readFields(BinaryReader input) {
+      return new Acknowledge(input.readUuid(), RangePositions.read(input));
+    }
+
+    private BinaryWriter writeFields(BinaryWriter output) {
+      positions.write(output.writeUuid(consumerUuid));
+      return output;
+    }
+  }
+
+  /**
+   * Logs a pull client's {@code acknowledgement}. Fails with a 400 if {@code epochIds} show that it
+   * follows events that the shard has lost. Needs feature level 2.
+   */
+  record CommitCursor(Acknowledge acknowledgement, RangePositions epochIds)
+      implements ShardCommand {}
+
+  /**
+   * Logs a publisher's {@code acknowledgement}, unless the consumer's limit has changed since
+   * {@code limitVersion}, as it does with each rewind. It never leaves the leader's node.
+   */
+  record AcknowledgeDelivery(Acknowledge acknowledgement, long limitVersion)
+      implements ShardCommand {}
+
+  /**
+   * Like {@link SetCursorLimit}, but also lowers a push consumer's acknowledged positions to at
+   * most {@code position}. Fails with a 409 if that is below the trim floor. Needs feature level 2.
+   */
+  record RewindConsumer(UUID consumerUuid, long position, CursorLimit limit)
+      implements ShardCommand {}
+
+  /**
+   * Gives the following events the epoch {@code id}. Only a leader's own log appends it, from
+   * feature level 2 on.
+   */
+  record BeginEpoch(long id) implements ShardCommand {}
 
   /** Replaces the limit of a known consumer, if {@code limit} has a higher version. */
   record SetCursorLimit(UUID consumerUuid, CursorLimit limit) implements ShardCommand {}
@@ -82,7 +118,7 @@ public sealed interface ShardCommand {
     return switch (tag) {
       case 1 -> new UpdateDefinition(IndexDefinition.read(input));
       case 2 -> new SetConsumers(input.readVarLong(), input.readList(ConsumerRegistration::read));
-      case 3 -> new Acknowledge(input.readUuid(), RangePositions.read(input));
+      case 3 -> Acknowledge.readFields(input);
       case 4 -> new Refresh();
       case 5 -> new Split();
       case 6 -> new BeginRollover(IndexDefinition.read(input));
@@ -92,9 +128,15 @@ public sealed interface ShardCommand {
       case 10 -> new RecordRebuild(ReplicaId.read(input));
       case 11 -> new BeginImport(input.readVarLong(), input.readVarLong());
       case 12 -> new FinishImport();
-      case 14 -> new SetCursorLimit(input.readUuid(), CursorLimit.read(input));
+      case 14 -> new SetCursorLimit(input.readUuid(), CursorLimit.read(input, false));
       case 13 -> new Fence(input.readVarLong());
       case 20 -> new ImportMappings(RangePeriod.read(input));
+      case 21 -> new SetCursorLimit(input.readUuid(), CursorLimit.read(input, true));
+      case 22 ->
+          new RewindConsumer(input.readUuid(), input.readVarLong(), CursorLimit.read(input, true));
+      case 23 -> new BeginEpoch(input.readLong());
+      case 24 -> new CommitCursor(Acknowledge.readFields(input), RangePositions.read(input));
+      case 25 -> new AcknowledgeDelivery(Acknowledge.readFields(input), input.readVarLong());
       default -> throw new CorruptDataException("unknown shard command tag " + tag);
     };
   }
@@ -106,9 +148,24 @@ public sealed interface ShardCommand {
         output.writeByte(2).writeVarLong(set.version);
         output.writeList(set.consumers, ConsumerRegistration::write);
       }
-      case Acknowledge acknowledge ->
-          acknowledge.positions.write(output.writeByte(3).writeUuid(acknowledge.consumerUuid));
-      case SetCursorLimit set -> set.limit.write(output.writeByte(14).writeUuid(set.consumerUuid));
+      case Acknowledge acknowledge -> acknowledge.writeFields(output.writeByte(3));
+      case SetCursorLimit set -> {
+        boolean hasRefusedCursors = !set.limit.refusedCursors().isEmpty();
+        output.writeByte(hasRefusedCursors ? 21 : 14).writeUuid(set.consumerUuid);
+        set.limit.write(output, hasRefusedCursors);
+      }
+      case RewindConsumer rewind -> {
+        output.writeByte(22).writeUuid(rewind.consumerUuid).writeVarLong(rewind.position);
+        rewind.limit.write(output, true);
+      }
+      case BeginEpoch begin -> output.writeByte(23).writeLong(begin.id);
+      case CommitCursor commit ->
+          commit.epochIds.write(commit.acknowledgement.writeFields(output.writeByte(24)));
+      case AcknowledgeDelivery delivery ->
+          delivery
+              .acknowledgement
+              .writeFields(output.writeByte(25))
+              .writeVarLong(delivery.limitVersion);
       case Refresh _ -> output.writeByte(4);
       case Split _ -> output.writeByte(5);
       case BeginRollover begin -> begin.definition.write(output.writeByte(6));

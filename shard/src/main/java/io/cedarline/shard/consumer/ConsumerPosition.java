@@ -5,12 +5,14 @@ import io.cedarline.common.codec.BinaryWriter;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.RangePositions;
 import io.cedarline.shard.Document;
+import java.util.List;
 
 /**
  * A consumer's logged position in one shard. The children of a split inherit it.
  *
  * @param startSequence where the consumer started, which is where an empty sink stands
- * @param acknowledged covers exactly the shard's range, and never moves backwards
+ * @param acknowledged covers exactly the shard's range, and moves backwards only for a sink that is
+ *     refilled
  */
 public record ConsumerPosition(
     ConsumerRegistration registration,
@@ -30,22 +32,22 @@ public record ConsumerPosition(
   }
 
   /**
-   * {@code formatVersion} is that of the shard state. Version 2 added the cursor limit, and version
-   * 3 the snapshot.
+   * {@code formatVersion} is that of the shard state. Version 2 added the cursor limit, version 3
+   * the snapshot, and version 4 the refused cursors.
    */
   public static ConsumerPosition read(BinaryReader input, int formatVersion) {
     return new ConsumerPosition(
         ConsumerRegistration.read(input),
         input.readVarLong(),
         RangePositions.read(input),
-        formatVersion == 1 ? CursorLimit.NONE : CursorLimit.read(input),
+        formatVersion == 1 ? CursorLimit.NONE : CursorLimit.read(input, formatVersion >= 4),
         formatVersion < 3 ? SnapshotScan.NONE : SnapshotScan.read(input));
   }
 
-  public void write(BinaryWriter output) {
+  public void write(BinaryWriter output, int formatVersion) {
     registration.write(output);
     acknowledged.write(output.writeVarLong(startSequence));
-    cursorLimit.write(output);
+    cursorLimit.write(output, formatVersion >= 4);
     snapshot.write(output);
   }
 
@@ -57,6 +59,22 @@ public record ConsumerPosition(
   public ConsumerPosition withCursorLimit(CursorLimit limit) {
     return new ConsumerPosition(
         registration, startSequence, acknowledged, cursorLimit.selectLatest(limit), snapshot);
+  }
+
+  /**
+   * Lowers the acknowledged positions to at most {@code position} and sets {@code limit}, if its
+   * version is higher than the current one.
+   */
+  public ConsumerPosition rewindTo(long position, CursorLimit limit) {
+    if (limit.version() <= cursorLimit.version()) {
+      return this;
+    }
+    List<RangePositions.Entry> lowered =
+        acknowledged.entries().stream()
+            .map(
+                each -> new RangePositions.Entry(each.range(), Math.min(each.position(), position)))
+            .toList();
+    return withCursorLimit(limit).withAcknowledged(new RangePositions(lowered));
   }
 
   public ConsumerPosition withSnapshot(SnapshotScan scan) {

@@ -2,24 +2,35 @@ package io.cedarline.shard.consumer;
 
 import io.cedarline.common.codec.BinaryReader;
 import io.cedarline.common.codec.BinaryWriter;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The highest position that a consumer's sink may report. Each leader logs one before its first
  * entry, unless one is active, and removes it once the sink has reported a position within it.
  *
- * @param version orders the changes of one consumer's limit
+ * @param version orders the changes of one consumer's limit, and the rewinds of its position
+ * @param refusedCursors at most one for each sink; empty below feature level 2
  */
-public record CursorLimit(long version, long maxPosition) {
+public record CursorLimit(long version, long maxPosition, List<RefusedCursor> refusedCursors) {
   private static final long UNLIMITED = Long.MAX_VALUE;
+  public static final CursorLimit NONE = new CursorLimit(0, UNLIMITED, List.of());
 
-  public static final CursorLimit NONE = new CursorLimit(0, UNLIMITED);
-
-  public static CursorLimit read(BinaryReader input) {
-    return new CursorLimit(input.readVarLong(), input.readVarLong());
+  public static CursorLimit read(BinaryReader input, boolean hasRefusedCursors) {
+    return new CursorLimit(
+        input.readVarLong(),
+        input.readVarLong(),
+        hasRefusedCursors ? input.readList(RefusedCursor::read) : List.of());
   }
 
-  public void write(BinaryWriter output) {
+  public void write(BinaryWriter output, boolean hasRefusedCursors) {
     output.writeVarLong(version).writeVarLong(maxPosition);
+    if (hasRefusedCursors) {
+      output.writeList(refusedCursors, RefusedCursor::write);
+    }
   }
 
   public boolean isActive() {
@@ -27,11 +38,26 @@ public record CursorLimit(long version, long maxPosition) {
   }
 
   public CursorLimit withMaxPosition(long position) {
-    return new CursorLimit(version + 1, position);
+    return new CursorLimit(version + 1, position, refusedCursors);
   }
 
   public CursorLimit withoutMaxPosition() {
     return withMaxPosition(UNLIMITED);
+  }
+
+  public Optional<RefusedCursor> findRefusedCursor(UUID sinkId) {
+    return refusedCursors.stream().filter(each -> each.sinkId().equals(sinkId)).findFirst();
+  }
+
+  /**
+   * Replaces the refused cursor of the sink {@code sinkId}, or removes it if {@code cursor} is
+   * null.
+   */
+  public CursorLimit withRefusedCursor(UUID sinkId, @Nullable RefusedCursor cursor) {
+    Stream<RefusedCursor> others =
+        refusedCursors.stream().filter(each -> !each.sinkId().equals(sinkId));
+    return new CursorLimit(
+        version + 1, maxPosition, Stream.concat(others, Stream.ofNullable(cursor)).toList());
   }
 
   /** Returns {@code other} if its version is higher, and otherwise this limit. */

@@ -1,5 +1,7 @@
 package io.cedarline.shard.consumer;
 
+import io.cedarline.common.id.RangePositions;
+import io.cedarline.common.id.ShardId;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -15,7 +17,8 @@ public record FeedState(
     long floorSequence,
     long nextSequence,
     long consumerSetVersion,
-    List<ConsumerPosition> consumers) {
+    List<ConsumerPosition> consumers,
+    Epochs epochs) {
 
   public Optional<ConsumerPosition> findConsumer(UUID uuid) {
     return consumers.stream().filter(each -> each.registration().uuid().equals(uuid)).findFirst();
@@ -27,5 +30,35 @@ public record FeedState(
   public boolean isSnapshotPending(ConsumerRegistration consumer) {
     return consumer.start().equals(ConsumerStart.SNAPSHOT)
         && findConsumer(consumer.uuid()).map(each -> each.snapshot().isRunning()).orElse(true);
+  }
+
+  private boolean followsLostEvent(RangePositions positions, RangePositions epochIds) {
+    for (RangePositions.Entry id : epochIds.entries()) {
+      for (RangePositions.Entry entry : positions.restrictTo(id.range()).entries()) {
+        if (entry.position() >= floorSequence && epochs.findId(entry.position()) != id.position()) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Returns why no read of this log can have returned {@code positions} with {@code epochIds}. The
+   * epoch is not checked for a position without an id, or below the floor.
+   */
+  public Optional<String> findCursorProblem(
+      ShardId shardId, RangePositions positions, RangePositions epochIds) {
+    RangePositions ownPositions = positions.restrictTo(shardId.range());
+    if (ownPositions.findMaximum().orElse(0) > nextSequence) {
+      return Optional.of(
+          "invalid [cursor]: it is beyond the end of shard [%s] at sequence number %d"
+              .formatted(shardId, nextSequence));
+    }
+    return followsLostEvent(ownPositions, epochIds)
+        ? Optional.of(
+            "invalid [cursor]: it follows events that shard [%s] has lost, as after a start from old disks; read without a cursor to continue from the committed position"
+                .formatted(shardId))
+        : Optional.empty();
   }
 }

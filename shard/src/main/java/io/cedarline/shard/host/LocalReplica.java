@@ -218,7 +218,8 @@ final class LocalReplica implements ShardReplica, ShardStateMachine.Observer {
     return evaluateCommand(command)
         .exceptionallyCompose(
             failure ->
-                command instanceof ShardCommand.Acknowledge
+                (command instanceof ShardCommand.Acknowledge
+                            || command instanceof ShardCommand.CommitCursor)
                         && Futures.unwrap(failure) instanceof CedarlineException error
                         && error.getType().status() < 500
                     ? awaitCommittedState().thenCompose(_ -> evaluateCommand(command))
@@ -350,13 +351,8 @@ final class LocalReplica implements ShardReplica, ShardStateMachine.Observer {
   @Override
   public CompletableFuture<Long> measureRetainedBytes(long fromSequence) {
     HistoryReader history = machine.getHistory();
-    return callOnReadThread(() -> history.locate(context.getState().getBounds(), fromSequence))
-        .thenCompose(
-            position ->
-                callOnLoop(
-                    () ->
-                        CompletableFuture.completedFuture(
-                            group.getRetainedByteCount(position.index()))));
+    return callOnReadThread(
+        () -> history.measureRetainedBytes(context.getState().getBounds(), fromSequence));
   }
 
   CompletableFuture<SliceReport> inspect(InspectRequest request) {

@@ -8,6 +8,7 @@ import io.cedarline.shard.Document;
 import io.cedarline.shard.consumer.ConsumerPosition;
 import io.cedarline.shard.consumer.ConsumerRegistration;
 import io.cedarline.shard.consumer.CursorLimit;
+import io.cedarline.shard.consumer.Epochs;
 import io.cedarline.shard.consumer.SnapshotScan;
 import io.cedarline.shard.event.Origin;
 import io.cedarline.shard.log.HistoryReader.Position;
@@ -25,20 +26,31 @@ import java.util.function.UnaryOperator;
  * start was trimmed before it was logged; every read of it then fails.
  */
 public record FeedHistory(
-    Position floor, long consumerSetVersion, List<ConsumerPosition> consumers) {
+    Position floor, long consumerSetVersion, List<ConsumerPosition> consumers, Epochs epochs) {
 
-  static final FeedHistory EMPTY = new FeedHistory(new Position(1, 0), 0, List.of());
+  static final FeedHistory EMPTY = new FeedHistory(new Position(1, 0), 0, List.of(), Epochs.EMPTY);
 
   static FeedHistory read(BinaryReader input, int formatVersion) {
     return new FeedHistory(
         new Position(input.readVarLong(), input.readVarLong()),
         input.readVarLong(),
-        input.readList(in -> ConsumerPosition.read(in, formatVersion)));
+        input.readList(in -> ConsumerPosition.read(in, formatVersion)),
+        formatVersion >= 4 ? Epochs.read(input) : Epochs.EMPTY);
   }
 
-  void write(BinaryWriter output) {
+  void write(BinaryWriter output, int formatVersion) {
     output.writeVarLong(floor.index()).writeVarLong(floor.sequence());
-    output.writeVarLong(consumerSetVersion).writeList(consumers, ConsumerPosition::write);
+    output.writeVarLong(consumerSetVersion);
+    output.writeList(consumers, (consumer, out) -> consumer.write(out, formatVersion));
+    if (formatVersion >= 4) {
+      epochs.write(output);
+    }
+  }
+
+  /** Returns whether this holds data that a leader logs only from feature level 2 on. */
+  boolean needsFormatVersion4() {
+    return !epochs.entries().isEmpty()
+        || consumers.stream().anyMatch(each -> !each.cursorLimit().refusedCursors().isEmpty());
   }
 
   /** Returns the consumer that holds the oldest history. */
@@ -81,12 +93,17 @@ public record FeedHistory(
     }
     // An entry from before an import starts at a sequence number that was skipped.
     long sequence = Math.max(position.sequence(), floor.sequence());
-    return new FeedHistory(new Position(position.index(), sequence), consumerSetVersion, consumers);
+    return new FeedHistory(
+        new Position(position.index(), sequence),
+        consumerSetVersion,
+        consumers,
+        epochs.retainFrom(sequence));
   }
 
   /** Makes {@code sequence} the first that can be read. There must be no consumer. */
   FeedHistory skipTo(long sequence) {
-    return new FeedHistory(new Position(floor.index(), sequence), consumerSetVersion, consumers);
+    return new FeedHistory(
+        new Position(floor.index(), sequence), consumerSetVersion, consumers, epochs);
   }
 
   FeedHistory setConsumers(
@@ -106,7 +123,7 @@ public record FeedHistory(
                       ConsumerPosition.startAt(
                           registration, range, getStartSequence(registration, nextSequence))));
     }
-    return new FeedHistory(floor, version, List.copyOf(updated));
+    return new FeedHistory(floor, version, List.copyOf(updated), epochs);
   }
 
   private long getStartSequence(ConsumerRegistration registration, long nextSequence) {
@@ -133,6 +150,15 @@ public record FeedHistory(
     return updateConsumer(consumerUuid, consumer -> consumer.withCursorLimit(limit));
   }
 
+  FeedHistory rewindConsumer(UUID consumerUuid, long position, CursorLimit limit) {
+    return updateConsumer(consumerUuid, consumer -> consumer.rewindTo(position, limit));
+  }
+
+  FeedHistory beginEpoch(long id, long firstSequence) {
+    return new FeedHistory(
+        floor, consumerSetVersion, consumers, epochs.beginEpoch(id, firstSequence));
+  }
+
   private FeedHistory updateConsumer(UUID uuid, UnaryOperator<ConsumerPosition> update) {
     return mapConsumers(
         each -> each.registration().uuid().equals(uuid) ? update.apply(each) : each);
@@ -147,6 +173,7 @@ public record FeedHistory(
   }
 
   private FeedHistory mapConsumers(UnaryOperator<ConsumerPosition> mapper) {
-    return new FeedHistory(floor, consumerSetVersion, consumers.stream().map(mapper).toList());
+    return new FeedHistory(
+        floor, consumerSetVersion, consumers.stream().map(mapper).toList(), epochs);
   }
 }

@@ -72,9 +72,9 @@ public record ShardState(
   }
 
   /** Writes all but the generations, which are large and rarely change. */
-  void write(BinaryWriter output) {
+  void write(BinaryWriter output, int formatVersion) {
     output.writeVarLong(appliedIndex).writeVarLong(nextSequence).writeVarLong(latestEventMillis);
-    history.write(output);
+    history.write(output, formatVersion);
     retention.write(output);
     leaseBound.write(output);
     repair.write(output);
@@ -153,6 +153,7 @@ public record ShardState(
         history.floor().sequence(),
         nextSequence,
         history.consumerSetVersion(),
-        history.consumers());
+        history.consumers(),
+        history.epochs());
   }
 }

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class StateStore {
   private static final int OLDEST_FORMAT_VERSION = 1;
   private static final int FORMAT_VERSION = 3;
+  private static final int SECOND_LEVEL_FORMAT_VERSION = 4;
 
   private final DocumentStore store;
 
@@ -24,8 +25,10 @@ public final class StateStore {
 
   /** Adds {@code state} to {@code batch}; {@code stored} is the state that the store now holds. */
   public static void addTo(StoreBatch batch, ShardState state, @Nullable ShardState stored) {
-    BinaryWriter output = new BinaryWriter().writeByte(FORMAT_VERSION);
-    state.write(output);
+    int stateVersion =
+        state.history().needsFormatVersion4() ? SECOND_LEVEL_FORMAT_VERSION : FORMAT_VERSION;
+    BinaryWriter output = new BinaryWriter().writeByte(stateVersion);
+    state.write(output, stateVersion);
     batch.putShardState(state.shardId(), output.toByteArray());
     if (stored == null
         || stored.appliedIndex() == 0
@@ -64,7 +67,7 @@ public final class StateStore {
   }
 
   private static int readFormatVersion(BinaryReader input) {
-    return input.readVersion("shard state", OLDEST_FORMAT_VERSION, FORMAT_VERSION);
+    return input.readVersion("shard state", OLDEST_FORMAT_VERSION, SECOND_LEVEL_FORMAT_VERSION);
   }
 
   /**

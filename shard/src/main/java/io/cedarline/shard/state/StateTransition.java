@@ -105,6 +105,12 @@ final class StateTransition {
                   acknowledge.consumerUuid(), acknowledge.positions().restrictTo(range));
       case ShardCommand.SetCursorLimit set ->
           history = history.setCursorLimit(set.consumerUuid(), set.limit());
+      case ShardCommand.RewindConsumer rewind ->
+          history =
+              history.rewindConsumer(rewind.consumerUuid(), rewind.position(), rewind.limit());
+      case ShardCommand.BeginEpoch begin -> history = history.beginEpoch(begin.id(), nextSequence);
+      case ShardCommand.CommitCursor _, ShardCommand.AcknowledgeDelivery _ ->
+          throw new IllegalStateException("a leader logs only the acknowledgement of " + command);
       case ShardCommand.Refresh _ -> {}
       case ShardCommand.Split _ -> copyJobs.add(new CopyJob(nextSequence, Origin.RESHARD, 0));
       case ShardCommand.BeginRollover begin -> generations = generations.begin(begin.definition());

@@ -13,6 +13,7 @@ import io.cedarline.shard.log.LogRecord;
 import io.cedarline.shard.log.ShardEntry;
 import io.cedarline.shard.state.ShardState;
 import java.util.List;
+import java.util.Optional;
 
 /** Checks a {@link ShardCommand} against the pending state, and returns the records to log. */
 public final class CommandEvaluator {
@@ -22,6 +23,21 @@ public final class CommandEvaluator {
 
   /** Returns no records for a command that would change nothing, such as a repeated one. */
   public static List<LogRecord> evaluate(
+      ShardCommand command, ShardState state, ReplicatedGroup group) {
+    return switch (command) {
+      case ShardCommand.CommitCursor commit -> {
+        checkCursor(commit, state);
+        yield createRecords(commit.acknowledgement(), state, group);
+      }
+      case ShardCommand.AcknowledgeDelivery delivery ->
+          isSuperseded(delivery, state)
+              ? List.of()
+              : createRecords(delivery.acknowledgement(), state, group);
+      default -> createRecords(command, state, group);
+    };
+  }
+
+  private static List<LogRecord> createRecords(
       ShardCommand command, ShardState state, ReplicatedGroup group) {
     LogRecord record = new LogRecord.Command(command);
     List<LogRecord> records =
@@ -45,6 +61,12 @@ public final class CommandEvaluator {
           }
           case ShardCommand.Acknowledge acknowledge -> {
             checkAcknowledgement(acknowledge, state);
+            yield List.of(record);
+          }
+          case ShardCommand.RewindConsumer rewind -> {
+            if (rewind.position() < state.history().floor().sequence()) {
+              throw createBusy(state, "it is trimming sequence number " + rewind.position());
+            }
             yield List.of(record);
           }
           case ShardCommand.BeginRollover _ -> {
@@ -102,6 +124,25 @@ public final class CommandEvaluator {
     if (refused) {
       throw createBusy(state, "generation " + generation + " is not ready");
     }
+  }
+
+  private static void checkCursor(ShardCommand.CommitCursor command, ShardState state) {
+    Optional<String> problem =
+        state
+            .toFeedState()
+            .findCursorProblem(
+                state.shardId(), command.acknowledgement().positions(), command.epochIds());
+    if (problem.isPresent()) {
+      throw new CedarlineException(ErrorType.ILLEGAL_ARGUMENT, problem.get());
+    }
+  }
+
+  private static boolean isSuperseded(ShardCommand.AcknowledgeDelivery command, ShardState state) {
+    return state
+        .toFeedState()
+        .findConsumer(command.acknowledgement().consumerUuid())
+        .filter(consumer -> consumer.cursorLimit().version() > command.limitVersion())
+        .isPresent();
   }
 
   private static void checkAcknowledgement(ShardCommand.Acknowledge command, ShardState state) {

@@ -3,6 +3,7 @@ package io.cedarline.shard.write;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.ShardId;
+import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.shard.command.ShardCommand;
 import io.cedarline.shard.consumer.ConsumerPosition;
 import io.cedarline.shard.consumer.CursorLimit;
@@ -50,6 +51,7 @@ public final class LeaderLog {
   private ShardState pendingState;
   private long pendingByteCount;
   private boolean cursorsLimited;
+  private boolean epochBegun;
   private boolean splitProposed;
   private boolean stopped;
   private Consumer<TableKey> changeObserver = _ -> {};
@@ -115,7 +117,7 @@ public final class LeaderLog {
       throw new IllegalStateException("shard [" + context.getShardId() + "] cannot append now");
     }
     if (!records.isEmpty()) {
-      limitCursorsOnce();
+      appendTermEntry();
       appendEntry(List.copyOf(records));
     }
     return pendingEntries.isEmpty()
@@ -123,15 +125,25 @@ public final class LeaderLog {
         : pendingEntries.getLast().applied;
   }
 
-  /**
-   * Logs the end of the log as the limit of each sink's cursor, before this term extends the log. A
-   * sink that is ahead stays recognizable, however many terms pass until it answers.
-   */
-  private void limitCursorsOnce() {
-    if (cursorsLimited) {
-      return;
+  /** Logs what must precede this term's events, once. The feature level can rise during a term. */
+  private void appendTermEntry() {
+    List<LogRecord> records = cursorsLimited ? new ArrayList<>() : createCursorLimits();
+    if (!epochBegun && context.runtime().getFeatureLevel().getCommitted() >= FeatureLevel.SECOND) {
+      long epochId = context.runtime().createRandom().nextLong(1, Long.MAX_VALUE);
+      records.add(new LogRecord.Command(new ShardCommand.BeginEpoch(epochId)));
+      epochBegun = true;
     }
     cursorsLimited = true;
+    if (!records.isEmpty()) {
+      appendEntry(records);
+    }
+  }
+
+  /**
+   * Makes the end of the log the limit of each sink's cursor, before this term extends the log. A
+   * sink that is ahead stays recognizable, however many terms pass until it answers.
+   */
+  private List<LogRecord> createCursorLimits() {
     List<LogRecord> limits = new ArrayList<>();
     for (ConsumerPosition consumer : pendingState.history().consumers()) {
       if (!consumer.cursorLimit().isActive()) {
@@ -141,9 +153,7 @@ public final class LeaderLog {
                 new ShardCommand.SetCursorLimit(consumer.registration().uuid(), limit)));
       }
     }
-    if (!limits.isEmpty()) {
-      appendEntry(limits);
-    }
+    return limits;
   }
 
   private void appendEntry(List<LogRecord> records) {

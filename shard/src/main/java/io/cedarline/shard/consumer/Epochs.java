@@ -1,0 +1,66 @@
+package io.cedarline.shard.consumer;
+
+import io.cedarline.common.codec.BinaryReader;
+import io.cedarline.common.codec.BinaryWriter;
+import io.cedarline.common.id.RangePositions;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Divides a shard's events by the leadership that logged them. After a start from old disks, a
+ * shard uses sequence numbers and Raft terms again, but no epoch id.
+ *
+ * @param entries in ascending order of their first sequence number; empty below feature level 2
+ */
+public record Epochs(List<Epoch> entries) {
+  public static final Epochs EMPTY = new Epochs(List.of());
+
+  /** The id of the events before the first logged epoch. */
+  private static final long INITIAL_ID = 0;
+
+  /** The events from {@code firstSequence} to the next epoch. {@code id} is random and positive. */
+  public record Epoch(long id, long firstSequence) {}
+
+  public static Epochs read(BinaryReader input) {
+    return new Epochs(input.readList(in -> new Epoch(in.readLong(), in.readVarLong())));
+  }
+
+  public void write(BinaryWriter output) {
+    output.writeList(
+        entries, (epoch, out) -> out.writeLong(epoch.id).writeVarLong(epoch.firstSequence));
+  }
+
+  /** Adds an epoch. It replaces the last one, if that has no event. */
+  public Epochs beginEpoch(long id, long firstSequence) {
+    List<Epoch> updated = new ArrayList<>(entries.subList(0, countEpochsBefore(firstSequence)));
+    updated.add(new Epoch(id, firstSequence));
+    return new Epochs(List.copyOf(updated));
+  }
+
+  /** Returns the epochs that {@link #findIds} needs for {@code position} and all higher ones. */
+  public Epochs retainFrom(long position) {
+    int firstIndex = Math.max(0, countEpochsBefore(position) - 1);
+    return new Epochs(List.copyOf(entries.subList(firstIndex, entries.size())));
+  }
+
+  /** Replaces each position by the epoch id of the event before it. */
+  public RangePositions findIds(RangePositions positions) {
+    return new RangePositions(
+        positions.entries().stream()
+            .map(entry -> new RangePositions.Entry(entry.range(), findId(entry.position())))
+            .toList());
+  }
+
+  long findId(long position) {
+    int epochCount = countEpochsBefore(position);
+    return epochCount == 0 ? INITIAL_ID : entries.get(epochCount - 1).id;
+  }
+
+  private int countEpochsBefore(long position) {
+    int epochCount = entries.size();
+    while (epochCount > 0 && entries.get(epochCount - 1).firstSequence >= position) {
+      epochCount--;
+    }
+    return epochCount;
+  }
+}
