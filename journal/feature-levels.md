@@ -30,7 +30,7 @@ A refused handshake does not stop the node: it cannot tell whether it or its pee
 
 ## Trial with two builds
 
-`experiments/feature-level-2.patch` makes a release with levels 1 to 2. From level 2 on it changes the layout of every batch of
+`experiments/feature-level-2.patch`, last in commit 596f9e9, made a release with levels 1 to 2. From level 2 on it changed the layout of every batch of
 Raft messages, and the version of the stored cluster state. `experiments/rolling-upgrade.sh` ran three nodes under
 `cedarline verify` for 4 minutes at 1,500 writes/s. One run, on a busy shared machine.
 
