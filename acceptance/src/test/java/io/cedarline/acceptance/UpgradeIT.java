@@ -10,8 +10,10 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.acceptance.fixture.CommandProcess;
 import io.cedarline.acceptance.fixture.FeedReader;
 import io.cedarline.acceptance.fixture.TestCluster;
+import io.cedarline.cli.launcher.ManagedProcess;
 import io.cedarline.client.http.ApiResponse;
 import io.cedarline.common.json.Json;
+import io.cedarline.common.runtime.LevelRange;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,32 +25,40 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /**
- * Starts this build on the data of a killed cluster of release 0.1.0, and compares its responses
- * with those that the release gave. {@code bin/create-upgrade-fixture} writes the archive.
+ * Starts this build on the data of a killed cluster of a release, and compares its responses with
+ * those that the release gave. {@code bin/create-upgrade-fixture} writes the archive.
  */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
-class UpgradeIT {
-  @RegisterExtension
-  static final TestCluster cluster =
-      new TestCluster(3).enableSecurity().withArchive(Path.of("src/test/fixtures/0.1.0.tar.gz"));
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+abstract class UpgradeIT {
+  @RegisterExtension final TestCluster cluster;
+
+  UpgradeIT(String release) {
+    Path archive = Path.of("src/test/fixtures", release + ".tar.gz");
+    cluster = new TestCluster(3).enableSecurity().withArchive(archive);
+  }
 
   /** A request, with an empty {@code key} if it has none, and the response of the release. */
   record Exchange(
-      String method, String path, String body, String key, int status, ObjectNode response) {
-    void assertSameResponse(String actualPath) throws IOException {
-      Map<String, String> headers = key.isEmpty() ? Map.of() : Map.of("Idempotency-Key", key);
-      ApiResponse actual =
-          cluster.getClient().send(method, actualPath, body.getBytes(UTF_8), headers);
-      assertContains(assertStatus(actual, status), response, actual + " at ");
-    }
+      String method, String path, String body, String key, int status, ObjectNode response) {}
+
+  private void assertSameResponse(Exchange exchange, String actualPath) throws IOException {
+    Map<String, String> headers =
+        exchange.key().isEmpty() ? Map.of() : Map.of("Idempotency-Key", exchange.key());
+    ApiResponse actual =
+        cluster
+            .getClient()
+            .send(exchange.method(), actualPath, exchange.body().getBytes(UTF_8), headers);
+    assertContains(assertStatus(actual, exchange.status()), exchange.response(), actual + " at ");
   }
 
   @BeforeAll
-  static void awaitRecovery() throws Exception {
+  void awaitRecovery() throws Exception {
     cluster.awaitGreen();
     sendRequest("POST", "/items/_refresh", "");
   }
@@ -66,15 +76,15 @@ class UpgradeIT {
     }
   }
 
-  private static JsonNode sendRequest(String method, String path, String body) throws IOException {
+  private JsonNode sendRequest(String method, String path, String body) throws IOException {
     return cluster.getClient().send(method, path, body).requireSuccess();
   }
 
-  private static String readExpectedText(String fileName) throws IOException {
+  private String readExpectedText(String fileName) throws IOException {
     return Files.readString(cluster.getDirectory().resolve("expected").resolve(fileName));
   }
 
-  private static <T> List<T> readExpectedValues(String fileName, Class<T> type) throws IOException {
+  private <T> List<T> readExpectedValues(String fileName, Class<T> type) throws IOException {
     List<T> values = new ArrayList<>();
     for (String line : readExpectedText(fileName).lines().toList()) {
       values.add(Json.MAPPER.readValue(line, type));
@@ -83,7 +93,7 @@ class UpgradeIT {
     return values;
   }
 
-  private static List<JsonNode> readExpectedEvents(String name) throws IOException {
+  private List<JsonNode> readExpectedEvents(String name) throws IOException {
     return readExpectedValues(name + "-events.ndjson", JsonNode.class);
   }
 
@@ -91,8 +101,7 @@ class UpgradeIT {
     assertThat(reader.awaitEvents(expected.size())).containsExactlyInAnyOrderElementsOf(expected);
   }
 
-  private static void runCommand(String command, String fileName, String... options)
-      throws Exception {
+  private void runCommand(String command, String fileName, String... options) throws Exception {
     List<String> arguments =
         new ArrayList<>(List.of(command, cluster.getDirectory().resolve(fileName).toString()));
     arguments.addAll(List.of(options));
@@ -106,7 +115,7 @@ class UpgradeIT {
   @Test
   void keepsDocumentsTombstonesOutcomesAndMetadata() throws Exception {
     for (Exchange exchange : readExpectedValues("exchanges.ndjson", Exchange.class)) {
-      exchange.assertSameResponse(exchange.path());
+      assertSameResponse(exchange, exchange.path());
     }
     assertThat(sendRequest("GET", "/_cat/shards/items?format=json", "")).hasSize(6);
     assertEvents(
@@ -174,7 +183,7 @@ class UpgradeIT {
     assertThat(exchanges).isNotEmpty();
     for (Exchange exchange : exchanges) {
       exchange.response().remove("_index");
-      exchange.assertSameResponse(exchange.path().replace("/items/", "/restored/"));
+      assertSameResponse(exchange, exchange.path().replace("/items/", "/restored/"));
     }
   }
 
@@ -190,6 +199,23 @@ class UpgradeIT {
         "--state-directory=" + stateDirectory);
 
     assertThat(sendRequest("GET", "/loaded/_doc/a", "").get("_version").asInt()).isOne();
+  }
+
+  @Test
+  @Order(Integer.MAX_VALUE - 1)
+  void keepsEverythingThroughARaiseOfTheLevelAndARestart() throws Exception {
+    int level = LevelRange.SUPPORTED.newest();
+    sendRequest("PUT", "/_cluster/feature_level?level=" + level, "");
+
+    cluster.getNodes().forEach(ManagedProcess::kill);
+    cluster.restart(cluster.getNodes());
+    awaitRecovery();
+
+    assertThat(sendRequest("GET", "/_cluster/feature_level", "").get("level").asInt())
+        .isEqualTo(level);
+    keepsDocumentsTombstonesOutcomesAndMetadata();
+    keepsCredentialsAndTheirRoles();
+    continuesFromCommittedAndClientCursors();
   }
 
   /** Runs last, because it adds events. */
