@@ -192,7 +192,7 @@ differences:
       '^match num_reduce_phases:'
     'search/140_pre_filter_search_shards.yml: pre_filter_shard_size with shards that have no hit':
       '^match _shards\.skipped:'
-  "Sorting by `avg` or `sum` computes in doubles, and does not overflow":
+  "Sorting by `avg` or `sum` is exact, and does not overflow":
     'search/260_sort_long.yml: test sorting against long only fields':
       '^match hits\.hits\.\d\.(sort|_source\.field)'
   "A request that OpenSearch refuses has one clear meaning, and runs":
