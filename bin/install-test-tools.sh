@@ -31,10 +31,3 @@ if ((${#packages[@]} + ${#extracted_packages[@]} > 0)); then
     (cd "$tools_directory" && apt-get -qq download "$package" && dpkg --extract "$package"_*.deb .)
   done
 fi
-
-# Debian 12 has no package of the OpenSearch client for Python, or of ruff.
-python_directory=$tools_directory/python
-if [[ ! -x $python_directory/bin/python ]] && command -v micromamba >/dev/null; then
-  micromamba create --quiet --yes --prefix "$python_directory" \
-    --override-channels --channel conda-forge opensearch-py=2.5.0 mypy=1.20.0 ruff=0.16.9
-fi

@@ -2,6 +2,9 @@
 
 One entry for each design decision, with its options, measurements and failures.
 
+Each bug that has been worked on since release 0.2.0 has a file whose name starts with its id, such as `feed-8-`: who found it, how it
+showed, its cause, the fix and its test. The table omits those files. [findings/](findings) describes all bugs as they were found.
+
 | Entry | Subject |
 |---|---|
 | [aggregations](aggregations.md) | Aggregate once per node, and merge without a schema |
@@ -23,6 +26,7 @@ One entry for each design decision, with its options, measurements and failures.
 | [document-store](document-store.md) | The document store: one column family without a log |
 | [edit-background](edit-background.md) | The background cost of an edit |
 | [edit-batching](edit-batching.md) | Batching edits at the production rate |
+| [expected-failures](expected-failures.md) | Tests that are expected to fail |
 | [expiry-and-repair](expiry-and-repair.md) | Expiry candidates come from the search index; the leader repairs itself |
 | [facets-at-scale](facets-at-scale.md) | Facets at 25 million listings |
 | [failover](failover.md) | Failover at the client |

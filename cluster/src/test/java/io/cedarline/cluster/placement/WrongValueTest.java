@@ -7,13 +7,16 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cedarline.cluster.document.WriteItem;
 import io.cedarline.cluster.simulation.SimulatedCluster;
 import io.cedarline.cluster.simulation.SimulatedNode;
 import io.cedarline.cluster.simulation.TestDocuments;
 import io.cedarline.common.id.ShardId;
+import io.cedarline.common.simulation.KnownIssue;
 import io.cedarline.raft.LogEntry;
 import io.cedarline.raft.Membership;
 import io.cedarline.shard.Document;
+import io.cedarline.shard.mutation.Operation;
 import io.cedarline.shard.store.StoreChange;
 import io.cedarline.shard.store.StoredValue;
 import io.cedarline.shard.store.TableKey;
@@ -63,6 +66,22 @@ class WrongValueTest {
     setReplicaCount(fixture, 3);
     cluster.getScheduler().runUntil(() -> getMembership().voters().size() == 4);
     assertEveryNodeHolds("extra", null);
+  }
+
+  @Test
+  @KnownIssue(id = "J12", message = "source on a follower")
+  void updateDoesNotCommitTheLeadersWrongValue() {
+    overwrite(leader, "d1", createDocument("{\"wrong\":1}"));
+    Operation update = new Operation.Update("{\"price\":2}".getBytes(UTF_8), null, false, false);
+
+    cluster.await(
+        TestDocuments.write(leader.getProcess(), new WriteItem(INDEX, "d1", update, null, "key")));
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(readSource(follower, "d1"))
+        .isNotNull()
+        .as("source on a follower")
+        .doesNotContain("wrong");
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.cedarline.common.runtime.NodeCounter;
 import io.cedarline.common.runtime.WorkerPool;
+import io.cedarline.common.simulation.KnownIssue;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -161,20 +162,39 @@ class SearchOverloadTest {
   @CsvSource({"1, 800", "6, 800", "6, 400"})
   void stallsAtHalfOfSaturationShedNothing(int stalledNodeCount, int stallMillis) {
     varyQueries();
+    assertStallsShedNothing(stalledNodeCount, stallMillis, 2, 3);
+  }
+
+  @Test
+  @KnownIssue(id = "J32", message = "successes at half of saturation")
+  void stallsUnderOneRepeatedQueryShedNothing() {
+    assertStallsShedNothing(6, 800, 5, 2);
+  }
+
+  @Test
+  void stallsEveryTwoSecondsShedNothing() {
+    varyQueries();
+    assertStallsShedNothing(6, 800, 5, 2);
+  }
+
+  private void assertStallsShedNothing(
+      int stalledNodeCount, int stallMillis, int roundCount, int roundSeconds) {
     Duration serviceTime = SERVICE_TIME.dividedBy(5);
     List<CompletableFuture<SearchResponse>> searches = new ArrayList<>();
-    for (int round = 0; round < 2; round++) {
+    for (int round = 0; round < roundCount; round++) {
       setServiceTime(Duration.ofMillis(stallMillis));
       cluster
           .nodes
           .subList(0, stalledNodeCount)
           .forEach(node -> node.service.runOnSearchThread(() -> "stalled"));
       setServiceTime(serviceTime);
-      searches.addAll(offerLoad(5 * CAPACITY / 2, 3));
+      searches.addAll(offerLoad(5 * CAPACITY / 2, roundSeconds));
     }
     cluster.scheduler.runFor(Duration.ofSeconds(1));
 
-    assertThat(countSuccesses(searches)).isEqualTo(searches.size());
+    assertThat(countSuccesses(searches))
+        .as("successes at half of saturation")
+        .isEqualTo(searches.size());
   }
 
   @Test

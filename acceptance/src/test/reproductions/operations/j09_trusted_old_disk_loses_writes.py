@@ -1,0 +1,44 @@
+"""J9 (R3, X4): `trust-disk` on a restored disk loses acknowledged writes without an error.
+
+n0 and n2 save writes while n1 is down. n0 then fails, and n2 returns with a copy of its disk from
+before those writes. --control keeps the current disk of n2.
+"""
+
+import shutil
+
+from operations_support import Deployment, call_api, call_checked, wait_for_green, write_documents
+
+from cluster import CONTROL, run_reproduction, wait_until
+
+
+def main():
+    with Deployment() as deployment:
+        first, second, third = nodes = deployment.form_cluster(3)
+        call_checked(first.url, "PUT", "/listings/_doc/old", {})
+        wait_for_green(nodes)
+        third.stop()
+        old_disk = shutil.copytree(third.data_directory, deployment.directory / "old-disk")
+        third.start().wait_for_port()
+        wait_for_green(nodes)
+        second.kill()
+        ids = [f"L{number}" for number in range(10)]
+        write_documents(first.url, "listings", [(each, {}) for each in ids])
+        first.kill()
+        third.kill()
+        if not CONTROL:
+            shutil.rmtree(third.data_directory)
+            old_disk.rename(third.data_directory)
+        second.start().wait_for_port()
+        third.start().wait_for_port()
+
+        def get_status(document_id):
+            return call_api(second.url, "GET", f"/listings/_doc/{document_id}?timeout=2s")[0]
+
+        if call_api(third.url, "POST", "/_nodes/n2/_trust_disk")[0] == 409:
+            return None
+        wait_until(lambda: get_status("old") == 200, 60, "leader of the shard")
+        if missing_count := sum(get_status(each) == 404 for each in ids):
+            return f"{missing_count} of 10 acknowledged writes get 404"
+
+
+run_reproduction(main)

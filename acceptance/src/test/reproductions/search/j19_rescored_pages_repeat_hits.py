@@ -1,0 +1,35 @@
+"""J19 (S9): consecutive pages of a search with `rescore` repeat some hits and skip others.
+
+--control uses a window that covers both pages.
+"""
+
+from search_support import create_index, index_documents, list_ids, run_search
+
+from cluster import CONTROL, Cluster, run_reproduction
+
+
+def create_query(field):
+    return {"function_score": {"field_value_factor": {"field": field}}}
+
+
+def main():
+    with Cluster(1, memory="1500mb", cores=2) as cluster:
+        url = cluster.urls[0]
+        create_index(url, "listings", {"rank": {"type": "long"}, "sales": {"type": "long"}})
+        sources = {number: {"rank": 10 - number, "sales": 100 * number} for number in range(10)}
+        index_documents(url, "listings", sources)
+        rescore = {
+            "window_size": 10 if CONTROL else 5,
+            "query": {
+                "rescore_query": create_query("sales"),
+                "rescore_query_weight": 0.0001,
+                "score_mode": "multiply",
+            },
+        }
+        body = {"query": create_query("rank"), "rescore": rescore, "size": 5}
+        pages = [list_ids(run_search(url, "listings", {**body, "from": start})) for start in (0, 5)]
+        if (distinct_count := len({*pages[0], *pages[1]})) != 10:
+            return f"the pages have {distinct_count} distinct documents, expected 10: {pages}"
+
+
+run_reproduction(main)

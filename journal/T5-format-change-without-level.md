@@ -1,0 +1,12 @@
+# T5: nothing in CI notices a format change without its feature level
+
+Found by a review of [feature-levels.md](feature-levels.md). Such a change breaks a rolling upgrade or its rollback, and only a manual
+run of `experiments/rolling-upgrade.sh` would have shown it.
+
+A list of the format versions of level 1 was considered. It would miss the likeliest mistake, a new JSON field or command without
+any new version.
+
+`operations/rollback_to_previous_release.py` now runs in CI. It builds release 0.2.0 from the Git history, upgrades three nodes one
+at a time and rolls them back, with writes, feeds, expiry and the three tasks in each mix. It takes about 80 s, beside the other scripts.
+
+It covers no secured cluster, replica copy or backup, and only the messages that its workload sends.
