@@ -158,4 +158,14 @@ class IdempotencyTest {
         .extracting(Mutations::describe)
         .containsOnly("refused 422 idempotency_key_expired_exception");
   }
+
+  @Test
+  void retryGetsTheSameReasonAlthoughItsQuoteEndsInsideASurrogatePair() {
+    ShardCluster shard = new ShardCluster();
+    ClientMutation invalid = index("a", "k", "{'price':'x%s'}".formatted("😀".repeat(200)));
+
+    assertThat(shard.write(invalid))
+        .isInstanceOf(WriteOutcome.Failed.class)
+        .isEqualTo(shard.write(invalid));
+  }
 }

@@ -7,6 +7,7 @@ import io.cedarline.cluster.state.StateDelta;
 import io.cedarline.common.codec.Codec;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.text.Utf8;
 import io.cedarline.common.transport.Lane;
 import io.cedarline.common.transport.Rpc;
 import java.util.List;
@@ -35,6 +36,13 @@ final class MetadataProtocol {
 
   /** Why a command changed nothing. */
   record Rejection(ErrorType type, String reason) {
+    /** A reason can quote input of any length, and thousands of them are logged and retained. */
+    private static final int MAX_REASON_LENGTH = 4000;
+
+    Rejection {
+      reason = Utf8.truncateToEncodable(reason, MAX_REASON_LENGTH);
+    }
+
     static boolean isSuperseded(@Nullable Rejection rejection) {
       return rejection != null && rejection.type.equals(MetadataClient.SUPERSEDED);
     }

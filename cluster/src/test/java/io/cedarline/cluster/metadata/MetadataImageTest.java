@@ -5,10 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cedarline.cluster.metadata.MetadataImage.Change;
 import io.cedarline.cluster.metadata.MetadataImage.Receipt;
 import io.cedarline.cluster.metadata.MetadataImage.Snapshot;
+import io.cedarline.cluster.metadata.MetadataProtocol.Rejection;
 import io.cedarline.cluster.state.ClusterState;
 import io.cedarline.cluster.state.StateDelta;
+import io.cedarline.common.codec.BinaryWriter;
 import io.cedarline.common.codec.Codec;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.json.Json;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
@@ -33,5 +38,18 @@ class MetadataImageTest {
     assertThat(restored.hasReceiptsSince(4)).isFalse();
     assertThat(restored.findReceipt(new UUID(0, 6))).isNotNull();
     assertThat(restored.hasReceiptsSince(5)).isTrue();
+  }
+
+  @Test
+  void longRejectionIsCutAndOneLoggedByAnEarlierReleaseIsRead() {
+    String reason = "x".repeat(21_000_000);
+    Rejection cut = new Rejection(ErrorType.ILLEGAL_ARGUMENT, reason);
+    byte[] logged =
+        new BinaryWriter()
+            .writeBytes(Json.toBytes(Map.of("type", ErrorType.ILLEGAL_ARGUMENT, "reason", reason)))
+            .toByteArray();
+
+    assertThat(Codec.ofJson(Rejection.class).decode(logged).reason().length()).isEqualTo(4000);
+    assertThat(cut.reason().length()).isEqualTo(4000);
   }
 }

@@ -1,5 +1,7 @@
 package io.cedarline.common.codec;
 
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.cedarline.common.json.Json;
 import java.io.IOException;
 import java.util.List;
@@ -8,13 +10,22 @@ import java.util.function.Function;
 
 /** A matching encoder and decoder for one type. */
 public record Codec<T>(BiConsumer<T, BinaryWriter> encoder, Function<BinaryReader, T> decoder) {
+  /** The writer does not limit strings, so a limit here would report intact data as corrupt. */
+  private static final JsonMapper JSON_READER = Json.MAPPER.copy();
+
+  static {
+    JsonFactory factory = JSON_READER.getFactory();
+    factory.setStreamReadConstraints(
+        factory.streamReadConstraints().rebuild().maxStringLength(Integer.MAX_VALUE).build());
+  }
+
   /** Returns a codec that maps a record to JSON, for control messages where speed is secondary. */
   public static <T> Codec<T> ofJson(Class<T> type) {
     return new Codec<>(
         (value, output) -> output.writeBytes(Json.toBytes(value)),
         input -> {
           try {
-            T value = Json.MAPPER.readValue(input.readBytes(), type);
+            T value = JSON_READER.readValue(input.readBytes(), type);
             if (value == null) {
               throw new CorruptDataException("expected " + type.getSimpleName() + ", found null");
             }

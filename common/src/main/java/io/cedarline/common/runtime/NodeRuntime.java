@@ -33,4 +33,7 @@ public interface NodeRuntime {
 
   /** Stops the node, because its state can no longer be trusted. */
   void reportFatalError(String message, Throwable cause);
+
+  /** Records an unexpected exception that the caller has confined. It fails a simulation. */
+  void reportDefect(String message, Throwable cause);
 }

@@ -24,9 +24,13 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The production runtime: system clocks and daemon threads. */
 public final class ThreadedRuntime implements NodeRuntime, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ThreadedRuntime.class);
+
   /** Only the pages in use take memory. {@link WorkerPool#ANALYSIS} gives the reason. */
   private static final long INDEXING_STACK_BYTES = 64 << 20;
 
@@ -193,6 +197,11 @@ public final class ThreadedRuntime implements NodeRuntime, AutoCloseable {
     if (!closed) {
       fatalErrorHandler.accept(message, cause);
     }
+  }
+
+  @Override
+  public void reportDefect(String message, Throwable cause) {
+    LOG.error(message, cause);
   }
 
   /** Drops queued tasks and waits for running ones, without interrupting their file I/O. */

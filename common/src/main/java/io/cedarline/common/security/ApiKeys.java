@@ -2,8 +2,7 @@ package io.cedarline.common.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
+import io.cedarline.common.codec.Digests;
 import java.security.SecureRandom;
 import java.util.Base64;
 import java.util.HexFormat;
@@ -25,11 +24,6 @@ public final class ApiKeys {
 
   /** Returns the SHA-256 digest of {@code secret}, in lowercase hexadecimal. */
   public static String computeDigest(String secret) {
-    try {
-      return HexFormat.of()
-          .formatHex(MessageDigest.getInstance("SHA-256").digest(secret.getBytes(UTF_8)));
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("the JDK lacks SHA-256", e);
-    }
+    return HexFormat.of().formatHex(Digests.computeSha256(secret.getBytes(UTF_8)));
   }
 }

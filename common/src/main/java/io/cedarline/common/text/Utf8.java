@@ -35,4 +35,12 @@ public final class Utf8 {
   public static boolean isEncodable(String text) {
     return text.codePoints().noneMatch(c -> Character.getType(c) == Character.SURROGATE);
   }
+
+  /**
+   * Returns at most {@code maxLength} characters that survive encoding unchanged. An unpaired
+   * surrogate, which a cut can leave, becomes a question mark.
+   */
+  public static String truncateToEncodable(String text, int maxLength) {
+    return new String(text.substring(0, Math.min(text.length(), maxLength)).getBytes(UTF_8), UTF_8);
+  }
 }

@@ -40,6 +40,7 @@ public final class SimulatedRuntime implements NodeRuntime {
   private final NodeCounters counters = new NodeCounters();
   private final List<Runnable> deferredTasks = new ArrayList<>();
   private BiConsumer<String, Throwable> fatalErrorHandler;
+  private BiConsumer<String, Throwable> defectHandler = this::reportFatalError;
   private FeatureLevel featureLevel = new FeatureLevel(LevelRange.SUPPORTED);
   private long wallClockOffsetMillis;
   private long cpuNanos;
@@ -79,6 +80,11 @@ public final class SimulatedRuntime implements NodeRuntime {
   /** Replaces the default handler, which fails the simulation. The process has already crashed. */
   public void setFatalErrorHandler(BiConsumer<String, Throwable> handler) {
     fatalErrorHandler = handler;
+  }
+
+  /** Replaces the default handler, which treats a defect as a fatal error. */
+  public void setDefectHandler(BiConsumer<String, Throwable> handler) {
+    defectHandler = handler;
   }
 
   /** Makes this the process of another release. Call it before anything uses the runtime. */
@@ -208,6 +214,11 @@ public final class SimulatedRuntime implements NodeRuntime {
       // Through the scheduler, because a future stage in the caller would swallow the failure.
       scheduler.schedule(Duration.ZERO, () -> fatalErrorHandler.accept(message, cause));
     }
+  }
+
+  @Override
+  public void reportDefect(String message, Throwable cause) {
+    defectHandler.accept(message, cause);
   }
 
   @Override

@@ -21,5 +21,6 @@ record HostServices(
     ViewRegistry viewRegistry,
     ShardBudget writeBudget,
     ShardBudget getBudget,
+    ShardBudget analysisBudget,
     SnapshotThrottle snapshotThrottle,
     List<ShardListener> listeners) {}

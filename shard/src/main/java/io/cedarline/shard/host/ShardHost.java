@@ -79,6 +79,7 @@ public final class ShardHost implements LocalShards, StateMachineFactory {
             new ViewRegistry(runtime.getClock()),
             new ShardBudget("writes", maxRequestBytes),
             new ShardBudget("gets", maxRequestBytes),
+            new ShardBudget("analysis checks", maxRequestBytes),
             new SnapshotThrottle(runtime.getClock().getNanoTime()),
             listeners);
     transport.register(

@@ -236,7 +236,12 @@ final class ShardStateMachine implements StateMachine {
   public void onLeaderStart(long term) {
     services.runtime().getCounters().add(NodeCounter.LEADER_TERMS, 1);
     Leadership started =
-        Leadership.start(context, term, services.mappingRegistry(), views::isIndexingLagging);
+        Leadership.start(
+            context,
+            term,
+            services.mappingRegistry(),
+            services.analysisBudget(),
+            views::isIndexingLagging);
     leadership = started;
     started.scope().start(new AgeLogger(started));
     started.scope().start(new Trimmer(started, history));

@@ -1,6 +1,8 @@
 package io.cedarline.shard.task;
 
 import io.cedarline.common.codec.CorruptDataException;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.runtime.EventLoop;
 import io.cedarline.common.runtime.Futures;
 import io.cedarline.common.runtime.NodeRuntime;
@@ -54,7 +56,7 @@ public final class TaskScope {
     timers.put(timerId, group.getLoop().schedule(delay, guard(expiry)));
   }
 
-  /** Corrupt data stops this replica only; any other exception is a defect that stops the node. */
+  /** A task that throws may have left the replica inconsistent, so that replica stops. */
   private Runnable guard(Runnable task) {
     return () -> {
       try {
@@ -63,8 +65,40 @@ public final class TaskScope {
         }
       } catch (CorruptDataException e) {
         group.reportCorruption(e);
+      } catch (RuntimeException | StackOverflowError e) {
+        runtime.reportDefect("a task of shard [" + group.getShardId() + "] failed", e);
+        group.reportCorruption(e);
       }
     };
+  }
+
+  /**
+   * Calls {@code evaluation}, which must leave the shard's state unchanged if it throws. An
+   * unexpected exception becomes a 500, because stopping would only move it to the next leader.
+   * Corrupt data passes, because another replica has an intact copy.
+   */
+  public <T> T callConfined(Supplier<T> evaluation) {
+    try {
+      return evaluation.get();
+    } catch (CedarlineException | CorruptDataException e) {
+      throw e;
+    } catch (RuntimeException | StackOverflowError e) {
+      String message = "an evaluation on shard [" + group.getShardId() + "] failed";
+      runtime.reportDefect(message, e);
+      throw new CedarlineException(
+          ErrorType.INTERNAL,
+          message + " with " + e.getClass().getName() + "; see its leader's log",
+          e);
+    }
+  }
+
+  /** Like {@link #callConfined}, but an error fails the returned future. */
+  public <T> CompletableFuture<T> composeConfined(Supplier<CompletableFuture<T>> evaluation) {
+    try {
+      return callConfined(evaluation);
+    } catch (CedarlineException e) {
+      return CompletableFuture.failedFuture(e);
+    }
   }
 
   /** Returns a future that completes like {@code source}, but on the event loop. */
@@ -95,7 +129,7 @@ public final class TaskScope {
   }
 
   private void runStep(Job job) {
-    job.runStep()
+    composeConfined(job::runStep)
         .whenComplete(
             (delay, failure) -> {
               if (failure != null && Futures.unwrap(failure) instanceof CorruptDataException e) {

@@ -1,6 +1,6 @@
 package io.cedarline.shard.write;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.common.codec.Digests;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.index.IndexDefinition;
@@ -17,23 +17,21 @@ import java.util.Optional;
  * a worker has run the checks. The event loop owns an instance, except during {@link #runPending}.
  */
 final class AnalysisChecks {
-  private record Key(ByteBuffer source, IndexDefinition definition) {}
+  /** A result outlives its source, which only a pending check counts against a budget. */
+  private record Key(ByteBuffer sourceDigest, IndexDefinition definition) {}
 
-  /** The documents of the latest evaluation. */
-  private final Map<Key, ObjectNode> documents = new LinkedHashMap<>();
+  /** The worker parses one at a time, because a tree can be 25 times the size of its source. */
+  private final Map<Key, byte[]> pendingSources = new LinkedHashMap<>();
 
   private final Map<Key, Optional<CedarlineException>> results = new HashMap<>();
 
-  void beginEvaluation() {
-    documents.clear();
-  }
-
-  /** Throws if {@code document}, parsed from {@code source}, is known to fail. */
-  void checkDocument(byte[] source, ObjectNode document, IndexDefinition definition) {
-    Key key = new Key(ByteBuffer.wrap(source), definition);
-    documents.put(key, document);
-    Optional<CedarlineException> failure = results.getOrDefault(key, Optional.empty());
-    if (failure.isPresent()) {
+  /** Throws if {@code source} is known to fail. */
+  void checkDocument(byte[] source, IndexDefinition definition) {
+    Key key = new Key(ByteBuffer.wrap(Digests.computeSha256(source)), definition);
+    Optional<CedarlineException> failure = results.get(key);
+    if (failure == null) {
+      pendingSources.put(key, source);
+    } else if (failure.isPresent()) {
       throw failure.get();
     }
   }
@@ -42,24 +40,35 @@ final class AnalysisChecks {
    * Returns whether the latest evaluation made an assumption, so that its records are not valid.
    */
   boolean hasPending() {
-    return !results.keySet().containsAll(documents.keySet());
+    return !pendingSources.isEmpty();
+  }
+
+  long getPendingByteCount() {
+    return pendingSources.values().stream().mapToLong(source -> source.length).sum();
   }
 
   void runPending() {
-    results.keySet().retainAll(documents.keySet());
-    documents.forEach(
-        (key, document) ->
-            results.computeIfAbsent(key, _ -> findFailure(key.definition(), document)));
+    pendingSources.forEach(
+        (key, source) -> results.put(key, findFailure(key.definition(), source)));
+    discardPending();
+  }
+
+  void discardPending() {
+    pendingSources.clear();
+  }
+
+  void discardResults() {
+    results.clear();
   }
 
   private static Optional<CedarlineException> findFailure(
-      IndexDefinition definition, ObjectNode document) {
+      IndexDefinition definition, byte[] source) {
     try {
-      IndexSchema.of(definition).validateAnalysis(document);
+      IndexSchema.of(definition).validateAnalysis(DocumentSources.parseStored(source));
       return Optional.empty();
     } catch (CedarlineException e) {
       return Optional.of(e);
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | StackOverflowError e) {
       return Optional.of(
           new CedarlineException(ErrorType.INTERNAL, "failed to analyze the document: " + e, e));
     }

@@ -3,6 +3,7 @@ package io.cedarline.shard.write;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.index.IndexDefinition;
+import io.cedarline.common.text.Utf8;
 import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.shard.Document;
 import io.cedarline.shard.event.EventId;
@@ -254,8 +255,7 @@ final class ClientEntryBuilder {
       }
       if (effect instanceof OperationEvaluator.Put put) {
         Consumer<IndexSchema> analysisCheck =
-            schema ->
-                analysisChecks.checkDocument(put.source(), put.parsed(), schema.getDefinition());
+            schema -> analysisChecks.checkDocument(put.source(), schema.getDefinition());
         if (newFieldRefusal == null) {
           validator.validate(put.parsed(), analysisCheck);
         } else if (!validator.fitsWithoutNewFields(put.parsed(), analysisCheck)) {
@@ -263,9 +263,8 @@ final class ClientEntryBuilder {
         }
       }
     } catch (CedarlineException e) {
-      String reason = e.getReason();
       return new WriteOutcome.Failed(
-          e.getType(), reason.substring(0, Math.min(reason.length(), MAX_REASON_LENGTH)));
+          e.getType(), Utf8.truncateToEncodable(e.getReason(), MAX_REASON_LENGTH));
     }
     if (current != null && !(effect instanceof OperationEvaluator.Unchanged)) {
       state.history().findCopyBeforeChange(documentKey, current).ifPresent(this::addCopy);

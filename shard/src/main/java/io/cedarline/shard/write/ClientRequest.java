@@ -1,6 +1,7 @@
 package io.cedarline.shard.write;
 
 import io.cedarline.common.id.ShardId;
+import io.cedarline.common.runtime.Futures;
 import io.cedarline.shard.mutation.ClientMutation;
 import io.cedarline.shard.mutation.WriteOutcome;
 import io.cedarline.shard.store.TableKey;
@@ -60,7 +61,6 @@ public final class ClientRequest {
    * ends.
    */
   ClientEntryBuilder evaluateNextEntry(LeaderLog log, Prefetcher.ReadyChunk chunk, long nowMillis) {
-    analysisChecks.beginEvaluation();
     ClientEntryBuilder builder =
         new ClientEntryBuilder(
             log, chunk.result(), nowMillis, newFieldRefusal, returnedSourceBytes, analysisChecks);
@@ -79,16 +79,22 @@ public final class ClientRequest {
   void markLogged(ClientEntryBuilder entry, CompletableFuture<Long> applied) {
     returnedSourceBytes = entry.getReturnedSourceBytes();
     loggedDocumentCount = evaluatedDocumentCount;
+    analysisChecks.discardResults();
     if (isFullyLogged()) {
-      applied.whenComplete(
-          (_, failure) -> {
-            if (failure == null) {
-              result.complete(List.of(outcomes));
-            } else {
-              result.completeExceptionally(failure);
-            }
-          });
+      answerAfter(applied);
     }
+  }
+
+  /** Refuses the documents that are not logged yet, and answers once the others are applied. */
+  void refuseUnlogged(WriteOutcome.Refused refusal, CompletableFuture<Long> applied) {
+    for (DocumentItems items : documents.subList(loggedDocumentCount, documents.size())) {
+      items.itemIndexes.forEach(index -> outcomes[index] = refusal);
+    }
+    answerAfter(applied);
+  }
+
+  private void answerAfter(CompletableFuture<Long> applied) {
+    Futures.forward(applied.thenApply(_ -> List.of(outcomes)), result);
   }
 
   List<DocumentItems> getDocuments() {

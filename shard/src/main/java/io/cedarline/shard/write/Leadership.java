@@ -1,6 +1,7 @@
 package io.cedarline.shard.write;
 
 import io.cedarline.shard.MappingRegistry;
+import io.cedarline.shard.ShardBudget;
 import io.cedarline.shard.task.ReplicaContext;
 import io.cedarline.shard.task.TaskScope;
 import java.util.function.BooleanSupplier;
@@ -11,11 +12,15 @@ public record Leadership(ReplicaContext context, TaskScope scope, LeaderLog log,
       ReplicaContext context,
       long term,
       MappingRegistry mappingRegistry,
+      ShardBudget analysisBudget,
       BooleanSupplier indexingLags) {
     TaskScope scope = context.createScope();
     LeaderLog log = new LeaderLog(context, term);
     return new Leadership(
-        context, scope, log, new WriteQueue(context, scope, log, mappingRegistry, indexingLags));
+        context,
+        scope,
+        log,
+        new WriteQueue(context, scope, log, mappingRegistry, analysisBudget, indexingLags));
   }
 
   /** Ends the term. Requests that appended nothing fail with {@code cause}. */

@@ -6,6 +6,7 @@ import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.common.runtime.Futures;
 import io.cedarline.common.runtime.WorkerPool;
 import io.cedarline.shard.MappingRegistry;
+import io.cedarline.shard.ShardBudget;
 import io.cedarline.shard.command.ShardCommand;
 import io.cedarline.shard.log.LogRecord;
 import io.cedarline.shard.mutation.WriteOutcome;
@@ -51,6 +52,7 @@ public final class WriteQueue {
   private final TaskScope scope;
   private final LeaderLog log;
   private final MappingRegistry mappingRegistry;
+  private final ShardBudget analysisBudget;
   private final BooleanSupplier indexingLags;
   private final Prefetcher prefetcher;
   private final Deque<Item> items = new ArrayDeque<>();
@@ -69,11 +71,13 @@ public final class WriteQueue {
       TaskScope scope,
       LeaderLog log,
       MappingRegistry mappingRegistry,
+      ShardBudget analysisBudget,
       BooleanSupplier indexingLags) {
     this.context = context;
     this.scope = scope;
     this.log = log;
     this.mappingRegistry = mappingRegistry;
+    this.analysisBudget = analysisBudget;
     this.indexingLags = indexingLags;
     this.prefetcher = new Prefetcher(context, scope, log, this::scheduleDrain);
   }
@@ -143,20 +147,41 @@ public final class WriteQueue {
   }
 
   private int appendBackgroundEntry(BackgroundItem item) {
+    CompletableFuture<List<LogRecord>> records =
+        scope.composeConfined(() -> CompletableFuture.completedFuture(item.evaluator.get()));
     items.removeFirst();
-    List<LogRecord> records = item.evaluator.get();
-    Futures.forward(log.append(records), item.applied);
-    return records.size();
+    if (records.isCompletedExceptionally()) {
+      item.applied.completeExceptionally(records.exceptionNow());
+      return 0;
+    }
+    Futures.forward(log.append(records.resultNow()), item.applied);
+    return records.resultNow().size();
   }
 
   private int appendClientEntry(ClientItem item) {
+    try {
+      ClientEntryBuilder builder = evaluateClientEntry(item);
+      turnByteCount += builder.getByteCount();
+      return builder.getMutationCount();
+    } catch (CedarlineException e) {
+      removeFirstRequest(item.request);
+      item.request.refuseUnlogged(
+          new WriteOutcome.Refused(e.getType(), e.getReason()), log.append(List.of()));
+      return RECORDS_PER_TURN;
+    }
+  }
+
+  /** Throws {@link CedarlineException} only if it has not appended the entry. */
+  private ClientEntryBuilder evaluateClientEntry(ClientItem item) {
     ClientRequest request = item.request;
     ClientEntryBuilder builder =
-        request.evaluateNextEntry(log, prefetcher.getNextChunk(request), context.getEpochMillis());
+        scope.callConfined(
+            () ->
+                request.evaluateNextEntry(
+                    log, prefetcher.getNextChunk(request), context.getEpochMillis()));
     Optional<IndexDefinition> extended = builder.findExtendedDefinition();
     if (extended.isPresent()) {
-      items.removeFirst();
-      prefetcher.removeChunks(request, request.getDocuments().size());
+      removeFirstRequest(request);
       awaitFields(item, extended.get());
     } else if (request.getAnalysisChecks().hasPending()) {
       startAnalysis(request.getAnalysisChecks());
@@ -167,16 +192,31 @@ public final class WriteQueue {
         items.removeFirst();
       }
     }
-    turnByteCount += builder.getByteCount();
-    return builder.getMutationCount();
+    return builder;
   }
 
+  private void removeFirstRequest(ClientRequest request) {
+    items.removeFirst();
+    request.getAnalysisChecks().discardPending();
+    prefetcher.removeChunks(request, request.getDocuments().size());
+  }
+
+  /** Throws a 429 if the sources that wait for analysis on this node leave no room for these. */
   private void startAnalysis(AnalysisChecks checks) {
+    CompletableFuture<Void> finished =
+        analysisBudget.admit(
+            context.getShardId(),
+            checks.getPendingByteCount(),
+            () ->
+                CompletableFuture.runAsync(
+                    checks::runPending, context.runtime().getExecutor(WorkerPool.ANALYSIS)));
+    if (finished.isCompletedExceptionally()
+        && finished.exceptionNow() instanceof CedarlineException rejection) {
+      throw rejection;
+    }
     analyzing = true;
     scope
-        .resume(
-            CompletableFuture.runAsync(
-                checks::runPending, context.runtime().getExecutor(WorkerPool.ANALYSIS)))
+        .resume(finished)
         .whenComplete(
             (_, _) -> {
               analyzing = false;

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
@@ -62,6 +63,14 @@ final class NativeGuard {
         : new UncheckedIOException(message, new IOException(failure));
   }
 
+  /** A block that cannot be read is as lost as one with a wrong checksum. */
+  static RuntimeException translateReadException(RocksDBException failure) {
+    return hasCode(failure, Status.Code.IOError)
+        ? new CorruptDataException(
+            "cannot read the document store: " + failure.getMessage(), failure)
+        : translateException(failure);
+  }
+
   private boolean tryAcquire() {
     return !closed.get() && referenceCount.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0;
   }
@@ -78,14 +87,20 @@ final class NativeGuard {
     }
   }
 
-  <T> @Nullable T call(Query<T> query) {
+  /** Calls {@code query}, which only reads. */
+  <T> @Nullable T callRead(Query<T> query) {
+    return call(query, NativeGuard::translateReadException);
+  }
+
+  private <T> @Nullable T call(
+      Query<T> query, Function<RocksDBException, RuntimeException> translator) {
     acquire();
     try {
       return query.run();
     } catch (RocksDBException e) {
       throw closed.get() || hasCode(e, Status.Code.ShutdownInProgress)
           ? new StoreClosedException(name)
-          : translateException(e);
+          : translator.apply(e);
     } finally {
       release();
     }
@@ -110,7 +125,8 @@ final class NativeGuard {
         () -> {
           action.run();
           return null;
-        });
+        },
+        NativeGuard::translateException);
   }
 
   /** Refuses new calls. The release of the last reference runs the destructor. */

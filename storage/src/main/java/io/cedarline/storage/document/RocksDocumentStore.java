@@ -59,7 +59,7 @@ final class RocksDocumentStore extends EncodedStore implements MemtableBudget.Me
 
   @Override
   byte @Nullable [] readValue(byte[] key) {
-    return guard.call(() -> database.get(key));
+    return guard.callRead(() -> database.get(key));
   }
 
   @Override
@@ -227,7 +227,11 @@ final class RocksDocumentStore extends EncodedStore implements MemtableBudget.Me
 
   @Override
   public void verifyChecksums() {
-    guard.run(database::verifyChecksum);
+    guard.callRead(
+        () -> {
+          database.verifyChecksum();
+          return null;
+        });
   }
 
   @Override
@@ -267,7 +271,7 @@ final class RocksDocumentStore extends EncodedStore implements MemtableBudget.Me
 
     @Override
     byte @Nullable [] readValue(byte[] key) {
-      return snapshotGuard.call(() -> database.get(readOptions, key));
+      return snapshotGuard.callRead(() -> database.get(readOptions, key));
     }
 
     @Override

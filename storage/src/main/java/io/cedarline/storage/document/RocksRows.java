@@ -51,7 +51,7 @@ final class RocksRows implements Iterator<Row> {
       iterator.status();
       return false;
     } catch (RocksDBException e) {
-      throw NativeGuard.translateException(e);
+      throw NativeGuard.translateReadException(e);
     }
   }
 
