@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.stream.Collectors;
@@ -22,6 +23,9 @@ import java.util.stream.Collectors;
  * command can omit a change of a write index.
  */
 record WriteHistoryPlanner(ClusterState before, ClusterState after, long epochMillis) {
+  /** As many as the aliases that the deletion of one index can remove. */
+  static final int MAX_UNUSED_NAME_COUNT = 10_000;
+
   /** Returns {@code after} with its write histories brought up to date. */
   ClusterState updateHistories() {
     Set<String> names = new TreeSet<>(after.writeHistories().keySet());
@@ -30,7 +34,9 @@ record WriteHistoryPlanner(ClusterState before, ClusterState after, long epochMi
         names.add(alias.name());
       }
     }
-    before.indices().keySet().stream().filter(after.aliases()::containsKey).forEach(names::add);
+    before.indices().keySet().stream()
+        .filter(name -> !after.indices().containsKey(name))
+        .forEach(names::add);
     if (names.isEmpty()) {
       return after;
     }
@@ -38,7 +44,18 @@ record WriteHistoryPlanner(ClusterState before, ClusterState after, long epochMi
         after.indices().values().stream()
             .collect(Collectors.toMap(IndexMetadata::uuid, index -> index));
     ClusterStateBuilder builder = after.toBuilder();
-    names.forEach(name -> builder.putWriteHistory(name, deriveHistory(name, indicesByUuid)));
+    Map<String, Long> floorsByUnusedName = new TreeMap<>();
+    for (String name : names) {
+      WriteHistory history = deriveHistory(name, indicesByUuid);
+      builder.putWriteHistory(name, history);
+      if (!after.containsName(name) && history.formerIndices().isEmpty()) {
+        floorsByUnusedName.put(name, history.keyTimeFloor());
+      }
+    }
+    floorsByUnusedName.entrySet().stream()
+        .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+        .skip(MAX_UNUSED_NAME_COUNT)
+        .forEach(oldest -> builder.putWriteHistory(oldest.getKey(), WriteHistory.EMPTY));
     return builder.build();
   }
 
@@ -61,15 +78,21 @@ record WriteHistoryPlanner(ClusterState before, ClusterState after, long epochMi
       IndexMetadata index = indicesByUuid.get(former.uuid());
       if (index != null && retainsOutcomes(index, former.ageMillis())) {
         retained.add(former);
-      } else {
+      } else if (index != null || !wasRestoring(former)) {
         // Soon after a switch, the midpoint tolerates fast and slow client clocks equally.
         long midpoint = (former.fencedMillis() + epochMillis) / 2;
         keyTimeFloor = Math.max(keyTimeFloor, Math.min(former.getKeyTimeBound(), midpoint));
       }
     }
-    return retained.isEmpty() && !after.aliases().containsKey(name)
+    // An unused name keeps its floor, because an alias can take it in a later request.
+    return retained.isEmpty() && after.indices().containsKey(name)
         ? WriteHistory.EMPTY
         : new WriteHistory(retained, keyTimeFloor);
+  }
+
+  /** An unfinished restore has accepted no write. */
+  private boolean wasRestoring(FormerIndex former) {
+    return before.findIndex(former.uuid()).filter(IndexMetadata::restoring).isPresent();
   }
 
   private FormerIndex createFormerIndex(UUID indexUuid, String indexName) {

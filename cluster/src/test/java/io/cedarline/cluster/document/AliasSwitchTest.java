@@ -213,6 +213,32 @@ class AliasSwitchTest {
         .containsOnly(200);
   }
 
+  @ParameterizedTest
+  @CsvSource({"live, false", "live, true", "first, false"})
+  void nameThatIsUnusedBetweenTwoIndicesRefusesKeysThatDateFromTheFirst(
+      String name, boolean removesAlias) {
+    WriteItem item = createIndexItem(name, "a", "{}", createDatedKey());
+    assertThat(getStatus(cluster.await(write(node, item)))).isEqualTo(200);
+    if (removesAlias) {
+      updateAlias(AliasAction.Type.REMOVE, "first", name);
+    }
+    cluster.await(node.getIndices().deleteIndices("first", false, TIMEOUT));
+    updateAlias(AliasAction.Type.ADD, "second", name);
+
+    assertThat(getStatus(cluster.await(write(node, item)))).isEqualTo(422);
+    assertThat(countWrites("a")).isZero();
+    assertThat(
+            getStatus(
+                cluster.await(write(node, createIndexItem(name, "a", "{}", createDatedKey())))))
+        .isEqualTo(200);
+  }
+
+  private void updateAlias(AliasAction.Type type, String index, String alias) {
+    cluster.await(
+        node.getIndices()
+            .updateAliases(List.of(new AliasAction(type, index, alias, null, false)), TIMEOUT));
+  }
+
   @Test
   void aliasThatReplacesAnIndexRefusesKeysThatDateFromIt() {
     WriteItem item = createIndexItem("second", "a", "{}", createDatedKey());

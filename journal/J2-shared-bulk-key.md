@@ -1,0 +1,32 @@
+# J2: one `Idempotency-Key` header on several bulks makes a repeated item a retry
+
+Found by a review; a model tester of recorded histories reproduced it. **Open: no server can fix it.**
+
+## Symptom
+
+A bulk sets `L1` to 10, another request sets it to 20, and a second bulk with the first one's header sets it to 10. That item gets
+its original 2xx, and is not written.
+
+## Why the two cases cannot be told apart
+
+| Request | Client A | Client B |
+|---|---|---|
+| 1. Key K, items `L1=10` and `L2=1`; `L1` commits, but gets a 504 | The same | The same |
+| 2. Key K, item `L1=10` | Resends its failed item | Sends a new edit |
+
+The server receives the same bytes at the same times. A must get one event, and B two. Any rule is wrong for one of them, and the
+same holds for a whole bulk that is sent twice.
+
+## Options, by reasoning; none was built
+
+| Option | Result |
+|---|---|
+| Add a digest of the body to the key | Every partial resend doubles the items that had committed. |
+| Store that digest, and answer 422 if it differs | Every partial resend of a saved item gets a final error. |
+| Store the item count and a digest of the item set, and answer 422 unless the bulk is smaller | Detects full batches of a helper, but not its last, smaller one. A client that resends a failed item together with new ones, which is safe today (`AliasSwitchTest.retriedBulkKeepsItsFailuresAndWritesOnlyItsNewItems`), gets a final error for a saved write. |
+
+The information exists only in the client. The Java client, the loader and the hooks never reuse a key for another edit.
+
+## Test
+
+`j02_shared_bulk_key_drops_write.py` is an expected failure.
