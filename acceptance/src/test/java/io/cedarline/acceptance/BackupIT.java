@@ -327,13 +327,13 @@ class BackupIT {
         copy -> {
           Path manifest = copy.resolve("manifest.json");
           String oldDigest = DigestUtils.sha256Hex(Files.readAllBytes(manifest));
-          replaceText(manifest, "\"format_version\" : 1", "\"format_version\" : 2");
+          replaceText(manifest, "\"format_version\" : 2", "\"format_version\" : 3");
           replaceText(
               copy.resolve("SHA256SUMS"),
               oldDigest,
               DigestUtils.sha256Hex(Files.readAllBytes(manifest)));
         },
-        "format version 2");
+        "format version 3");
     assertThat(runCommand(source, "backup", backup.toString()).output()).contains("is not empty");
   }
 

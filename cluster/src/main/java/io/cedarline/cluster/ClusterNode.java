@@ -215,7 +215,7 @@ public final class ClusterNode {
             ports.sinkClient(),
             config.maxInFlightWriteBytes());
 
-    backups = new BackupService(runtime, metadata, fences, router, indices, documents);
+    backups = new BackupService(runtime, metadata, fences, router, documents);
     segments = new SegmentService(transport, metadata, shards);
     tasks = new TaskService(clock, timers, editor);
     metadataGroup.addController(new WriteHistoryAger(clock, metadata));

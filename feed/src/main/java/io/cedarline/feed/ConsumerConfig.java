@@ -4,13 +4,14 @@ import io.cedarline.common.codec.BinaryReader;
 import io.cedarline.common.codec.BinaryWriter;
 import io.cedarline.common.sink.FeedId;
 import io.cedarline.shard.consumer.ConsumerRegistration;
+import io.cedarline.shard.consumer.ConsumerStart;
 import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A consumer, as the metadata group stores it. Only {@code sink}, {@code paused} and {@code
- * requestedName} ever change. It maps to JSON.
+ * requestedName} change once its index is open. It maps to JSON.
  *
  * @param registration the part that every shard of the index logs
  * @param sink null for a pull consumer
@@ -78,6 +79,18 @@ public record ConsumerConfig(
         indexName,
         includeBefore,
         newSink,
+        paused,
+        cursorKey,
+        requestedName);
+  }
+
+  public ConsumerConfig withStart(ConsumerStart start) {
+    return new ConsumerConfig(
+        new ConsumerRegistration(uuid(), name(), registration.origins(), start),
+        indexUuid,
+        indexName,
+        includeBefore,
+        sink,
         paused,
         cursorKey,
         requestedName);

@@ -1,5 +1,6 @@
 package io.cedarline.cli.backup;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.client.http.ApiClient;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -42,19 +43,27 @@ public final class BackupCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     Instant startTime = Instant.now();
     String path =
-        "/" + ApiClient.encodeComponent(indexExpression) + "/_settings?allow_no_indices=false";
-    List<String> names =
-        transfer.sendRequest("GET", path, null).propertyStream().map(Map.Entry::getKey).toList();
+        "/" + ApiClient.encodeComponent(indexExpression) + "/_alias?allow_no_indices=false";
+    // One response has the aliases of all indices, so that no switch is recorded in part.
+    JsonNode aliasesByIndex = transfer.sendRequest("GET", path, null);
     BackupDirectory directory = BackupDirectory.create(outputDirectory);
     List<Manifest.Index> indices = new ArrayList<>();
-    for (String name : names) {
+    for (Map.Entry<String, JsonNode> index : aliasesByIndex.properties()) {
       indices.add(
           IndexBackup.writeIndex(
-              transfer, name, directory, indices.size(), command.commandLine().getErr()));
+              transfer,
+              index.getKey(),
+              index.getValue().path("aliases"),
+              directory,
+              indices.size(),
+              command.commandLine().getErr()));
     }
+    int formatVersion =
+        indices.stream().allMatch(index -> index.mappingHistory() == null)
+            ? Manifest.OLDEST_FORMAT_VERSION
+            : Manifest.FORMAT_VERSION;
     directory.complete(
-        new Manifest(
-            Manifest.FORMAT_VERSION, startTime.toString(), Instant.now().toString(), indices));
+        new Manifest(formatVersion, startTime.toString(), Instant.now().toString(), indices));
     PrintWriter output = command.commandLine().getOut();
     for (Manifest.Index index : indices) {
       output.printf(

@@ -2,8 +2,7 @@ package io.cedarline.cli.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.JsonNode;
+import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.json.Json;
 import io.cedarline.shard.backup.BackupRows;
 import java.io.DataInputStream;
@@ -152,19 +151,9 @@ final class BackupDirectory {
 
   Manifest readManifest() throws IOException {
     verifyFile(MANIFEST);
-    JsonNode manifest = Json.MAPPER.readTree(directory.resolve(MANIFEST).toFile());
-    int version = manifest.path("format_version").asInt();
-    if (version != Manifest.FORMAT_VERSION) {
-      throw new IOException(
-          "the backup has format version %d, but this build reads version %d"
-              .formatted(version, Manifest.FORMAT_VERSION));
-    }
-    return Json.MAPPER
-        .readerFor(Manifest.class)
-        .with(
-            DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES,
-            DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
-        .readValue(manifest);
+    return Manifest.parse(
+        Json.parseEnvelope(
+            Files.readAllBytes(directory.resolve(MANIFEST)), ErrorType.PARSING, MANIFEST));
   }
 
   void verifyPart(int indexNumber, int partNumber) throws IOException {

@@ -3,6 +3,9 @@ package io.cedarline.cli.backup;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.client.http.ApiClient;
+import io.cedarline.client.http.ApiException;
+import io.cedarline.common.json.Json;
+import io.cedarline.feed.FeedErrors;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;
@@ -31,14 +34,55 @@ record ConsumerRestore(Transfer transfer, String indexName, List<JsonNode> consu
       if (body.get("sink") instanceof ObjectNode sink) {
         sink.retain("type", "url", "topic");
       }
+      if (consumer.path("start").asText().equals("earliest")) {
+        body.set("start", consumer.get("start"));
+      }
       String alias = consumer.path("alias").textValue();
       if (alias != null && listIndicesOfAlias(alias).equals(List.of(indexName))) {
         body.put("index", alias);
       }
       String path = "/_feed/" + ApiClient.encodeComponent(getName(consumer));
-      transfer.sendRequest("PUT", path, body);
+      createIfMissing(path, body);
       transfer.sendRequest("POST", path + "/_pause", null);
     }
+  }
+
+  /** The consumer's application may have created it already, with the credentials of its sink. */
+  private void createIfMissing(String path, ObjectNode body) throws IOException {
+    try {
+      transfer.sendRequest("PUT", path, body);
+    } catch (ApiException e) {
+      if (!e.getErrorType().equals(FeedErrors.CONSUMER_EXISTS.name())
+          || !transfer.sendRequest("GET", path, null).path("index").asText().equals(indexName)) {
+        throw e;
+      }
+    }
+  }
+
+  /** Returns the index or alias, and the start, with which each consumer was first created. */
+  List<ObjectNode> listOriginalRequests() {
+    return consumers.stream()
+        .map(
+            consumer ->
+                Json.MAPPER
+                    .createObjectNode()
+                    .put("name", getName(consumer))
+                    .put("index", consumer.path("alias").asText(indexName))
+                    .put(
+                        "start",
+                        hasUnfinishedSnapshot(consumer)
+                            ? "now"
+                            : consumer.path("start").asText("now")))
+        .toList();
+  }
+
+  /** The restored consumer gets no copies, so it must not report such a snapshot as completed. */
+  private static boolean hasUnfinishedSnapshot(JsonNode consumer) {
+    return consumer.has("snapshot") && !consumer.at("/snapshot/state").asText().equals("completed");
+  }
+
+  List<String> listNames() {
+    return consumers.stream().map(ConsumerRestore::getName).toList();
   }
 
   void printReport(PrintWriter output) {
@@ -47,6 +91,10 @@ record ConsumerRestore(Transfer transfer, String indexName, List<JsonNode> consu
           "Consumer [%s] is paused at the restored state. Its undelivered events (%s at the backup)"
               + " are not restored.%n",
           getName(consumer), consumer.path("lag_events").asText("unknown"));
+      if (hasUnfinishedSnapshot(consumer)) {
+        output.println(
+            "  Its snapshot was not completed. Delete it and create it again for a new one.");
+      }
       if (consumer.path("sink").has("has_credentials")) {
         output.printf(
             "  Set the credentials of its sink again with PUT /_feed/%s/_sink.%n",

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.cli.support.ProgressBar;
 import io.cedarline.client.http.ApiClient;
 import io.cedarline.common.id.HashRange;
+import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.shard.backup.BackupRows;
 import io.cedarline.storage.disk.Checksums;
 import java.io.IOException;
@@ -40,25 +41,32 @@ final class IndexBackup {
   static Manifest.Index writeIndex(
       Transfer transfer,
       String name,
+      JsonNode aliases,
       BackupDirectory directory,
       int indexNumber,
       PrintWriter progressOutput)
       throws IOException, InterruptedException {
     try (ProgressBar progress = new ProgressBar(progressOutput, "backup " + name, FULL_PERCENT)) {
       IndexBackup backup = new IndexBackup(transfer, name, progress);
-      JsonNode description = backup.describeIndex();
+      JsonNode description = backup.describeIndex(false);
       JsonNode cursors = description.path("cursors");
       transfer.runParts(
           cursors.size(),
           part ->
               directory.writePart(
                   indexNumber, part, backup.new PartReader(cursors.get(part).asText())));
-      return backup.createEntry(description.path("uuid").asText(), cursors.size());
+      return backup.createEntry(description, aliases);
     }
   }
 
-  private JsonNode describeIndex() throws IOException {
-    return transfer.sendRequest("GET", "/" + ApiClient.encodeComponent(name) + "/_backup", null);
+  private JsonNode describeIndex(boolean includesHistories) throws IOException {
+    return transfer.sendRequest(
+        "GET",
+        "/"
+            + ApiClient.encodeComponent(name)
+            + "/_backup"
+            + (includesHistories ? "?include_histories=true" : ""),
+        null);
   }
 
   private synchronized void addPage(JsonNode page) {
@@ -77,27 +85,33 @@ final class IndexBackup {
     return hashCount * FULL_PERCENT / HashRange.HASH_COUNT;
   }
 
-  private synchronized Manifest.Index createEntry(String uuid, int partCount)
+  private synchronized Manifest.Index createEntry(JsonNode firstDescription, JsonNode aliases)
       throws IOException, InterruptedException {
-    JsonNode description = awaitFinalDescription(uuid);
+    String uuid = firstDescription.path("uuid").asText();
+    JsonNode description =
+        awaitFinalDescription(
+            uuid, firstDescription.path("feature_level").asInt() >= FeatureLevel.SECOND);
     String indexName = description.path("name").asText();
     List<JsonNode> consumers = transfer.listConsumers(indexName);
     return new Manifest.Index(
         indexName,
         uuid,
-        description.withObjectProperty("definition"),
+        description.withObjectProperty("definition").set("aliases", aliases),
+        description.get("mapping_history"),
+        description.get("write_histories"),
         consumers,
         documentCount,
-        partCount,
+        firstDescription.path("cursors").size(),
         pageCount,
         nextSequence,
         keyWatermark);
   }
 
   /** Within a generation fields are only added, so the last mappings fit every page. */
-  private JsonNode awaitFinalDescription(String uuid) throws IOException, InterruptedException {
+  private JsonNode awaitFinalDescription(String uuid, boolean includesHistories)
+      throws IOException, InterruptedException {
     for (int i = 0; i < MAX_DESCRIPTION_ATTEMPT_COUNT; i++) {
-      JsonNode description = describeIndex();
+      JsonNode description = describeIndex(includesHistories);
       if (!description.path("uuid").asText().equals(uuid)
           || !generations.equals(Set.of(description.path("generation").asInt()))) {
         throw new IOException(

@@ -1,10 +1,14 @@
 package io.cedarline.cli.backup;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies.SnakeCaseStrategy;
 import com.fasterxml.jackson.databind.annotation.JsonNaming;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The content of {@code manifest.json}.
@@ -14,12 +18,45 @@ import java.util.List;
  */
 @JsonNaming(SnakeCaseStrategy.class)
 record Manifest(int formatVersion, String startTime, String endTime, List<Index> indices) {
-  static final int FORMAT_VERSION = 1;
+  /** Has no histories. A backup of a cluster at feature level 1 has this version. */
+  static final int OLDEST_FORMAT_VERSION = 1;
+
+  static final int FORMAT_VERSION = 2;
+
+  static Manifest parse(ObjectNode json) throws IOException {
+    int version = json.path("format_version").asInt();
+    if (version < OLDEST_FORMAT_VERSION || version > FORMAT_VERSION) {
+      throw new IOException(
+          "the backup has format version %d, but this build reads versions %d to %d"
+              .formatted(version, OLDEST_FORMAT_VERSION, FORMAT_VERSION));
+    }
+    List<Index> indices = json.required("indices").valueStream().map(Manifest::parseIndex).toList();
+    return new Manifest(
+        version, json.required("start_time").asText(), json.required("end_time").asText(), indices);
+  }
+
+  /** Keeps the nodes of {@code json}, because a conversion would lose the spelling of numbers. */
+  private static Index parseIndex(JsonNode json) {
+    return new Index(
+        json.required("name").asText(),
+        json.required("uuid").asText(),
+        (ObjectNode) json.required("definition"),
+        json.get("mapping_history"),
+        json.get("write_histories"),
+        json.required("consumers").valueStream().toList(),
+        json.required("document_count").asLong(),
+        json.required("part_count").asInt(),
+        json.required("page_count").asLong(),
+        json.required("next_sequence").asLong(),
+        json.required("key_watermark").asLong());
+  }
 
   /**
-   * One index.
+   * One index. Its histories are null if it was read at feature level 1.
    *
    * @param definition its settings, mappings and aliases, as in the request that creates an index
+   * @param mappingHistory the replaced definitions under which its documents are indexed
+   * @param writeHistories by alias, the former write indices that may hold the outcome of a retry
    * @param consumers the status of each consumer at the end of the index's backup
    * @param nextSequence above every sequence number in the backup
    * @param keyWatermark the outcome of an idempotency key dated below this may be missing
@@ -29,10 +66,17 @@ record Manifest(int formatVersion, String startTime, String endTime, List<Index>
       String name,
       String uuid,
       ObjectNode definition,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable JsonNode mappingHistory,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable JsonNode writeHistories,
       List<JsonNode> consumers,
       long documentCount,
       int partCount,
       long pageCount,
       long nextSequence,
-      long keyWatermark) {}
+      long keyWatermark) {
+    boolean hasHistory() {
+      return Stream.of(mappingHistory, writeHistories)
+          .anyMatch(history -> history != null && !history.isEmpty());
+    }
+  }
 }

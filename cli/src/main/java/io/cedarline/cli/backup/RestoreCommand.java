@@ -4,17 +4,22 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.cli.support.ProgressBar;
 import io.cedarline.client.http.ApiClient;
+import io.cedarline.cluster.backup.BackupService;
+import io.cedarline.common.json.Json;
+import io.cedarline.common.runtime.FeatureLevel;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.Callable;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -82,12 +87,7 @@ public final class RestoreCommand implements Callable<Integer> {
         .getOut()
         .printf("The backup from %s to %s is intact.%n", manifest.startTime(), manifest.endTime());
     if (!verifiesOnly) {
-      for (Manifest.Index index : indices.values()) {
-        planConsumers(index).checkNames();
-      }
-      for (Map.Entry<Integer, Manifest.Index> entry : indices.entrySet()) {
-        restoreIndex(directory, entry.getKey(), entry.getValue());
-      }
+      restoreIndices(directory, indices, Instant.parse(manifest.endTime()));
     }
     return 0;
   }
@@ -127,49 +127,88 @@ public final class RestoreCommand implements Callable<Integer> {
         transfer, index.name(), skipsConsumers || newName != null ? List.of() : index.consumers());
   }
 
-  private void restoreIndex(BackupDirectory directory, int number, Manifest.Index index)
+  /** No index opens before all have their aliases and outcomes, because an alias can span them. */
+  private void restoreIndices(
+      BackupDirectory directory, SortedMap<Integer, Manifest.Index> indices, Instant backupTime)
       throws IOException {
-    String name = Objects.requireNonNullElse(newName, index.name());
-    Map<String, Object> request =
-        Map.of(
-            "definition",
-            adaptDefinition(index),
-            "next_sequence",
-            index.nextSequence(),
-            "key_watermark",
-            index.keyWatermark());
-    JsonNode restore =
-        transfer.sendRequest("PUT", "/" + ApiClient.encodeComponent(name) + "/_restore", request);
-    String path = "/_restore/" + restore.path("uuid").asText();
-    AtomicLong pageCount = new AtomicLong();
-    try (ProgressBar progress = createProgressBar("restore " + name, index.pageCount())) {
-      BackupDirectory.PageSink sink =
-          page -> {
-            transfer.sendRequest("POST", path + "/_page", Map.of("page", page));
-            pageCount.incrementAndGet();
-            progress.advance(1);
-          };
-      transfer.runParts(index.partCount(), part -> directory.readPart(number, part, sink));
+    boolean supportsHistories = checkFeatureLevel(indices.values());
+    List<String> consumerNames = new ArrayList<>();
+    for (Manifest.Index index : indices.values()) {
+      ConsumerRestore consumers = planConsumers(index);
+      consumers.checkNames();
+      consumerNames.addAll(consumers.listNames());
     }
-    if (pageCount.get() != index.pageCount()) {
-      throw new IOException(
-          "the backup is damaged: index [%s] has %d pages, expected %d"
-              .formatted(index.name(), pageCount.get(), index.pageCount()));
+    List<IndexRestore> restores = new ArrayList<>();
+    for (Map.Entry<Integer, Manifest.Index> entry : indices.entrySet()) {
+      Manifest.Index index = entry.getValue();
+      String name = Objects.requireNonNullElse(newName, index.name());
+      ObjectNode request =
+          createRequest(index, backupTime, supportsHistories)
+              .set("definition", adaptDefinition(index, consumerNames));
+      JsonNode response =
+          transfer.sendRequest("PUT", "/" + ApiClient.encodeComponent(name) + "/_restore", request);
+      restores.add(
+          new IndexRestore(
+              transfer,
+              entry.getKey(),
+              index,
+              name,
+              response.path("uuid").asText(),
+              planConsumers(index)));
     }
-    ConsumerRestore consumers = planConsumers(index);
-    consumers.createConsumers();
-    transfer.sendRequest("POST", path + "/_finish", null);
-    PrintWriter output = command.commandLine().getOut();
-    output.printf(
-        Locale.ROOT, "Index [%s] is restored, with %,d documents.%n", name, index.documentCount());
-    consumers.printReport(output);
-    output.flush();
+    for (IndexRestore restore : restores) {
+      restore.importPages(directory, command.commandLine().getErr());
+    }
+    for (IndexRestore restore : restores) {
+      restore.consumers().createConsumers();
+      if (supportsHistories && newName == null) {
+        restore.restoreReferences();
+      }
+    }
+    for (IndexRestore restore : restores) {
+      restore.openIndex(command.commandLine().getOut());
+    }
   }
 
-  private ObjectNode adaptDefinition(Manifest.Index index) {
+  /** Returns whether the cluster can restore histories, and fails if it must but cannot. */
+  private boolean checkFeatureLevel(Collection<Manifest.Index> indices) throws IOException {
+    int level = transfer.sendRequest("GET", "/_cluster/feature_level", null).path("level").asInt();
+    if (level < FeatureLevel.SECOND && indices.stream().anyMatch(Manifest.Index::hasHistory)) {
+      throw new IOException(
+          "the backup has mapping or alias histories, which need feature level %d, but the cluster is at level %d"
+              .formatted(FeatureLevel.SECOND, level));
+    }
+    return level >= FeatureLevel.SECOND;
+  }
+
+  private static ObjectNode createRequest(
+      Manifest.Index index, Instant backupTime, boolean supportsHistories) {
+    // The source and earlier restores may have logged events for as long as the backup has existed.
+    long ageMillis = Math.max(0, Duration.between(backupTime, Instant.now()).toMillis());
+    ObjectNode request =
+        Json.MAPPER
+            .createObjectNode()
+            .put(
+                "next_sequence",
+                index.nextSequence() + ageMillis * BackupService.SEQUENCES_PER_MILLI)
+            .put("key_watermark", index.keyWatermark());
+    return supportsHistories
+        ? request
+            .put("request_id", UUID.randomUUID().toString())
+            .set("mapping_history", index.mappingHistory())
+        : request;
+  }
+
+  private ObjectNode adaptDefinition(Manifest.Index index, List<String> consumerNames) {
     ObjectNode definition = index.definition().deepCopy();
     if (newName != null) {
       definition.remove("aliases");
+    }
+    // An interrupted run can have left these consumers on an index that this run replaces later.
+    for (JsonNode alias : definition.path("aliases")) {
+      if (alias.path("is_write_index").asBoolean()) {
+        consumerNames.forEach(alias.withArrayProperty("leave_consumers")::add);
+      }
     }
     if (shardCount != null) {
       definition.withObjectProperty("settings").put("index.number_of_shards", shardCount);

@@ -4,7 +4,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.cli.support.ConnectionOptions;
 import io.cedarline.cli.support.Tasks;
 import io.cedarline.client.http.ApiClient;
+import io.cedarline.client.http.ApiResponse;
 import io.cedarline.client.http.RetryPolicy;
+import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.json.Json;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -55,7 +57,10 @@ final class Transfer {
         new RetryPolicy(
             RETRY_TIMEOUT,
             problem -> command.commandLine().getErr().println(problem + "; retrying"));
-    return getClient().sendWithRetries(method, path, json, policy).requireSuccess();
+    ApiResponse response = getClient().sendWithRetries(method, path, json, policy);
+    response.checkSuccess();
+    return Json.parseEnvelope(
+        response.body(), ErrorType.PARSING, "the response to " + response.request());
   }
 
   private synchronized ApiClient getClient() throws IOException {

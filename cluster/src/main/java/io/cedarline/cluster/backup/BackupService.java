@@ -1,16 +1,23 @@
 package io.cedarline.cluster.backup;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.cedarline.cluster.backup.RestoreCommands.BeginRestore;
 import io.cedarline.cluster.backup.RestoreCommands.FinishRestore;
 import io.cedarline.cluster.document.DocumentCoordinator;
+import io.cedarline.cluster.feed.ConsumerSpec;
 import io.cedarline.cluster.fence.Fences;
-import io.cedarline.cluster.index.IndexAdministration;
+import io.cedarline.cluster.index.CreateIndex;
 import io.cedarline.cluster.metadata.MetadataClient;
 import io.cedarline.cluster.metadata.Resolved;
+import io.cedarline.cluster.routing.Failures;
 import io.cedarline.cluster.routing.ShardResult;
 import io.cedarline.cluster.routing.ShardRouter;
 import io.cedarline.cluster.routing.ShardRpc;
+import io.cedarline.cluster.state.ClusterState;
+import io.cedarline.cluster.state.IndexMetadata;
+import io.cedarline.cluster.state.IndexNames;
+import io.cedarline.common.codec.Codec;
 import io.cedarline.common.codec.CorruptDataException;
 import io.cedarline.common.codec.Empty;
 import io.cedarline.common.codec.UnsupportedVersionException;
@@ -19,6 +26,7 @@ import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.index.IndexDefinition;
+import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.runtime.NodeRuntime;
 import io.cedarline.common.runtime.WorkerPool;
 import io.cedarline.common.transport.Lane;
@@ -26,9 +34,13 @@ import io.cedarline.shard.ShardReplica;
 import io.cedarline.shard.backup.BackupRows;
 import io.cedarline.shard.backup.ExportCursor;
 import io.cedarline.shard.backup.ExportPage;
+import io.cedarline.shard.backup.PageImporter;
 import io.cedarline.shard.command.ShardCommand;
+import io.cedarline.shard.consumer.ConsumerStart;
+import io.cedarline.shard.state.RangePeriod;
 import io.cedarline.shard.store.ScanPage.Row;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.UUID;
@@ -40,7 +52,7 @@ public final class BackupService {
   public static final long MAX_SEQUENCE = 1L << 53;
 
   /** More events than a shard can log in a millisecond. */
-  private static final long SEQUENCES_PER_MILLI = 1000;
+  public static final long SEQUENCES_PER_MILLI = 1000;
 
   /** More events than a shard logs between a backup and its restore, whatever the clocks say. */
   private static final long MIN_SEQUENCE_GAP = 1L << 40;
@@ -51,11 +63,17 @@ public final class BackupService {
   private static final ShardRpc<List<Row>, Empty> IMPORT =
       new ShardRpc<>("backup.import", Lane.COPY, BackupRows.CODEC, Empty.CODEC);
 
+  private static final ShardRpc<IndexDefinition, List<RangePeriod>> EXPORT_MAPPINGS =
+      new ShardRpc<>(
+          "backup.export_mappings",
+          Lane.COPY,
+          new Codec<>(IndexDefinition::write, IndexDefinition::read),
+          RangePeriod.CODEC.toListCodec());
+
   private final NodeRuntime runtime;
   private final MetadataClient metadata;
   private final Fences fences;
   private final ShardRouter router;
-  private final IndexAdministration indices;
   private final DocumentCoordinator documents;
 
   /** Registers commands and handlers, so it must be created before the node starts. */
@@ -64,16 +82,16 @@ public final class BackupService {
       MetadataClient metadata,
       Fences fences,
       ShardRouter router,
-      IndexAdministration indices,
       DocumentCoordinator documents) {
     this.runtime = runtime;
     this.metadata = metadata;
     this.fences = fences;
     this.router = router;
-    this.indices = indices;
     this.documents = documents;
     metadata.registerCommand(BeginRestore.class);
     metadata.registerCommand(FinishRestore.class);
+    metadata.registerCommand(RestoreReferences.class);
+    router.register(EXPORT_MAPPINGS, ShardReplica::exportMappings);
     router.register(EXPORT, ShardReplica::exportPage);
     router.register(
         IMPORT, (replica, rows) -> replica.importRows(rows).thenApply(_ -> Empty.INSTANCE));
@@ -91,34 +109,111 @@ public final class BackupService {
   }
 
   /**
-   * Creates an index that accepts only {@link #importPage}, and completes with its UUID.
-   *
-   * @param body as for the creation of an index
-   * @param nextSequence the highest {@link ExportPage#nextSequence} of the backup
-   * @param keyWatermark the highest {@link ExportPage#keyWatermark} of the backup
+   * Completes with the definitions before that of {@code index} under which its documents are
+   * indexed. Call it after the last page.
    */
-  public CompletableFuture<UUID> beginRestore(
-      String name, ObjectNode body, long nextSequence, long keyWatermark) {
+  public CompletableFuture<List<RangePeriod>> exportMappings(Resolved<IndexMetadata> index) {
+    requireSecondLevel(index.state(), "include_histories");
+    IndexDefinition latest = index.value().definition();
+    return router
+        .callLeaders(latest.uuid(), HashRange.ALL, EXPORT_MAPPINGS, _ -> latest, TIMEOUT)
+        .thenApply(
+            results ->
+                RangePeriod.mergeAll(results.stream().flatMap(result -> result.value().stream())));
+  }
+
+  /** Creates an index that accepts only {@link #importPage}, and completes with its UUID. */
+  public CompletableFuture<UUID> beginRestore(RestoreSpec spec) {
+    return metadata
+        .resolve(state -> selectUuid(state, spec))
+        .thenComposeAsync(
+            uuid -> createIndex(spec, uuid).thenApply(_ -> uuid),
+            runtime.getExecutor(WorkerPool.READ));
+  }
+
+  /** All attempts of a request with an id get one UUID, so that none replaces another's index. */
+  private UUID selectUuid(ClusterState state, RestoreSpec spec) {
+    if (!spec.mappingHistory().isEmpty()) {
+      requireSecondLevel(state, "mapping_history");
+    }
+    if (spec.requestId() == null) {
+      return metadata.generateUuid();
+    }
+    requireSecondLevel(state, "request_id");
+    return UUID.nameUUIDFromBytes(
+        (state.clusterUuid() + "/" + spec.name() + "/" + spec.requestId()).getBytes(UTF_8));
+  }
+
+  private static void requireSecondLevel(ClusterState state, String feature) {
+    if (state.featureLevel() < FeatureLevel.SECOND) {
+      throw new CedarlineException(
+          ErrorType.ILLEGAL_ARGUMENT,
+          "[%s] needs feature level %d, but the cluster is at level %d"
+              .formatted(feature, FeatureLevel.SECOND, state.featureLevel()));
+    }
+  }
+
+  private CompletableFuture<?> createIndex(RestoreSpec spec, UUID indexUuid) {
     // The source logged more events after the backup, and so may an earlier restore of it have.
     long firstSequence =
         Math.max(
-            nextSequence + MIN_SEQUENCE_GAP,
+            spec.nextSequence() + MIN_SEQUENCE_GAP,
             runtime.getClock().getEpochMillis() * SEQUENCES_PER_MILLI);
-    ShardCommand begin = new ShardCommand.BeginImport(firstSequence, keyWatermark);
-    return CompletableFuture.supplyAsync(
-            () -> indices.parseCreation(name, body), runtime.getExecutor(WorkerPool.READ))
+    IndexDefinition definition = spec.createDefinition(indexUuid);
+    List<ShardCommand> commands = new ArrayList<>();
+    commands.add(new ShardCommand.UpdateDefinition(definition));
+    commands.add(new ShardCommand.BeginImport(firstSequence, spec.keyWatermark()));
+    spec.createPeriods(indexUuid).stream()
+        .map(ShardCommand.ImportMappings::new)
+        .forEach(commands::add);
+    CompletableFuture<?> steps =
+        metadata.submit(new BeginRestore(new CreateIndex(definition, spec.aliases())), TIMEOUT);
+    for (ShardCommand command : commands) {
+      steps = steps.thenCompose(_ -> executeCommand(indexUuid, command));
+    }
+    return steps;
+  }
+
+  /**
+   * Fails with a 409 if the index of {@code consumer} is being restored and cannot have it yet: a
+   * shard with a consumer cannot begin its import, and a snapshot would miss later pages.
+   */
+  public CompletableFuture<Void> checkNewConsumer(ConsumerSpec consumer) {
+    return metadata
+        .resolve(state -> IndexNames.resolveSingleOrRestoring(state, consumer.index()))
         .thenCompose(
-            creation -> {
-              IndexDefinition definition = creation.definition();
-              return metadata
-                  .submit(new BeginRestore(creation), TIMEOUT)
-                  .thenCompose(
-                      _ ->
-                          executeCommand(
-                              definition.uuid(), new ShardCommand.UpdateDefinition(definition)))
-                  .thenCompose(_ -> executeCommand(definition.uuid(), begin))
-                  .thenApply(_ -> definition.uuid());
-            });
+            index ->
+                canAddConsumer(index, consumer.start())
+                    .thenAccept(
+                        permitted -> {
+                          if (!permitted) {
+                            index.requireOpen();
+                          }
+                        }));
+  }
+
+  private CompletableFuture<Boolean> canAddConsumer(IndexMetadata index, ConsumerStart start) {
+    if (!index.restoring()
+        || !(start.equals(ConsumerStart.NOW) || start.equals(ConsumerStart.EARLIEST))) {
+      return CompletableFuture.completedFuture(!index.restoring());
+    }
+    // A shard accepts an empty page exactly while its import is open.
+    return router
+        .callLeaders(index.uuid(), HashRange.ALL, IMPORT, _ -> List.of(), TIMEOUT)
+        .thenApply(_ -> true)
+        .exceptionallyCompose(
+            failure ->
+                Failures.hasType(failure, PageImporter.NOT_RESTORING)
+                    ? CompletableFuture.completedFuture(false)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  public CompletableFuture<Void> restoreReferences(RestoreReferences references) {
+    return metadata
+        .readLatestState(TIMEOUT)
+        .thenAccept(state -> requireSecondLevel(state, "_references"))
+        .thenCompose(_ -> metadata.submit(references, TIMEOUT))
+        .thenAccept(_ -> {});
   }
 
   /** Completes once a majority of each shard that it concerns has logged {@code page}. */

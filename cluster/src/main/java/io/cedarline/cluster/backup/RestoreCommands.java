@@ -1,6 +1,8 @@
 package io.cedarline.cluster.backup;
 
 import io.cedarline.cluster.index.CreateIndex;
+import io.cedarline.cluster.index.DeleteIndices;
+import io.cedarline.cluster.index.UpdateAliases;
 import io.cedarline.cluster.metadata.CommandTarget;
 import io.cedarline.cluster.metadata.CommandTarget.Access;
 import io.cedarline.cluster.metadata.MetadataCommand;
@@ -20,7 +22,7 @@ public final class RestoreCommands {
 
   /**
    * Creates an index that refuses clients. It replaces an unfinished restore of that name, with its
-   * consumers: neither has seen a write.
+   * consumers: neither has seen a write. A late attempt changes nothing.
    */
   public record BeginRestore(CreateIndex creation) implements PlacingCommand {
     @Override
@@ -36,15 +38,26 @@ public final class RestoreCommands {
     @Override
     public ClusterState apply(ClusterState state, long epochMillis) {
       IndexDefinition definition = creation.definition();
+      if (state.findIndex(definition.uuid()).isPresent()) {
+        return state;
+      }
+      if (state.deletedIndices().containsKey(definition.uuid())
+          || !state.getRoutes(definition.uuid()).isEmpty()) {
+        throw LeaderDirectory.createUnknownIndexError(definition.uuid());
+      }
       ClusterStateBuilder builder = state.toBuilder();
       IndexMetadata existing = state.indices().get(definition.name());
       if (existing != null && existing.restoring()) {
         state
             .getConsumers(existing.uuid())
             .forEach(consumer -> builder.removeConsumer(consumer.name()));
-        builder.removeIndex(existing);
+        DeleteIndices.removeIndex(state, builder, existing, epochMillis);
       }
-      return setRestoring(creation.apply(builder.build(), epochMillis), definition.uuid(), true);
+      ClusterState created =
+          new CreateIndex(definition, List.of(), creation.respondingNodes())
+              .apply(builder.build(), epochMillis);
+      return setRestoring(
+          UpdateAliases.addAll(created, creation.aliases()), definition.uuid(), true);
     }
   }
 

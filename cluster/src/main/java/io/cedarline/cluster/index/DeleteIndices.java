@@ -50,11 +50,19 @@ public record DeleteIndices(String expression, boolean ignoreUnavailable)
             "index [%s] has the feed consumers %s; delete them first"
                 .formatted(index.name(), consumers));
       }
-      builder.removeIndex(index);
-      for (Task task : state.getRunningTasks(index.uuid())) {
-        builder.putTask(task.complete(epochMillis, "index [" + index.name() + "] was deleted"));
-      }
+      removeIndex(state, builder, index, epochMillis);
     }
     return builder.build();
+  }
+
+  /**
+   * Removes {@code index} from {@code builder}, and fails the tasks that it has in {@code state}.
+   */
+  public static void removeIndex(
+      ClusterState state, ClusterStateBuilder builder, IndexMetadata index, long epochMillis) {
+    builder.removeIndex(index);
+    for (Task task : state.getRunningTasks(index.uuid())) {
+      builder.putTask(task.complete(epochMillis, "index [" + index.name() + "] was deleted"));
+    }
   }
 }

@@ -57,7 +57,7 @@ public record UpdateAliases(List<AliasAction> actions) implements MetadataComman
             .toList()) {
       next =
           switch (action.type()) {
-            case ADD -> addAlias(next, action);
+            case ADD -> addAlias(next, next.toBuilder(), action).build();
             case REMOVE -> removeAlias(next, action, unmetRemovals);
             case REMOVE_INDEX ->
                 new DeleteIndices(action.indices(), false).apply(next, epochMillis);
@@ -77,6 +77,17 @@ public record UpdateAliases(List<AliasAction> actions) implements MetadataComman
         && actions.stream().noneMatch(action -> isRemovalPending(state, action))) {
       throw createMissingError(actions.stream().map(AliasAction::alias).distinct().toList());
     }
+    return checkResult(state, next);
+  }
+
+  /** Applies any number of {@code additions} of distinct aliases, with one copy of the state. */
+  public static ClusterState addAll(ClusterState state, List<AliasAction> additions) {
+    ClusterStateBuilder builder = state.toBuilder();
+    additions.forEach(action -> addAlias(state, builder, action));
+    return new UpdateAliases(additions).checkResult(state, builder.build());
+  }
+
+  private ClusterState checkResult(ClusterState state, ClusterState next) {
     validateAliases(next);
     return AliasConsumers.checkMoves(
         state, next, actions.stream().flatMap(action -> action.leftConsumers().stream()).toList());
@@ -90,14 +101,15 @@ public record UpdateAliases(List<AliasAction> actions) implements MetadataComman
     return indices.stream().map(IndexMetadata::name).toList();
   }
 
-  private static ClusterState addAlias(ClusterState state, AliasAction action) {
+  private static ClusterStateBuilder addAlias(
+      ClusterState state, ClusterStateBuilder builder, AliasAction action) {
     IndexNames.validateAliasName(action.alias());
     List<String> indexNames = resolveIndexNames(state, action);
     Alias existing = state.aliases().get(action.alias());
     List<Alias.Member> members = new ArrayList<>(existing == null ? List.of() : existing.members());
     members.removeIf(member -> indexNames.contains(member.indexName()));
     indexNames.forEach(name -> members.add(new Alias.Member(name, action.writeIndex())));
-    return state.toBuilder().putAlias(action.alias(), members).build();
+    return builder.putAlias(action.alias(), members);
   }
 
   /** Adds {@code action} to {@code unmetRemovals} if its {@code must_exist} is violated. */

@@ -36,13 +36,23 @@ public final class Json {
   public static final JsonMapper MAPPER =
       createMapper(
           StreamReadConstraints.builder()
+              .maxNestingDepth(Limits.MAX_JSON_DEPTH)
               .maxNameLength(Limits.MAX_JSON_NAME_BYTES)
               .maxNumberLength(2 * StreamReadConstraints.DEFAULT_MAX_NUM_LEN));
+
+  private static final JsonMapper ENVELOPE_MAPPER =
+      createMapper(
+          MAPPER
+              .getFactory()
+              .streamReadConstraints()
+              .rebuild()
+              .maxNestingDepth(2 * Limits.MAX_JSON_DEPTH));
 
   /** Also limits the number of tokens, because a tree can be 25 times the size of its text. */
   public static final JsonMapper REQUEST_MAPPER =
       createMapper(
           StreamReadConstraints.builder()
+              .maxNestingDepth(Limits.MAX_JSON_DEPTH)
               .maxNameLength(Limits.MAX_JSON_NAME_LENGTH)
               .maxTokenCount(Limits.MAX_JSON_TOKENS));
 
@@ -61,7 +71,7 @@ public final class Json {
     return JsonMapper.builder(
             createFactoryBuilder()
                 .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-                .streamReadConstraints(limits.maxNestingDepth(Limits.MAX_JSON_DEPTH).build())
+                .streamReadConstraints(limits.build())
                 .build())
         .addModule(
             new SimpleModule().addDeserializer(JsonNode.class, new LiteralTreeDeserializer()))
@@ -98,6 +108,11 @@ public final class Json {
         () -> REQUEST_MAPPER.readTree(UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString()),
         errorType,
         subject);
+  }
+
+  /** Like {@link #parseObject}, for an object that encloses stored JSON of the maximum depth. */
+  public static ObjectNode parseEnvelope(byte[] bytes, ErrorType errorType, String subject) {
+    return parseTree(() -> ENVELOPE_MAPPER.readTree(bytes), errorType, subject);
   }
 
   private interface TreeSource {

@@ -20,7 +20,7 @@ import java.util.Optional;
 import java.util.regex.Pattern;
 
 /** Parses the bodies of feed requests. An unknown key or invalid value raises a 400. */
-final class FeedRequestParser {
+public final class FeedRequestParser {
   private static final int DEFAULT_MAX_EVENTS = 1000;
   private static final int MAX_SLICE_COUNT = 1024;
 
@@ -47,7 +47,7 @@ final class FeedRequestParser {
     return spec;
   }
 
-  private static ConsumerStart parseStart(JsonOptions options) {
+  public static ConsumerStart parseStart(JsonOptions options) {
     String text = options.getString("start", "now");
     return switch (text.toLowerCase(Locale.ROOT)) {
       case "now" -> ConsumerStart.NOW;

@@ -5,6 +5,7 @@ import static io.cedarline.http.Method.GET;
 import static io.cedarline.http.Method.POST;
 import static io.cedarline.http.Method.PUT;
 
+import io.cedarline.cluster.backup.BackupService;
 import io.cedarline.cluster.feed.ConsumerSpec;
 import io.cedarline.cluster.feed.ConsumerStatus;
 import io.cedarline.cluster.feed.FeedService;
@@ -31,9 +32,11 @@ public final class FeedRoutes {
   private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
 
   private final FeedService feed;
+  private final BackupService backups;
 
-  public FeedRoutes(FeedService feed) {
+  public FeedRoutes(FeedService feed, BackupService backups) {
     this.feed = feed;
+    this.backups = backups;
   }
 
   public void register(Router router) {
@@ -113,7 +116,9 @@ public final class FeedRoutes {
     ConsumerSpec spec =
         FeedRequestParser.parseConsumer(
             getName(request), CredentialParser.parseConfidentialBody(request));
-    return renderAcknowledgement(feed.createConsumer(spec, getTimeout(request)));
+    Duration timeout = getTimeout(request);
+    return renderAcknowledgement(
+        backups.checkNewConsumer(spec).thenCompose(_ -> feed.createConsumer(spec, timeout)));
   }
 
   private CompletableFuture<RestResponse> deleteConsumer(RestRequest request) {

@@ -54,7 +54,7 @@ final class Routes {
     new CatAliasRoutes(node.getMetadata()).register(router);
     new SearchRoutes(node.getSearch(), clock).register(router);
     new PointInTimeRoutes(node.getSearch().getPointsInTime()).register(router);
-    new FeedRoutes(node.getFeed()).register(router);
+    new FeedRoutes(node.getFeed(), node.getBackups()).register(router);
     new AliasRoutes(node.getIndices(), metadataReader).register(router);
     new TaskRoutes(node.getTasks()).register(router);
     new NodeRoutes(node.getPlacement()).register(router);

@@ -4,12 +4,11 @@ import static io.cedarline.http.Method.GET;
 import static io.cedarline.http.Method.POST;
 import static io.cedarline.http.Method.PUT;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.fasterxml.jackson.databind.util.RawValue;
 import io.cedarline.cluster.backup.BackupService;
 import io.cedarline.cluster.fence.Fences;
+import io.cedarline.cluster.metadata.Resolved;
 import io.cedarline.cluster.state.Alias;
 import io.cedarline.cluster.state.ClusterState;
 import io.cedarline.cluster.state.IndexMetadata;
@@ -24,6 +23,7 @@ import io.cedarline.common.id.ShardId;
 import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.common.index.Limits;
 import io.cedarline.common.json.Json;
+import io.cedarline.common.json.JsonMemory;
 import io.cedarline.common.security.Role;
 import io.cedarline.http.RestRequest;
 import io.cedarline.http.RestResponse;
@@ -44,7 +44,11 @@ public record BackupRoutes(BackupService backups, Fences fences) {
   private static final int CURSOR_VERSION = 1;
 
   public void register(Router router) {
-    router.add(Route.of(Role.ADMIN, GET).at("/{index}/_backup").handledBy(this::describeIndex));
+    router.add(
+        Route.of(Role.ADMIN, GET)
+            .at("/{index}/_backup")
+            .withParameters("include_histories")
+            .handledBy(this::describeIndex));
     router.add(Route.of(Role.ADMIN, GET).at("/_backup/{cursor}").handledBy(this::exportPage));
     router.add(
         Route.of(Role.ADMIN, PUT).at("/{index}/_restore").withBody().handledBy(this::beginRestore));
@@ -54,14 +58,36 @@ public record BackupRoutes(BackupService backups, Fences fences) {
             .withBody()
             .handledBy(this::importPage));
     router.add(
+        Route.of(Role.ADMIN, POST)
+            .at("/_restore/{uuid}/_references")
+            .withBody()
+            .handledBy(this::restoreReferences));
+    router.add(
         Route.of(Role.ADMIN, POST).at("/_restore/{uuid}/_finish").handledBy(this::finishRestore));
   }
 
   private CompletableFuture<RestResponse> describeIndex(RestRequest request) {
     String name = request.getPathParameter("index");
+    boolean includesHistories = request.getParameters().getBoolean("include_histories", false);
     return fences
         .resolveIndex(state -> IndexNames.resolveSingle(state, name))
-        .thenApply(index -> RestResponse.ofJson(200, renderIndex(index.state(), index.value())));
+        .thenCompose(
+            index -> {
+              ObjectNode body = renderIndex(index.state(), index.value());
+              return includesHistories
+                  ? addHistories(body, index)
+                  : CompletableFuture.completedFuture(body);
+            })
+        .thenApply(body -> RestResponse.ofJson(200, body));
+  }
+
+  private CompletableFuture<ObjectNode> addHistories(
+      ObjectNode body, Resolved<IndexMetadata> index) {
+    body.set("write_histories", BackupJson.renderWriteHistories(index.state(), index.value()));
+    return backups
+        .exportMappings(index)
+        .thenApply(
+            periods -> body.set("mapping_history", BackupJson.renderMappingHistory(periods)));
   }
 
   private static ObjectNode renderIndex(ClusterState state, IndexMetadata index) {
@@ -72,9 +98,8 @@ public record BackupRoutes(BackupService backups, Fences fences) {
             .put("name", index.name())
             .put("uuid", index.uuid().toString());
     body.put("generation", definition.generation()).put("definition_version", definition.version());
-    ObjectNode creation = body.putObject("definition");
-    creation.putRawValue("settings", new RawValue(definition.settingsJson()));
-    creation.putRawValue("mappings", new RawValue(definition.mappingsJson()));
+    ObjectNode creation = BackupJson.renderDefinition(definition);
+    body.put("feature_level", state.featureLevel()).set("definition", creation);
     ObjectNode aliases = creation.putObject("aliases");
     for (Alias alias : state.aliases().values()) {
       for (Alias.Member member : alias.members()) {
@@ -131,26 +156,17 @@ public record BackupRoutes(BackupService backups, Fences fences) {
   }
 
   private CompletableFuture<RestResponse> beginRestore(RestRequest request) {
-    JsonOptions options = new JsonOptions("restore", request.parseJsonBody());
-    if (!(options.require("definition") instanceof ObjectNode definition)) {
-      throw options.createValueError("definition", "an object");
-    }
-    long nextSequence = readPosition(options, "next_sequence");
-    long keyWatermark = readPosition(options, "key_watermark");
-    options.rejectUnreadKeys();
+    request.reserveForBody(JsonMemory.estimateTreeBytes(request.getBody()));
+    ObjectNode body = Json.parseEnvelope(request.getBody(), ErrorType.PARSING, "request body");
     return backups
-        .beginRestore(request.getPathParameter("index"), definition, nextSequence, keyWatermark)
+        .beginRestore(BackupJson.parseRestore(request.getPathParameter("index"), body))
         .thenApply(uuid -> RestResponse.ofJson(200, Map.of("uuid", uuid)));
   }
 
-  private static long readPosition(JsonOptions options, String key) {
-    JsonNode value = options.require(key);
-    if (!value.isIntegralNumber()
-        || value.asDouble() < 0
-        || value.asDouble() > BackupService.MAX_SEQUENCE) {
-      throw options.createValueError(key, "an integer from 0 to " + BackupService.MAX_SEQUENCE);
-    }
-    return value.asLong();
+  private CompletableFuture<RestResponse> restoreReferences(RestRequest request) {
+    return backups
+        .restoreReferences(BackupJson.parseReferences(parseUuid(request), request.parseJsonBody()))
+        .thenApply(_ -> RestResponse.ofAcknowledged());
   }
 
   private CompletableFuture<RestResponse> importPage(RestRequest request) {
@@ -174,11 +190,6 @@ public record BackupRoutes(BackupService backups, Fences fences) {
   }
 
   private static UUID parseUuid(RestRequest request) {
-    String text = request.getPathParameter("uuid");
-    try {
-      return UUID.fromString(text);
-    } catch (IllegalArgumentException e) {
-      throw new CedarlineException(ErrorType.ILLEGAL_ARGUMENT, "[" + text + "] is not a UUID", e);
-    }
+    return BackupJson.parseUuid(request.getPathParameter("uuid"));
   }
 }

@@ -1,0 +1,279 @@
+package io.cedarline.acceptance;
+
+import static io.cedarline.acceptance.fixture.ApiAssertions.assertError;
+import static io.cedarline.acceptance.fixture.ApiAssertions.assertStatus;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.sun.net.httpserver.HttpServer;
+import io.cedarline.acceptance.fixture.CommandProcess;
+import io.cedarline.acceptance.fixture.Polling;
+import io.cedarline.acceptance.fixture.TestCluster;
+import io.cedarline.client.http.ApiResponse;
+import io.cedarline.shard.mutation.IdempotencyKey;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * A restored index has the definition of its source, and answers searches and retries as it did.
+ */
+class RestoreIT {
+  @RegisterExtension static final TestCluster source = new TestCluster(1);
+  @RegisterExtension static final TestCluster target = new TestCluster(1).withName("target");
+  @TempDir static Path directory;
+
+  /** {@code json} has single quotes. */
+  private static ApiResponse send(
+      TestCluster cluster, String method, String path, @Nullable String json) throws IOException {
+    return cluster.getClient().send(method, path, json == null ? null : json.replace('\'', '"'));
+  }
+
+  private static JsonNode putInSource(String path, String json) throws IOException {
+    return send(source, "PUT", path, json).requireSuccess();
+  }
+
+  private static void runCommand(
+      TestCluster cluster, String command, String backupName, String... options) throws Exception {
+    List<String> arguments =
+        new ArrayList<>(
+            List.of(
+                command,
+                directory.resolve(backupName).toString(),
+                "--url=" + cluster.getNode(0).getUrl()));
+    arguments.addAll(List.of(options));
+    CommandProcess.Result result = CommandProcess.runToExit(directory, arguments);
+    assertThat(result.exitCode()).as(result.output()).isZero();
+  }
+
+  private static void copyIndices(String prefix, String... restoreOptions) throws Exception {
+    runCommand(source, "backup", prefix, "--index=" + prefix + "*");
+    runCommand(target, "restore", prefix, restoreOptions);
+  }
+
+  private static long countMatches(TestCluster cluster, String index, String query)
+      throws IOException {
+    send(cluster, "POST", "/" + index + "/_refresh", null).checkSuccess();
+    return send(cluster, "POST", "/" + index + "/_count", "{'query':" + query + "}")
+        .requireSuccess()
+        .path("count")
+        .asLong();
+  }
+
+  @Test
+  void storedDefinitionIsRestoredDespiteTheLimitsOfNewRequests() throws Exception {
+    putInSource(
+        "/limits", "{'mappings':{'properties':{'code':{'type':'keyword','null_value':1.50e1}}}}");
+    putInSource("/limits/_mapping", "{'_meta':" + "{'a':".repeat(98) + "1" + "}".repeat(99));
+    putInSource("/limits/_doc/a", "{'code':null,'a':{'b':{'" + "説".repeat(400) + "':1}}}");
+    putInSource("/limits/_settings", "{'mapping.total_fields.limit':2,'mapping.depth.limit':1}");
+    for (int i = 0; i < 101; i++) {
+      putInSource("/limits/_alias/shop-" + i, "{}");
+    }
+
+    copyIndices("limits");
+
+    for (String path : List.of("/limits/_mapping", "/limits/_alias")) {
+      assertThat(target.getClient().get(path).getText())
+          .isEqualTo(source.getClient().get(path).getText());
+    }
+    assertThat(countMatches(target, "shop-100", "{'term':{'code':'1.50e1'}}")).isOne();
+  }
+
+  @Test
+  void documentsKeepTheirMappingsThroughTwoRestoresWithOtherShardCounts() throws Exception {
+    putInSource("/skus", "{'settings':{'number_of_shards':3}}");
+    for (int maxLength : List.of(100, 4, 50, 2)) {
+      putInSource(
+          "/skus/_mapping",
+          "{'properties':{'sku':{'type':'keyword','ignore_above':" + maxLength + "}}}");
+      for (int i = 0; i < 10; i++) {
+        putInSource("/skus/_doc/" + maxLength + "-" + i, "{'sku':'LAMP-42'}");
+      }
+    }
+    String query = "{'term':{'sku':'LAMP-42'}}";
+    assertThat(countMatches(source, "skus", query)).isEqualTo(20);
+
+    copyIndices("skus", "--shards=2");
+    assertThat(countMatches(target, "skus", query)).isEqualTo(20);
+
+    send(
+            target,
+            "PUT",
+            "/skus/_mapping",
+            "{'properties':{'sku':{'type':'keyword','ignore_above':9}}}")
+        .checkSuccess();
+    send(target, "PUT", "/skus/_doc/new", "{'sku':'LAMP-42'}").checkSuccess();
+    runCommand(target, "backup", "second-skus", "--index=skus");
+    runCommand(target, "restore", "second-skus", "--as=copy", "--shards=5");
+    assertThat(countMatches(target, "copy", query)).isEqualTo(21);
+  }
+
+  private static ApiResponse sendKeyedWrite(TestCluster cluster, String alias, String key)
+      throws IOException {
+    return cluster
+        .getClient()
+        .send("PUT", "/" + alias + "/_doc/a", "{}".getBytes(UTF_8), Map.of("Idempotency-Key", key));
+  }
+
+  @Test
+  void movedAliasKeepsItsRetriesAndItsConsumers() throws Exception {
+    putInSource("/orders-1", "{'aliases':{'orders':{}}}");
+    putInSource("/_feed/left", "{'index':'orders'}");
+    putInSource("/orders-2", "{}");
+    JsonNode original = sendKeyedWrite(source, "orders", "key").requireSuccess();
+    send(
+            source,
+            "POST",
+            "/_aliases",
+            "{'actions':[{'remove':{'index':'orders-1','alias':'orders','leave_consumers':['left']}},"
+                + "{'add':{'index':'orders-2','alias':'orders','is_write_index':true}}]}")
+        .checkSuccess();
+    putInSource("/_feed/current", "{'index':'orders'}");
+    putInSource("/orders-1/_alias/orders", "{}");
+
+    copyIndices("orders");
+
+    assertThat(sendKeyedWrite(target, "orders", "key").requireSuccess()).isEqualTo(original);
+    assertStatus(target.getClient().get("/orders-2/_doc/a"), 404);
+    send(target, "POST", "/_feed/left/_resume", null).checkSuccess();
+    assertThat(target.getClient().get("/_feed/left").requireSuccess().path("state").asText())
+        .isEqualTo("left_behind");
+    assertError(
+        send(target, "DELETE", "/orders-2/_alias/orders", null), 409, "resource_in_use_exception");
+  }
+
+  @Test
+  void datedKeyOfAFormerIndexThatIsNotRestoredIsRefused() throws Exception {
+    putInSource("/offers-1", "{'aliases':{'offers':{}}}");
+    String key =
+        IdempotencyKey.generate(System.currentTimeMillis() - 1, new SplittableRandom(1)).text();
+    JsonNode original = sendKeyedWrite(source, "offers", key).requireSuccess();
+    putInSource("/offers-2", "{'aliases':{'offers':{'is_write_index':true}}}");
+
+    copyIndices("offers", "--index=offers-2");
+    assertError(sendKeyedWrite(target, "offers", key), 422, "idempotency_key_expired_exception");
+
+    runCommand(target, "restore", "offers", "--index=offers-1");
+    assertThat(sendKeyedWrite(target, "offers", key).requireSuccess()).isEqualTo(original);
+  }
+
+  @Test
+  void consumersKeepTheirStartAndGetOnlyLaterWrites() throws Exception {
+    putInSource("/starts/_doc/a", "{}");
+    Map<String, String> starts = Map.of("first", "earliest", "mirror", "snapshot", "timed", "1000");
+    for (Map.Entry<String, String> start : starts.entrySet()) {
+      putInSource(
+          "/_feed/" + start.getKey(), "{'index':'starts','start':'" + start.getValue() + "'}");
+    }
+    Polling.waitUntil(
+        "the snapshot is completed",
+        () -> {
+          String cursor =
+              send(source, "POST", "/_feed/mirror/_read", "{}")
+                  .requireSuccess()
+                  .path("cursor")
+                  .asText();
+          send(source, "POST", "/_feed/mirror/_commit", "{'cursor':'" + cursor + "'}")
+              .checkSuccess();
+          return source
+              .getClient()
+              .get("/_feed/mirror")
+              .requireSuccess()
+              .at("/snapshot/state")
+              .asText()
+              .equals("completed");
+        });
+
+    copyIndices("starts");
+
+    send(target, "PUT", "/starts/_doc/b", "{}").checkSuccess();
+    for (Map.Entry<String, String> start : starts.entrySet()) {
+      String path = "/_feed/" + start.getKey();
+      send(target, "PUT", path, "{'index':'starts','start':'" + start.getValue() + "'}")
+          .checkSuccess();
+      send(target, "POST", path + "/_resume", null).checkSuccess();
+      assertThat(
+              send(target, "POST", path + "/_read", "{'wait':'30s'}")
+                  .requireSuccess()
+                  .path("events")
+                  .findValuesAsText("id"))
+          .containsExactly("b");
+    }
+  }
+
+  @Test
+  void laterRestoreOfARestoredIndexContinuesAboveTheEarlierOne() throws Exception {
+    putInSource("/sequences/_doc/a", "{}");
+    copyIndices("sequences");
+    runCommand(target, "backup", "second-sequences", "--index=sequences");
+    List<Long> sequences = new ArrayList<>();
+    for (String name : List.of("earlier", "later")) {
+      runCommand(target, "restore", "second-sequences", "--as=" + name);
+      sequences.add(
+          send(target, "PUT", "/" + name + "/_doc/a", "{}")
+              .requireSuccess()
+              .path("_seq_no")
+              .asLong());
+    }
+
+    assertThat(sequences.getLast()).isGreaterThan(sequences.getFirst());
+  }
+
+  @Test
+  void aliasSwitchDuringABackupIsNotRecordedInPart() throws Exception {
+    putInSource("/sellers-1", "{'aliases':{'sellers':{}}}");
+    putInSource("/sellers-2", "{}");
+    HttpServer proxy =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    proxy.createContext(
+        "/",
+        exchange -> {
+          if (exchange.getRequestURI().toString().equals("/sellers-2/_backup")) {
+            send(
+                    source,
+                    "POST",
+                    "/_aliases",
+                    "{'actions':[{'remove':{'index':'sellers-*','alias':'sellers'}},{'add':{'index':'sellers-2','alias':'sellers'}}]}")
+                .checkSuccess();
+          }
+          ApiResponse response = source.getClient().get(exchange.getRequestURI().toString());
+          exchange.sendResponseHeaders(response.status(), response.body().length);
+          try (exchange) {
+            exchange.getResponseBody().write(response.body());
+          }
+        });
+    proxy.start();
+    try {
+      CommandProcess.Result result =
+          CommandProcess.runToExit(
+              directory,
+              List.of(
+                  "backup",
+                  directory.resolve("sellers").toString(),
+                  "--index=sellers-*",
+                  "--url=http://127.0.0.1:" + proxy.getAddress().getPort()));
+      assertThat(result.exitCode()).as(result.output()).isZero();
+    } finally {
+      proxy.stop(0);
+    }
+    runCommand(target, "restore", "sellers");
+
+    assertThat(source.getClient().get("/_alias/sellers").requireSuccess().fieldNames())
+        .toIterable()
+        .containsExactly("sellers-2");
+    assertThat(target.getClient().get("/_alias/sellers").requireSuccess().fieldNames())
+        .toIterable()
+        .containsExactly("sellers-1");
+  }
+}

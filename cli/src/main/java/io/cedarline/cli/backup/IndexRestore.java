@@ -1,0 +1,62 @@
+package io.cedarline.cli.backup;
+
+import io.cedarline.cli.support.ProgressBar;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** An index of a backup that exists in the cluster as {@code name}, but is not yet open. */
+record IndexRestore(
+    Transfer transfer,
+    int number,
+    Manifest.Index index,
+    String name,
+    String uuid,
+    ConsumerRestore consumers) {
+
+  void importPages(BackupDirectory directory, PrintWriter progressOutput) throws IOException {
+    AtomicLong pageCount = new AtomicLong();
+    try (ProgressBar progress =
+        new ProgressBar(progressOutput, "restore " + name, index.pageCount())) {
+      BackupDirectory.PageSink sink =
+          page -> {
+            sendStep("_page", Map.of("page", page));
+            pageCount.incrementAndGet();
+            progress.advance(1);
+          };
+      transfer.runParts(index.partCount(), part -> directory.readPart(number, part, sink));
+    }
+    if (pageCount.get() != index.pageCount()) {
+      throw new IOException(
+          "the backup is damaged: index [%s] has %d pages, expected %d"
+              .formatted(index.name(), pageCount.get(), index.pageCount()));
+    }
+  }
+
+  /** Needs feature level 2, the consumers, and the pages of every index of the restore. */
+  void restoreReferences() throws IOException {
+    sendStep(
+        "_references",
+        Map.of(
+            "write_histories",
+            Objects.requireNonNullElse(index.writeHistories(), Map.of()),
+            "consumers",
+            consumers.listOriginalRequests()));
+  }
+
+  void openIndex(PrintWriter output) throws IOException {
+    sendStep("_finish", null);
+    output.printf(
+        Locale.ROOT, "Index [%s] is restored, with %,d documents.%n", name, index.documentCount());
+    consumers.printReport(output);
+    output.flush();
+  }
+
+  private void sendStep(String step, @Nullable Object body) throws IOException {
+    transfer.sendRequest("POST", "/_restore/" + uuid + "/" + step, body);
+  }
+}

@@ -1,0 +1,205 @@
+package io.cedarline.server.operations;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
+import io.cedarline.cluster.backup.BackupService;
+import io.cedarline.cluster.backup.RestoreReferences;
+import io.cedarline.cluster.backup.RestoreSpec;
+import io.cedarline.cluster.index.AliasParser;
+import io.cedarline.cluster.state.Alias;
+import io.cedarline.cluster.state.ClusterState;
+import io.cedarline.cluster.state.IndexMetadata;
+import io.cedarline.cluster.state.IndexNames;
+import io.cedarline.cluster.state.WriteHistory;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.id.HashRange;
+import io.cedarline.common.id.RangePositions;
+import io.cedarline.common.index.IndexDefinition;
+import io.cedarline.common.json.Json;
+import io.cedarline.search.parse.JsonOptions;
+import io.cedarline.server.feed.FeedRequestParser;
+import io.cedarline.shard.state.RangePeriod;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.UUID;
+
+/** Renders the metadata of an index for a backup, and parses it in the requests of a restore. */
+final class BackupJson {
+  private BackupJson() {}
+
+  static ObjectNode renderDefinition(IndexDefinition definition) {
+    return Json.MAPPER
+        .createObjectNode()
+        .putRawValue("settings", new RawValue(definition.settingsJson()))
+        .putRawValue("mappings", new RawValue(definition.mappingsJson()));
+  }
+
+  static ArrayNode renderMappingHistory(List<RangePeriod> periods) {
+    ArrayNode rendered = Json.MAPPER.createArrayNode();
+    for (RangePeriod period : periods) {
+      ObjectNode body = renderDefinition(period.definition());
+      ObjectNode endSequences = body.putObject("end_sequences");
+      period
+          .endSequences()
+          .entries()
+          .forEach(entry -> endSequences.put(entry.range().toString(), entry.position()));
+      rendered.add(body);
+    }
+    return rendered;
+  }
+
+  /** Renders the history of each name whose writes go, or went, to {@code index}. */
+  static ObjectNode renderWriteHistories(ClusterState state, IndexMetadata index) {
+    ObjectNode rendered = Json.MAPPER.createObjectNode();
+    state
+        .writeHistories()
+        .forEach(
+            (name, history) -> {
+              Alias alias = state.aliases().get(name);
+              if (name.equals(index.name())
+                  || (alias != null && alias.getIndexNames().contains(index.name()))
+                  || history.formerIndices().stream()
+                      .anyMatch(former -> former.uuid().equals(index.uuid()))) {
+                rendered.set(name, renderWriteHistory(history));
+              }
+            });
+    return rendered;
+  }
+
+  private static ObjectNode renderWriteHistory(WriteHistory history) {
+    ObjectNode body = Json.MAPPER.createObjectNode().put("key_time_floor", history.keyTimeFloor());
+    ArrayNode formerIndices = body.putArray("former_indices");
+    for (WriteHistory.FormerIndex former : history.formerIndices()) {
+      formerIndices
+          .addObject()
+          .put("uuid", former.uuid().toString())
+          .put("name", former.name())
+          .put("fenced_millis", former.fencedMillis());
+    }
+    return body;
+  }
+
+  static RestoreSpec parseRestore(String name, JsonNode body) {
+    IndexNames.validateIndexName(name);
+    JsonOptions options = new JsonOptions("restore", body);
+    JsonOptions definition = new JsonOptions("definition", options.require("definition"));
+    RestoreSpec spec =
+        new RestoreSpec(
+            name,
+            readDefinition(definition),
+            definition.getEntries("aliases").stream()
+                .map(alias -> AliasParser.parseAddition(name, alias.getKey(), alias.getValue()))
+                .toList(),
+            options.getList("mapping_history", BackupJson::parsePeriod),
+            readPosition(options, "next_sequence"),
+            readPosition(options, "key_watermark"),
+            options.findString("request_id"));
+    definition.rejectUnreadKeys();
+    options.rejectUnreadKeys();
+    return spec;
+  }
+
+  private static RestoreSpec.Definition readDefinition(JsonOptions options) {
+    return new RestoreSpec.Definition(
+        readObjectText(options, "settings"), readObjectText(options, "mappings"));
+  }
+
+  private static String readObjectText(JsonOptions options, String key) {
+    return Objects.requireNonNullElse(options.find(key), Json.MAPPER.createObjectNode()).toString();
+  }
+
+  private static RestoreSpec.Period parsePeriod(JsonNode body) {
+    JsonOptions options = new JsonOptions("mapping_history", body);
+    JsonNode endSequences = options.require("end_sequences");
+    JsonOptions positions = new JsonOptions("end_sequences", endSequences);
+    RestoreSpec.Definition definition = readDefinition(options);
+    options.rejectUnreadKeys();
+    try {
+      return new RestoreSpec.Period(
+          definition,
+          new RangePositions(
+              endSequences
+                  .propertyStream()
+                  .map(Map.Entry::getKey)
+                  .sorted()
+                  .map(
+                      range ->
+                          new RangePositions.Entry(
+                              HashRange.parse(range), readPosition(positions, range)))
+                  .toList()));
+    } catch (IllegalArgumentException _) {
+      throw options.createValueError(
+          "end_sequences", "an object whose keys are disjoint hash ranges");
+    }
+  }
+
+  static RestoreReferences parseReferences(UUID indexUuid, JsonNode body) {
+    JsonOptions options = new JsonOptions("restore", body);
+    Map<String, WriteHistory> histories = new TreeMap<>();
+    options
+        .getEntries("write_histories")
+        .forEach(entry -> histories.put(entry.getKey(), parseWriteHistory(entry.getValue())));
+    RestoreReferences references =
+        new RestoreReferences(
+            indexUuid, histories, options.getList("consumers", BackupJson::parseConsumer));
+    options.rejectUnreadKeys();
+    return references;
+  }
+
+  private static WriteHistory parseWriteHistory(JsonNode body) {
+    JsonOptions options = new JsonOptions("write_histories", body);
+    WriteHistory history =
+        new WriteHistory(
+            options.getList("former_indices", BackupJson::parseFormerIndex),
+            readPosition(options, "key_time_floor"));
+    options.rejectUnreadKeys();
+    return history;
+  }
+
+  private static WriteHistory.FormerIndex parseFormerIndex(JsonNode body) {
+    JsonOptions options = new JsonOptions("former_indices", body);
+    WriteHistory.FormerIndex former =
+        new WriteHistory.FormerIndex(
+            parseUuid(options.requireString("uuid")),
+            options.requireString("name"),
+            readPosition(options, "fenced_millis"),
+            0,
+            0);
+    options.rejectUnreadKeys();
+    return former;
+  }
+
+  private static RestoreReferences.ConsumerRequest parseConsumer(JsonNode body) {
+    JsonOptions options = new JsonOptions("consumers", body);
+    RestoreReferences.ConsumerRequest consumer =
+        new RestoreReferences.ConsumerRequest(
+            options.requireString("name"),
+            options.requireString("index"),
+            FeedRequestParser.parseStart(options));
+    options.rejectUnreadKeys();
+    return consumer;
+  }
+
+  private static long readPosition(JsonOptions options, String key) {
+    JsonNode value = options.require(key);
+    if (!value.isIntegralNumber()
+        || value.asDouble() < 0
+        || value.asDouble() > BackupService.MAX_SEQUENCE) {
+      throw options.createValueError(key, "an integer from 0 to " + BackupService.MAX_SEQUENCE);
+    }
+    return value.asLong();
+  }
+
+  static UUID parseUuid(String text) {
+    try {
+      return UUID.fromString(text);
+    } catch (IllegalArgumentException e) {
+      throw new CedarlineException(ErrorType.ILLEGAL_ARGUMENT, "[" + text + "] is not a UUID", e);
+    }
+  }
+}
