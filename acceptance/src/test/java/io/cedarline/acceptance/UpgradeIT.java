@@ -114,6 +114,10 @@ abstract class UpgradeIT {
 
   @Test
   void keepsDocumentsTombstonesOutcomesAndMetadata() throws Exception {
+    assertStoredData();
+  }
+
+  private void assertStoredData() throws Exception {
     for (Exchange exchange : readExpectedValues("exchanges.ndjson", Exchange.class)) {
       assertSameResponse(exchange, exchange.path());
     }
@@ -139,6 +143,10 @@ abstract class UpgradeIT {
 
   @Test
   void keepsCredentialsAndTheirRoles() throws Exception {
+    assertCredentials();
+  }
+
+  private void assertCredentials() throws Exception {
     String password = Base64.getEncoder().encodeToString("alice:fixture password".getBytes(UTF_8));
     for (String value : List.of("Basic " + password, "ApiKey " + readExpectedText("shop.apikey"))) {
       Map<String, String> headers = Map.of("Authorization", value);
@@ -150,6 +158,10 @@ abstract class UpgradeIT {
 
   @Test
   void continuesFromCommittedAndClientCursors() throws Exception {
+    assertCursors();
+  }
+
+  private void assertCursors() throws Exception {
     List<JsonNode> backlog = readExpectedEvents("backlog");
 
     assertEvents(FeedReader.ofPullConsumer(cluster, "committed", "{}"), backlog);
@@ -213,9 +225,9 @@ abstract class UpgradeIT {
 
     assertThat(sendRequest("GET", "/_cluster/feature_level", "").get("level").asInt())
         .isEqualTo(level);
-    keepsDocumentsTombstonesOutcomesAndMetadata();
-    keepsCredentialsAndTheirRoles();
-    continuesFromCommittedAndClientCursors();
+    assertStoredData();
+    assertCredentials();
+    assertCursors();
   }
 
   /** Runs last, because it adds events. */
