@@ -124,6 +124,11 @@ class AliasApiIT {
     assertThat(getConsumerState("direct")).isEqualTo("running");
 
     change("PUT", "/old/_alias/shop", "{'is_write_index': true}").requireSuccess();
+    assertThat(getConsumerState("pricing")).isEqualTo("left_behind");
+    assertThat(read("GET", "/_feed/pricing").getText()).contains("had another write index");
+    change("DELETE", "/_feed/pricing", null).requireSuccess();
+    change("DELETE", "/new/_alias/shop", null).requireSuccess();
+    change("PUT", "/_feed/pricing", "{'index': 'shop'}").requireSuccess();
     assertThat(getConsumerState("pricing")).isEqualTo("running");
     change("DELETE", "/old/_alias/shop?leave_consumers=pricing", null).requireSuccess();
     assertThat(getConsumerState("pricing")).isEqualTo("left_behind");

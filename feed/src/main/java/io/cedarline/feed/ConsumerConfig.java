@@ -1,5 +1,6 @@
 package io.cedarline.feed;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.cedarline.common.codec.BinaryReader;
 import io.cedarline.common.codec.BinaryWriter;
 import io.cedarline.common.sink.FeedId;
@@ -10,14 +11,16 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A consumer, as the metadata group stores it. Only {@code sink}, {@code paused} and {@code
- * requestedName} change once its index is open. It maps to JSON.
+ * A consumer, as the metadata group stores it. Only {@code sink}, {@code paused}, {@code
+ * requestedName} and {@code missedAlias} change once its index is open. It maps to JSON.
  *
  * @param registration the part that every shard of the index logs
  * @param sink null for a pull consumer
  * @param cursorKey the secret that signs pull cursors; no API response contains it
  * @param requestedName the index or alias that the creating request named; null if the consumer was
  *     stored in format version 1 of the metadata, which does not record it
+ * @param missedAlias an alias of the consumer that has had another write index; null below feature
+ *     level 2. Shards do not need it, so the binary form omits it.
  */
 public record ConsumerConfig(
     ConsumerRegistration registration,
@@ -27,7 +30,8 @@ public record ConsumerConfig(
     @Nullable SinkConfig sink,
     boolean paused,
     UUID cursorKey,
-    @Nullable String requestedName) {
+    @Nullable String requestedName,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String missedAlias) {
 
   public static ConsumerConfig read(BinaryReader input) {
     return new ConsumerConfig(
@@ -38,7 +42,8 @@ public record ConsumerConfig(
         input.readNullable(SinkConfig::read),
         input.readBoolean(),
         input.readUuid(),
-        input.readNullableString());
+        input.readNullableString(),
+        null);
   }
 
   public void write(BinaryWriter output) {
@@ -69,7 +74,8 @@ public record ConsumerConfig(
         sink,
         newPaused,
         cursorKey,
-        requestedName);
+        requestedName,
+        missedAlias);
   }
 
   public ConsumerConfig withSink(SinkConfig newSink) {
@@ -81,7 +87,8 @@ public record ConsumerConfig(
         newSink,
         paused,
         cursorKey,
-        requestedName);
+        requestedName,
+        missedAlias);
   }
 
   public ConsumerConfig withStart(ConsumerStart start) {
@@ -93,12 +100,21 @@ public record ConsumerConfig(
         sink,
         paused,
         cursorKey,
-        requestedName);
+        requestedName,
+        missedAlias);
   }
 
   public ConsumerConfig withRequestedName(String newName) {
+    return withNames(newName, missedAlias);
+  }
+
+  public ConsumerConfig withMissedAlias(@Nullable String alias) {
+    return withNames(requestedName, alias);
+  }
+
+  private ConsumerConfig withNames(@Nullable String name, @Nullable String alias) {
     return new ConsumerConfig(
-        registration, indexUuid, indexName, includeBefore, sink, paused, cursorKey, newName);
+        registration, indexUuid, indexName, includeBefore, sink, paused, cursorKey, name, alias);
   }
 
   /** Returns the alias through which the consumer was created. */

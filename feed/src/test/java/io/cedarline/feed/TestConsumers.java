@@ -21,6 +21,7 @@ public final class TestConsumers {
         null,
         false,
         cursorKey,
-        "listings");
+        "listings",
+        null);
   }
 }

@@ -41,7 +41,8 @@ public final class ConsumerCommands {
       ConsumerConfig existing = state.consumers().get(spec.name());
       if (existing != null) {
         ConsumerConfig requested = spec.toConfig(index, existing.uuid(), existing.cursorKey());
-        if (!requested.equals(existing.withPaused(false).withRequestedName(spec.index()))) {
+        if (!requested.equals(
+            existing.withPaused(false).withMissedAlias(null).withRequestedName(spec.index()))) {
           throw new CedarlineException(
               FeedErrors.CONSUMER_EXISTS,
               "consumer [" + spec.name() + "] already exists with a different configuration");

@@ -6,6 +6,7 @@ import io.cedarline.cluster.metadata.MetadataClient;
 import io.cedarline.cluster.routing.ShardResult;
 import io.cedarline.cluster.routing.ShardRouter;
 import io.cedarline.cluster.routing.ShardRpc;
+import io.cedarline.cluster.state.ClusterState;
 import io.cedarline.common.codec.Codec;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.ShardId;
@@ -105,14 +106,14 @@ final class ConsumerMonitor {
   }
 
   private ConsumerStatus summarize(ConsumerConfig consumer, List<ShardReport> reports) {
+    ClusterState clusterState = metadata.getState();
+    String gap = AliasConsumers.describeGap(clusterState, consumer).orElse(null);
     State lowestState =
-        AliasConsumers.isLeftBehind(metadata.getState(), consumer)
-            ? State.LEFT_BEHIND
-            : State.RUNNING;
+        AliasConsumers.isLeftBehind(clusterState, consumer) ? State.LEFT_BEHIND : State.RUNNING;
     ShardReport total =
         reports.stream()
             .reduce(
-                new ShardReport(lowestState, ShardLag.NONE, SnapshotStatus.COMPLETED, null),
+                new ShardReport(lowestState, ShardLag.NONE, SnapshotStatus.COMPLETED, gap),
                 ShardReport::combine);
     State state = consumer.paused() ? State.PAUSED : total.state();
     return new ConsumerStatus(consumer, state, total.lag(), total.snapshot(), total.error());

@@ -33,6 +33,7 @@ public record ConsumerSpec(
         sink,
         false,
         cursorKey,
-        index);
+        index,
+        null);
   }
 }

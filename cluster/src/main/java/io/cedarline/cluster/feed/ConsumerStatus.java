@@ -21,7 +21,10 @@ public record ConsumerStatus(
   /** In rising order of precedence: a consumer has the highest state of any of its shards. */
   public enum State {
     RUNNING,
-    /** Running, but the alias that the consumer was created through has left its index. */
+    /**
+     * Running, but the alias that the consumer was created through has left its index, or has
+     * written to another one.
+     */
     LEFT_BEHIND,
     /** The sink failed, or a shard has no leader. Delivery continues by itself. */
     RETRYING,

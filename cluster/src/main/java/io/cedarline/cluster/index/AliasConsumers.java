@@ -4,6 +4,7 @@ import io.cedarline.cluster.state.Alias;
 import io.cedarline.cluster.state.ClusterState;
 import io.cedarline.cluster.state.ClusterStateBuilder;
 import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.feed.ConsumerConfig;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -17,9 +18,28 @@ import java.util.Optional;
 public final class AliasConsumers {
   private AliasConsumers() {}
 
-  /** Returns whether the alias of {@code consumer} has moved away from its index. */
+  /**
+   * Returns whether the alias of {@code consumer} is away from its index, or has written to
+   * another.
+   */
   public static boolean isLeftBehind(ClusterState state, ConsumerConfig consumer) {
-    return consumer.findAlias().filter(alias -> !pointsToIndex(state, alias, consumer)).isPresent();
+    return consumer
+        .findAlias()
+        .filter(
+            alias -> alias.equals(consumer.missedAlias()) || !pointsToIndex(state, alias, consumer))
+        .isPresent();
+  }
+
+  /** Explains why {@code consumer} is left behind, if its alias points to its index again. */
+  public static Optional<String> describeGap(ClusterState state, ConsumerConfig consumer) {
+    return consumer
+        .findAlias()
+        .filter(
+            alias -> alias.equals(consumer.missedAlias()) && pointsToIndex(state, alias, consumer))
+        .map(
+            alias ->
+                "alias [%s] had another write index before it returned to [%s]; the consumer lacks the writes to that index"
+                    .formatted(alias, consumer.indexName()));
   }
 
   /**
@@ -39,11 +59,14 @@ public final class AliasConsumers {
                       pointsToIndex(before, alias, consumer)
                           && !pointsToIndex(after, alias, consumer))
               .findFirst();
-      if (movedAlias.isPresent()) {
-        builder.putConsumer(consumer.withRequestedName(movedAlias.get()));
-        if (!permittedNames.contains(consumer.name())) {
-          refusedNames.add(consumer.name());
-        }
+      ConsumerConfig updated =
+          recordMissedAlias(
+              before, after, movedAlias.map(consumer::withRequestedName).orElse(consumer));
+      if (!updated.equals(consumer)) {
+        builder.putConsumer(updated);
+      }
+      if (movedAlias.isPresent() && !permittedNames.contains(consumer.name())) {
+        refusedNames.add(consumer.name());
       }
     }
     if (!refusedNames.isEmpty()) {
@@ -53,6 +76,31 @@ public final class AliasConsumers {
               .formatted(refusedNames, AliasParser.LEAVE_CONSUMERS));
     }
     return builder.build();
+  }
+
+  /** {@code before} counts too, because the alias may have moved below feature level 2. */
+  private static ConsumerConfig recordMissedAlias(
+      ClusterState before, ClusterState after, ConsumerConfig consumer) {
+    if (after.featureLevel() < FeatureLevel.SECOND) {
+      return consumer;
+    }
+    return consumer
+        .findAlias()
+        .filter(
+            alias ->
+                writesToOtherIndex(before, alias, consumer)
+                    || writesToOtherIndex(after, alias, consumer))
+        .map(consumer::withMissedAlias)
+        .orElse(consumer);
+  }
+
+  /** An index can take over the name of a removed alias. */
+  private static boolean writesToOtherIndex(
+      ClusterState state, String aliasName, ConsumerConfig consumer) {
+    Alias alias = state.aliases().get(aliasName);
+    return alias == null
+        ? state.indices().containsKey(aliasName)
+        : !alias.getWriteIndexNames().stream().allMatch(consumer.indexName()::equals);
   }
 
   /** A consumer whose request is not recorded may have been created through any alias. */

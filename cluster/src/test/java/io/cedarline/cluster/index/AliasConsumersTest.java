@@ -30,6 +30,7 @@ class AliasConsumersTest {
     SimulatedCluster cluster = SimulatedCluster.start(1, 1);
     cluster.createIndex(
         "items", "{\"settings\": {\"number_of_replicas\": 0}, \"aliases\": {\"shop\": {}}}");
+    cluster.createIndex("other", "{\"settings\": {\"number_of_replicas\": 0}}");
     cluster.await(cluster.getProcess(0).getFeed().createConsumer(SPEC, SimulatedCluster.TIMEOUT));
     ObjectNode json = Json.MAPPER.valueToTree(cluster.getState().consumers().get("pricing"));
     json.remove("requestedName");
@@ -61,5 +62,42 @@ class AliasConsumersTest {
         new ConsumerCommands.CreateConsumer(SPEC, new UUID(1, 1), new UUID(2, 2)).apply(state, 0);
 
     assertThat(removeAlias().aliases()).isEmpty();
+  }
+
+  private void setWriteIndex(String indexName) {
+    AliasAction action =
+        new AliasAction(AliasAction.Type.ADD, indexName, "shop", true, false, List.of("pricing"));
+    state = new UpdateAliases(List.of(action)).apply(state, 0);
+  }
+
+  private boolean isLeftBehind() {
+    return AliasConsumers.isLeftBehind(state, state.consumers().get("pricing"));
+  }
+
+  @Test
+  void consumerStaysLeftBehindAfterItsAliasWroteToAnotherIndex() {
+    setWriteIndex("other");
+    state = new DeleteIndices("other", false).apply(state, 0);
+    setWriteIndex("items");
+    assertThat(isLeftBehind()).isTrue();
+
+    ConsumerSpec repeated =
+        new ConsumerSpec("pricing", "shop", SPEC.origins(), SPEC.start(), false, null);
+    state =
+        new ConsumerCommands.CreateConsumer(repeated, new UUID(1, 1), new UUID(2, 2))
+            .apply(state, 0);
+    assertThat(isLeftBehind()).isTrue();
+  }
+
+  @Test
+  void aliasThatReturnsWithoutAnotherWriteIndexLeavesNoGap() {
+    state = removeAlias("pricing");
+    setWriteIndex("items");
+
+    assertThat(isLeftBehind()).isFalse();
+    // A node of feature level 1 refuses an unknown field.
+    assertThat(Json.toBytes(state.consumers().get("pricing")))
+        .asString()
+        .doesNotContain("missedAlias");
   }
 }

@@ -146,7 +146,15 @@ final class ModelCluster {
     SinkConfig target = push ? new SinkConfig("http://127.0.0.1", name) : null;
     ConsumerConfig consumer =
         new ConsumerConfig(
-            registration, INDEX_UUID, "listings", false, target, false, new UUID(5, 5), "listings");
+            registration,
+            INDEX_UUID,
+            "listings",
+            false,
+            target,
+            false,
+            new UUID(5, 5),
+            "listings",
+            null);
     startIndexByConsumer.put(name, committedEvents.size());
     updateConsumer(consumer);
     for (ModelReplica leader : leaders.values()) {
