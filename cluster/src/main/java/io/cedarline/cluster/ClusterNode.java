@@ -37,6 +37,7 @@ import io.cedarline.cluster.search.SearchService;
 import io.cedarline.cluster.segments.SegmentService;
 import io.cedarline.cluster.startup.NodeStartup;
 import io.cedarline.cluster.startup.RequestWarmer;
+import io.cedarline.cluster.state.ClusterState;
 import io.cedarline.cluster.state.NodeInfo;
 import io.cedarline.cluster.state.Release;
 import io.cedarline.cluster.task.TaskController;
@@ -54,6 +55,7 @@ import io.cedarline.shard.ShardListener;
 import io.cedarline.shard.ShardReplica;
 import io.cedarline.shard.host.ShardHost;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -150,6 +152,7 @@ public final class ClusterNode {
             ports.documentStores(),
             ports.searchIndexStore(),
             new MetadataMappingRegistry(metadata),
+            this::listNodesLiveFirst,
             config.shards(),
             config.maxInFlightWriteBytes());
     router = new RetryingShardRouter(clock, leaders, endpoint, shards);
@@ -301,6 +304,13 @@ public final class ClusterNode {
   /** See {@link NodeStartup#awaitReadiness}. */
   public CompletableFuture<?> awaitReadiness() {
     return startup.awaitReadiness();
+  }
+
+  private List<NodeId> listNodesLiveFirst() {
+    ClusterState state = metadata.getState();
+    return state.nodes().keySet().stream()
+        .sorted(Comparator.comparing(node -> !state.isLive(node)))
+        .toList();
   }
 
   public NodePorts getPorts() {

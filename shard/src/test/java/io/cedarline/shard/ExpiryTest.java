@@ -119,4 +119,37 @@ class ExpiryTest {
         .startsWith("CREATE v6");
     assertThat(describe(cluster.write(index("internal", "2", "{}")))).startsWith("CREATE v3");
   }
+
+  @Test
+  void storedDelayWithTheUnitOfMonthsExpiresNothing() {
+    IndexDefinition definition = cluster.getDefinition(1);
+    cluster.execute(
+        ROOT,
+        new ShardCommand.UpdateDefinition(
+            definition.withSettings(definition.settingsJson().replace("20s", "6M"))));
+    cluster.write(index("a", "k", createSource(Duration.ofDays(-1))));
+
+    cluster.restartAll();
+    cluster.nodes.runFor(Duration.ofSeconds(40));
+
+    assertThat(cluster.getSource(cluster.getLeader(ROOT), "a")).isPresent();
+  }
+
+  @Test
+  void longerDelayOfAPendingGenerationHoldsUntilItsRolloverIsAborted() {
+    cluster.execute(
+        ROOT,
+        new ShardCommand.BeginRollover(
+            cluster.define(
+                2,
+                "{'expiry.field':'expires','expiry.after':'365d'}",
+                cluster.getDefinition(1).mappingsJson())));
+    cluster.write(index("a", "k", createSource(Duration.ofDays(-1))));
+
+    cluster.nodes.runFor(Duration.ofSeconds(40));
+    assertThat(cluster.getSource(cluster.getLeader(ROOT), "a")).isPresent();
+
+    cluster.execute(ROOT, new ShardCommand.AbortRollover(2));
+    cluster.awaitSearchableIds(1, List.of());
+  }
 }

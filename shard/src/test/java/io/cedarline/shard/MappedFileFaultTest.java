@@ -88,7 +88,7 @@ class MappedFileFaultTest {
             () ->
                 ShardView.readGuarded(
                     List.of(views),
-                    () -> views[0].getReader().findIdsAtOrBefore("expires", Long.MAX_VALUE, 2)))
+                    () -> views[0].getReader().findIdsAtOrBefore("expires", Long.MAX_VALUE, 0, 2)))
         .isInstanceOf(CedarlineException.class)
         .hasRootCauseInstanceOf(InternalError.class);
   }

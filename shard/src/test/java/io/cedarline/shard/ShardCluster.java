@@ -101,12 +101,17 @@ final class ShardCluster {
                   store,
                   searchStoreSelector.apply(node, searchStore),
                   this::compareAndSet,
+                  this::listNodeIds,
                   OPTIONS,
                   64 << 20);
             });
     nodes.startAll();
     nodes.createGroup(ROOT, nodes.getNodes());
     execute(ROOT, new ShardCommand.UpdateDefinition(define(1, settings, MAPPINGS)));
+  }
+
+  private List<NodeId> listNodeIds() {
+    return nodes.getNodes().stream().map(TestNode::getId).toList();
   }
 
   /** Records version 1 of a generation in the metadata. JSON may use single quotes. */

@@ -37,6 +37,16 @@ public record ClusterHealth(
     return withIndexProblems(shards, Stream.concat(indexProblems.stream(), pending).toList());
   }
 
+  ClusterHealth withSettingProblems() {
+    Stream<String> problems =
+        state.indices().values().stream()
+            .flatMap(
+                index ->
+                    index.parseSettings().describeAmbiguousDurations().stream()
+                        .map(problem -> "[" + index.name() + "]: " + problem));
+    return withIndexProblems(shards, Stream.concat(indexProblems.stream(), problems).toList());
+  }
+
   public HealthStatus getStatus() {
     if (metadataLeader == null) {
       return HealthStatus.RED;

@@ -71,6 +71,7 @@ public final class PollingHealthService implements HealthService {
               return awaitRecovery(evaluator, health, Deadline.after(clock, recoveryTimeout))
                   .thenApply(new SearchHealth(reports)::applyTo)
                   .thenApply(WarmUpHealth.of(reports)::applyTo)
+                  .thenApply(ClusterHealth::withSettingProblems)
                   .thenApply(ClusterHealth::withPendingFences);
             });
   }

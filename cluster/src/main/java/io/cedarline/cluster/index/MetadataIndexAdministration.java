@@ -246,7 +246,10 @@ public final class MetadataIndexAdministration implements IndexAdministration {
       ClusterState state, IndexMetadata index, boolean refreshes, Deadline deadline) {
     ShardCommand fence =
         new ShardCommand.Fence(state.fenceVersions().getOrDefault(index.uuid(), 0L));
+    // During a rollover, a shard may enforce either generation, or both.
+    IndexDefinition pending = index.pendingDefinition();
     return logInShards(index.definition(), deadline)
+        .thenCompose(_ -> pending == null ? completedFuture(null) : logInShards(pending, deadline))
         .thenCompose(
             _ -> router.executeCommand(index.uuid(), HashRange.ALL, fence, deadline.getRemaining()))
         .thenCompose(_ -> refreshes ? refresher.apply(index, deadline) : completedFuture(0))

@@ -10,6 +10,7 @@ import io.cedarline.shard.command.ShardCommand;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -49,15 +50,20 @@ final class CommandPacer {
 
   /** Does nothing unless {@link #canSend}. */
   void send(ShardId shardId, ShardCommand command) {
+    sendInOrder(shardId, List.of(command));
+  }
+
+  /** As {@link #send}, for commands of which each is sent once the previous one is applied. */
+  void sendInOrder(ShardId shardId, List<ShardCommand> commands) {
     if (!canSend(shardId)) {
       return;
     }
     repeatTimes.put(shardId, Deadline.after(clock, COMMAND_TIMEOUT.plus(REPEAT_DELAY)));
     failedShards.remove(shardId);
-    CompletableFuture<Void> call =
-        command instanceof ShardCommand.Split
-            ? router.splitShard(shardId, COMMAND_TIMEOUT)
-            : router.executeCommand(shardId.indexUuid(), shardId.range(), command, COMMAND_TIMEOUT);
+    CompletableFuture<Void> call = CompletableFuture.completedFuture(null);
+    for (ShardCommand command : commands) {
+      call = call.thenCompose(_ -> executeCommand(shardId, command));
+    }
     call.whenCompleteAsync(
         (_, failure) -> {
           repeatTimes.put(shardId, Deadline.after(clock, REPEAT_DELAY));
@@ -65,11 +71,17 @@ final class CommandPacer {
             failedShards.add(shardId);
             LOG.info(
                 "repeating {} on shard [{}] later: {}",
-                command.getClass().getSimpleName(),
+                commands.getLast().getClass().getSimpleName(),
                 shardId,
                 Futures.unwrap(failure).getMessage());
           }
         },
         loop);
+  }
+
+  private CompletableFuture<Void> executeCommand(ShardId shardId, ShardCommand command) {
+    return command instanceof ShardCommand.Split
+        ? router.splitShard(shardId, COMMAND_TIMEOUT)
+        : router.executeCommand(shardId.indexUuid(), shardId.range(), command, COMMAND_TIMEOUT);
   }
 }

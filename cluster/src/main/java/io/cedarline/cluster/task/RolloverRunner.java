@@ -57,7 +57,7 @@ final class RolloverRunner implements TaskRunner {
       return abortShards(task, routes.size());
     }
     return index.definition().generation() == task.target()
-        ? finishShards(task, routes, reports)
+        ? finishShards(task, index.definition(), routes, reports)
         : buildShards(task, Objects.requireNonNull(index.pendingDefinition()), routes, reports);
   }
 
@@ -119,7 +119,8 @@ final class RolloverRunner implements TaskRunner {
         .filter(build -> build.generation() == task.target());
   }
 
-  private Step finishShards(Task task, List<ShardRoute> routes, GroupReports reports) {
+  private Step finishShards(
+      Task task, IndexDefinition definition, List<ShardRoute> routes, GroupReports reports) {
     if (gracePeriodEnd == null) {
       gracePeriodEnd = Deadline.after(clock, SWITCH_GRACE_PERIOD);
     }
@@ -132,7 +133,12 @@ final class RolloverRunner implements TaskRunner {
         continue;
       }
       if (leader.generation() < task.target()) {
-        pacer.send(shardId, new ShardCommand.FinishRollover((int) task.target()));
+        // A shard that began the rollover late has missed the earlier changes of the definition.
+        pacer.sendInOrder(
+            shardId,
+            List.of(
+                new ShardCommand.UpdateDefinition(definition),
+                new ShardCommand.FinishRollover((int) task.target())));
       } else if (!leader.cleanupPending()) {
         finishedCount++;
       } else {

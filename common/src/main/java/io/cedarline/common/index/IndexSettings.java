@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * A typed, validated view of {@link IndexDefinition#settingsJson}, with defaults. Immutable.
@@ -65,7 +66,7 @@ public final class IndexSettings {
       Setting.ofDynamic(
           "index.expiry.field", "", (_, text) -> Optional.of(text).filter(name -> !name.isEmpty()));
   private static final Setting<Duration> EXPIRY_AFTER =
-      Setting.ofDynamic("index.expiry.after", "0s", TimeValues::parse);
+      Setting.ofDynamic("index.expiry.after", "0s", TimeValues::parseStored);
   private static final Setting<Duration> EXPIRY_INTERVAL =
       Setting.ofDynamic("index.expiry.interval", "10s", Setting::parsePositiveDuration);
   private static final Setting<Optional<Duration>> REPAIR_INTERVAL =
@@ -99,6 +100,18 @@ public final class IndexSettings {
           .stream()
           .collect(toUnmodifiableMap(Setting::key, identity()));
 
+  /** The settings whose stored values may be {@linkplain TimeValues#isAmbiguous ambiguous}. */
+  private static final List<String> DURATION_KEYS =
+      Stream.of(
+              REFRESH_INTERVAL,
+              MAX_STALENESS,
+              IDEMPOTENCY_RETENTION,
+              EXPIRY_AFTER,
+              EXPIRY_INTERVAL,
+              REPAIR_INTERVAL)
+          .map(Setting::key)
+          .toList();
+
   /** The settings of an index that was created without any. */
   public static final IndexSettings DEFAULT = parse(Json.MAPPER.createObjectNode());
 
@@ -127,13 +140,26 @@ public final class IndexSettings {
 
   /** Parses a user's settings, nested or dotted, with or without the {@code index.} prefix. */
   public static IndexSettings parse(JsonNode settings) {
-    return new IndexSettings(SettingsTree.flatten(settings));
+    return new IndexSettings(flattenRequest(settings));
+  }
+
+  private static SortedMap<String, JsonNode> flattenRequest(JsonNode settings) {
+    SortedMap<String, JsonNode> leaves = SettingsTree.flatten(settings);
+    leaves.forEach(
+        (key, value) -> {
+          if (DURATION_KEYS.contains(key)) {
+            TimeValues.requireUnambiguous(key, value.asText());
+          }
+        });
+    return leaves;
   }
 
   /** Parses the output of {@link #toJson}. Callers on a hot path keep the result. */
   public static IndexSettings fromJson(String settingsJson) {
-    return parse(
-        Json.parseObject(settingsJson.getBytes(UTF_8), ErrorType.ILLEGAL_ARGUMENT, "settings"));
+    return new IndexSettings(
+        SettingsTree.flatten(
+            Json.parseObject(
+                settingsJson.getBytes(UTF_8), ErrorType.ILLEGAL_ARGUMENT, "settings")));
   }
 
   /** OpenSearch reports this setting for every index, so copied definitions have it. */
@@ -185,7 +211,7 @@ public final class IndexSettings {
 
   private IndexSettings applyChanges(JsonNode changes, Predicate<String> isChangeable) {
     SortedMap<String, JsonNode> leaves = SettingsTree.flatten(flatSettings);
-    for (Map.Entry<String, JsonNode> change : SettingsTree.flatten(changes).entrySet()) {
+    for (Map.Entry<String, JsonNode> change : flattenRequest(changes).entrySet()) {
       String key = change.getKey();
       if (!isChangeable.test(key) && !change.getValue().equals(leaves.get(key))) {
         String endpoint = key.equals(SHARD_COUNT.key()) ? "_reshard" : "_rollover";
@@ -269,6 +295,31 @@ public final class IndexSettings {
 
   public Optional<String> getExpiryField() {
     return get(EXPIRY_FIELD);
+  }
+
+  /** As {@link #getExpiryField}, but empty if {@code index.expiry.after} may mean months. */
+  public Optional<String> findEnabledExpiryField() {
+    return getExpiryField().filter(_ -> !isAmbiguous(EXPIRY_AFTER.key()));
+  }
+
+  private boolean isAmbiguous(String durationKey) {
+    return TimeValues.isAmbiguous(flatSettings.path(durationKey).asText());
+  }
+
+  /** Describes each duration that an earlier release stored with the unit {@code M}. */
+  public List<String> describeAmbiguousDurations() {
+    return DURATION_KEYS.stream()
+        .filter(this::isAmbiguous)
+        .map(
+            key ->
+                "[%s] is [%s], whose unit is ambiguous; %s until it is set with [m] or [d]"
+                    .formatted(
+                        key,
+                        flatSettings.path(key).asText(),
+                        key.equals(EXPIRY_AFTER.key())
+                            ? "no document expires"
+                            : "it counts as minutes"))
+        .toList();
   }
 
   public Duration getExpiryAfter() {

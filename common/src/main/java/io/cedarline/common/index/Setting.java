@@ -63,7 +63,7 @@ record Setting<T>(
   }
 
   static Duration parseDuration(String key, String text, Duration minimum) {
-    Duration duration = TimeValues.parse(key, text);
+    Duration duration = TimeValues.parseStored(key, text);
     if (duration.compareTo(minimum) < 0) {
       throw createError(key, text, "at least " + minimum.toMillis() + "ms");
     }

@@ -30,6 +30,28 @@ public final class TimeValues {
 
   /** Parses a non-negative duration; an error names the parameter or setting {@code name}. */
   public static Duration parse(String name, String text) {
+    requireUnambiguous(name, text);
+    return parseStored(name, text);
+  }
+
+  /** Returns whether the unit is {@code M}, which means months in date math. */
+  public static boolean isAmbiguous(String text) {
+    return text.strip().endsWith("M");
+  }
+
+  /** Throws if {@link #isAmbiguous}. */
+  public static void requireUnambiguous(String name, String text) {
+    if (isAmbiguous(text)) {
+      throw new CedarlineException(
+          ErrorType.ILLEGAL_ARGUMENT,
+          ("failed to parse [%s] with value [%s] as a time value: the unit [M] is not supported;"
+                  + " use [m] for minutes, or [d] for a number of days")
+              .formatted(name, text));
+    }
+  }
+
+  /** As {@link #parse}, but {@code M} means minutes, as for the releases that stored it. */
+  public static Duration parseStored(String name, String text) {
     String normalized = text.strip().toLowerCase(Locale.ROOT);
     if (normalized.equals("0")) {
       return Duration.ZERO;

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.json.Json;
+import io.cedarline.common.runtime.TimeValues;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -84,5 +85,46 @@ class IndexSettingsTest {
     assertThatThrownBy(() -> IndexSettings.parse(parseJson(settings)))
         .isInstanceOf(CedarlineException.class)
         .hasMessageContaining(expectedText);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "expiry.after",
+    "expiry.interval",
+    "idempotency.retention",
+    "refresh_interval",
+    "repair.interval",
+    "search.max_staleness"
+  })
+  void refusesTheUnitOfMonthsInARequest(String key) {
+    JsonNode settings = parseJson("{'" + key + "':'6M'}");
+    assertThatThrownBy(() -> IndexSettings.parse(settings))
+        .hasMessageContainingAll(key, "unit [M]");
+    assertThatThrownBy(() -> IndexSettings.DEFAULT.update(settings))
+        .hasMessageContaining("unit [M]");
+    assertThatThrownBy(() -> IndexSettings.DEFAULT.updateForRollover(settings))
+        .hasMessageContaining("unit [M]");
+    assertThatThrownBy(() -> TimeValues.parse(key, "6 M ")).hasMessageContaining("unit [M]");
+  }
+
+  @Test
+  void storedUnitOfMonthsDisablesExpiryAndElsewhereStaysMinutes() {
+    IndexSettings stored =
+        IndexSettings.fromJson(
+                parseJson("{'expiry.field':'at','expiry.after':'6M','idempotency.retention':'30M'}")
+                    .toString())
+            .update(parseJson("{'number_of_replicas':1}"))
+            .withShardCount(2);
+
+    assertThat(stored.findEnabledExpiryField()).isEmpty();
+    assertThat(stored.getIdempotencyRetention()).hasMinutes(30);
+    assertThat(stored.describeAmbiguousDurations())
+        .hasSize(2)
+        .anyMatch(
+            text ->
+                text.contains("[index.expiry.after] is [6M]")
+                    && text.contains("no document expires"));
+    assertThat(stored.update(parseJson("{'expiry.after':'180d'}")).findEnabledExpiryField())
+        .hasValue("at");
   }
 }

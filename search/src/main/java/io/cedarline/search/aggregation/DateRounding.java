@@ -44,8 +44,7 @@ record DateRounding(
       throw options.createError("requires either [calendar_interval] or [fixed_interval]");
     }
     long intervalMillis = TimeValues.parse("fixed_interval", fixedInterval).toMillis();
-    // TimeValues ignores case, and would read the month of "1M" as a minute.
-    if (intervalMillis == 0 || fixedInterval.endsWith("M")) {
+    if (intervalMillis == 0) {
       throw options.createInvalidValueError(
           "fixed_interval", "a positive number of ms, s, m, h or d", fixedInterval);
     }

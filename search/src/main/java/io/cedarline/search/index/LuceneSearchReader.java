@@ -64,11 +64,15 @@ record LuceneSearchReader(SearchIndexId id, IndexReader reader) implements Searc
   }
 
   @Override
-  public List<String> findIdsAtOrBefore(String field, long epochMillis, int maxCount) {
+  public List<String> findIdsAtOrBefore(
+      String field, long epochMillis, int skipCount, int maxCount) {
     List<String> ids = new ArrayList<>();
     Query query = LongPoint.newRangeQuery(field, Long.MIN_VALUE, epochMillis);
-    LuceneCalls.run(
-        id, () -> visitMatches(query, document -> ids.size() < maxCount && ids.add(document.id())));
+    int[] matchCount = {0};
+    Predicate<IndexedDocument> visitor =
+        document ->
+            matchCount[0]++ < skipCount || (ids.size() < maxCount && ids.add(document.id()));
+    LuceneCalls.run(id, () -> visitMatches(query, visitor));
     return ids;
   }
 

@@ -25,8 +25,11 @@ public interface SearchReader {
   /** Loads what a search of only {@code range} of this reader needs, so that none waits for it. */
   default void prepareFilter(HashRange range) {}
 
-  /** Returns up to {@code maxCount} ids with a value of a date field at or before the time. */
-  List<String> findIdsAtOrBefore(String field, long epochMillis, int maxCount);
+  /**
+   * Returns up to {@code maxCount} ids with a value of a date field at or before the time, after
+   * the first {@code skipCount} of them.
+   */
+  List<String> findIdsAtOrBefore(String field, long epochMillis, int skipCount, int maxCount);
 
   /** Passes each document in {@code range} to {@code consumer}, in no particular order. */
   void scanDocuments(HashRange range, Consumer<IndexedDocument> consumer);

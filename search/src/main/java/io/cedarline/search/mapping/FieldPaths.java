@@ -3,11 +3,14 @@ package io.cedarline.search.mapping;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
-import java.util.ArrayList;
+import io.cedarline.common.json.Json;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 
 /** Splits and matches dotted field paths. */
 final class FieldPaths {
@@ -40,18 +43,40 @@ final class FieldPaths {
     return names;
   }
 
-  /** Returns the value of each spelling of {@code path}, with dotted keys or nested objects. */
+  /**
+   * Returns an array of values for each spelling of {@code path}, with dotted keys or nested
+   * objects. The elements of an array of objects share a spelling.
+   */
   static List<JsonNode> findValues(JsonNode object, String path) {
-    List<JsonNode> values = new ArrayList<>();
-    if (object.has(path)) {
-      values.add(object.get(path));
+    Map<List<String>, ArrayNode> valuesBySpelling = new LinkedHashMap<>();
+    collectValues(object, path, List.of(), valuesBySpelling);
+    return List.copyOf(valuesBySpelling.values());
+  }
+
+  private static void collectValues(
+      JsonNode node,
+      String path,
+      List<String> parentKeys,
+      Map<List<String>, ArrayNode> valuesBySpelling) {
+    if (node.isArray()) {
+      node.forEach(element -> collectValues(element, path, parentKeys, valuesBySpelling));
+      return;
+    }
+    if (node.has(path)) {
+      valuesBySpelling
+          .computeIfAbsent(parentKeys, _ -> Json.MAPPER.createArrayNode())
+          .add(node.get(path));
     }
     for (int dot = path.indexOf('.'); dot >= 0; dot = path.indexOf('.', dot + 1)) {
-      if (object.get(path.substring(0, dot)) instanceof ObjectNode child) {
-        values.addAll(findValues(child, path.substring(dot + 1)));
+      String key = path.substring(0, dot);
+      if (node.has(key)) {
+        collectValues(
+            node.get(key),
+            path.substring(dot + 1),
+            Stream.concat(parentKeys.stream(), Stream.of(key)).toList(),
+            valuesBySpelling);
       }
     }
-    return values;
   }
 
   private static CedarlineException createError(String path, String problem) {

@@ -327,6 +327,14 @@ public final class IndexSchema {
         .orElseThrow();
   }
 
+  /**
+   * Returns whether this schema may index values in {@code field} that {@code previous} ignores.
+   */
+  public boolean addsValuesTo(String field, IndexSchema previous) {
+    return previous.findField(field) == null
+        || !mappings.copiedFields().equals(previous.mappings.copiedFields());
+  }
+
   private OptionalLong readLowestDate(String path, ObjectNode source) {
     LongStream.Builder dates = LongStream.builder();
     walkLeniently(
@@ -362,7 +370,7 @@ public final class IndexSchema {
 
   /** Returns the top-level names in a source under which all values of {@code fields} are. */
   public Set<String> findSourceNames(Stream<String> fields) {
-    return Stream.concat(fields, mappings.copiedFields().stream())
+    return Stream.concat(fields, mappings.copiedFields().keySet().stream())
         .map(path -> path.split("\\.", 2)[0])
         .collect(Collectors.toSet());
   }

@@ -5,8 +5,8 @@ import io.cedarline.common.error.ErrorType;
 import io.cedarline.search.mapping.MappingNode.FieldMapping;
 import io.cedarline.search.mapping.MappingNode.ObjectMapping;
 import io.cedarline.search.parse.JsonOptions;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
@@ -14,13 +14,13 @@ import java.util.TreeMap;
  * A whole {@code mappings} object.
  *
  * @param fields the leaf fields and multi-fields by path
- * @param copiedFields the paths of the fields that have {@code copy_to}
+ * @param copiedFields the targets of each field that has {@code copy_to}, by its path
  */
 record ParsedMappings(
     ObjectMapping root,
     DynamicRules dynamicRules,
     NavigableMap<String, FieldType> fields,
-    List<String> copiedFields,
+    Map<String, List<String>> copiedFields,
     NestedPaths nestedPaths) {
 
   static ParsedMappings parse(JsonNode canonicalMappings, MappingParser parser) {
@@ -37,14 +37,16 @@ record ParsedMappings(
     }
     parameters.rejectUnreadKeys();
     NavigableMap<String, FieldType> fields = new TreeMap<>();
-    List<String> copiedFields = new ArrayList<>();
+    Map<String, List<String>> copiedFields = new TreeMap<>();
     addFields(root, fields, copiedFields);
     return new ParsedMappings(
-        root, dynamicRules, fields, List.copyOf(copiedFields), new NestedPaths(root));
+        root, dynamicRules, fields, Map.copyOf(copiedFields), new NestedPaths(root));
   }
 
   private static void addFields(
-      MappingNode node, NavigableMap<String, FieldType> fields, List<String> copiedFields) {
+      MappingNode node,
+      NavigableMap<String, FieldType> fields,
+      Map<String, List<String>> copiedFields) {
     switch (node) {
       case ObjectMapping object ->
           object.children().values().forEach(child -> addFields(child, fields, copiedFields));
@@ -52,7 +54,7 @@ record ParsedMappings(
         fields.put(field.type().getName(), field.type());
         field.multiFields().forEach(type -> fields.put(type.getName(), type));
         if (!field.copyTargets().isEmpty()) {
-          copiedFields.add(field.type().getName());
+          copiedFields.put(field.type().getName(), field.copyTargets());
         }
       }
     }

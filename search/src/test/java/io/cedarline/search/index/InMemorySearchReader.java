@@ -75,10 +75,12 @@ final class InMemorySearchReader implements SearchReader {
   }
 
   @Override
-  public List<String> findIdsAtOrBefore(String field, long epochMillis, int maxCount) {
+  public List<String> findIdsAtOrBefore(
+      String field, long epochMillis, int skipCount, int maxCount) {
     requireRetained();
     return entries.stream()
         .filter(entry -> hasDateAtOrBefore(entry, field, epochMillis))
+        .skip(skipCount)
         .limit(maxCount)
         .map(entry -> entry.document().id())
         .toList();

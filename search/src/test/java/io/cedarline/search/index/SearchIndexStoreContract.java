@@ -153,10 +153,10 @@ abstract class SearchIndexStoreContract {
     }
     store.delete(ID);
 
-    assertThat(reader.findIdsAtOrBefore("end", 100_003, 10))
+    assertThat(reader.findIdsAtOrBefore("end", 100_003, 0, 10))
         .containsExactlyInAnyOrder("0", "2", "3");
-    assertThat(reader.findIdsAtOrBefore("end", 100_003, 2)).hasSize(2);
-    assertThat(reader.findIdsAtOrBefore("unmapped", Long.MAX_VALUE, 10)).isEmpty();
+    assertThat(reader.findIdsAtOrBefore("end", 100_003, 0, 2)).hasSize(2);
+    assertThat(reader.findIdsAtOrBefore("unmapped", Long.MAX_VALUE, 0, 10)).isEmpty();
     reader.release();
     assertThatThrownBy(reader::release).isInstanceOf(RuntimeException.class);
   }

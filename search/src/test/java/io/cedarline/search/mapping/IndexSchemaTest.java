@@ -192,6 +192,18 @@ class IndexSchemaTest {
   }
 
   @Test
+  void readsLatestSpellingAlsoBesideAnArrayOfObjects() {
+    String array = "'seller': [{'active': 30000}, {'active': 20000}]";
+
+    assertThat(
+            SCHEMA.readDate("seller.active", parseJson("{" + array + ", 'seller.active': 90000}")))
+        .hasValue(90_000);
+    assertThat(
+            SCHEMA.readDate("seller.active", parseJson("{" + array + ", 'seller.active': 10000}")))
+        .hasValue(20_000);
+  }
+
+  @Test
   void requiresExpiryFieldToBeDate() {
     assertRefused(
         () -> createSchema("{'expiry.field': 'a'}", "{'properties': {'a': {'type': 'long'}}}"),

@@ -6,6 +6,7 @@ import io.cedarline.shard.MappingRegistry;
 import io.cedarline.shard.ShardBudget;
 import io.cedarline.shard.ShardListener;
 import io.cedarline.shard.ShardOptions;
+import io.cedarline.shard.housekeeping.MajorityClock;
 import io.cedarline.shard.housekeeping.SnapshotThrottle;
 import io.cedarline.shard.view.IndexCatalog;
 import io.cedarline.shard.view.ViewRegistry;
@@ -23,4 +24,5 @@ record HostServices(
     ShardBudget getBudget,
     ShardBudget analysisBudget,
     SnapshotThrottle snapshotThrottle,
+    MajorityClock majorityClock,
     List<ShardListener> listeners) {}

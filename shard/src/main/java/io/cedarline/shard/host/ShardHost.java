@@ -3,6 +3,7 @@ package io.cedarline.shard.host;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.HashRange;
+import io.cedarline.common.id.NodeId;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.runtime.EventLoop;
 import io.cedarline.common.runtime.Futures;
@@ -22,6 +23,7 @@ import io.cedarline.shard.ShardOptions;
 import io.cedarline.shard.ShardReplica;
 import io.cedarline.shard.ShardUnavailableException;
 import io.cedarline.shard.ShardView;
+import io.cedarline.shard.housekeeping.MajorityClock;
 import io.cedarline.shard.housekeeping.SnapshotThrottle;
 import io.cedarline.shard.repair.RepairProtocol;
 import io.cedarline.shard.state.ShardState;
@@ -41,6 +43,7 @@ import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -57,6 +60,7 @@ public final class ShardHost implements LocalShards, StateMachineFactory {
 
   /**
    * {@code maxRequestBytes} bounds the writes, and separately the gets, that wait in all replicas.
+   * {@code clusterNodes} yields all nodes of the cluster, the live ones first.
    */
   public ShardHost(
       NodeRuntime runtime,
@@ -65,6 +69,7 @@ public final class ShardHost implements LocalShards, StateMachineFactory {
       DocumentStores stores,
       SearchIndexStore searchIndexStore,
       MappingRegistry mappingRegistry,
+      Supplier<List<NodeId>> clusterNodes,
       ShardOptions options,
       long maxRequestBytes) {
     this.disk = disk;
@@ -81,6 +86,7 @@ public final class ShardHost implements LocalShards, StateMachineFactory {
             new ShardBudget("gets", maxRequestBytes),
             new ShardBudget("analysis checks", maxRequestBytes),
             new SnapshotThrottle(runtime.getClock().getNanoTime()),
+            new MajorityClock(runtime, transport, clusterNodes),
             listeners);
     transport.register(
         RepairProtocol.INSPECT,

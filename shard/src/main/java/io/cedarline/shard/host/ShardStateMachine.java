@@ -245,7 +245,7 @@ final class ShardStateMachine implements StateMachine {
     leadership = started;
     started.scope().start(new AgeLogger(started));
     started.scope().start(new Trimmer(started, history));
-    started.scope().start(new Expirer(started, views));
+    Expirer.startAll(started, views, services.majorityClock());
     started.scope().start(new CopyLogger(started));
     SnapshotLogger snapshots = new SnapshotLogger(started, history, services.snapshotThrottle());
     snapshotLogger = snapshots;

@@ -62,6 +62,12 @@ public record MappingHistory(List<Period> periods, List<RangePeriod> imported) {
                         period.definition, RangePositions.of(range, period.endSequence))));
   }
 
+  /** Returns the definition of each period. */
+  public Stream<IndexDefinition> streamDefinitions() {
+    return Stream.concat(
+        imported.stream().map(RangePeriod::definition), periods.stream().map(Period::definition));
+  }
+
   MappingHistory recordChange(IndexDefinition previous, IndexDefinition next, long nextSequence) {
     long startSequence = periods.isEmpty() ? 0 : periods.getLast().endSequence;
     if (startSequence == nextSequence

@@ -34,7 +34,8 @@ public final class HousekeepingEvaluator {
       long maxByteCount,
       long nowMillis) {
     UUID indexUuid = log.getPendingState().shardId().indexUuid();
-    IndexDefinition definition = log.getPendingState().generations().active();
+    List<IndexDefinition> definitions =
+        log.getPendingState().generations().getEnforcedDefinitions();
     FeedHistory history = log.getPendingState().history();
     List<LogRecord> records = new ArrayList<>();
     long byteCount = 0;
@@ -47,7 +48,10 @@ public final class HousekeepingEvaluator {
       byteCount += document.source().length;
       switch (mutation) {
         case HousekeepingMutation.Expire _ -> {
-          if (definition != null && isExpired(IndexSchema.of(definition), document, nowMillis)) {
+          // The settings of a new generation are visible before the shard finishes its rollover.
+          if (!definitions.isEmpty()
+              && definitions.stream()
+                  .allMatch(each -> isExpired(IndexSchema.of(each), document, nowMillis))) {
             history.findCopyBeforeChange(key, document).ifPresent(records::add);
             records.add(
                 DocumentEvent.ofDelete(
@@ -74,18 +78,19 @@ public final class HousekeepingEvaluator {
 
   private static boolean isExpired(IndexSchema schema, Document document, long nowMillis) {
     IndexSettings settings = schema.getSettings();
-    Optional<String> field = settings.getExpiryField();
-    if (field.isEmpty()) {
-      return false;
-    }
+    Optional<String> field = settings.findEnabledExpiryField();
+    return field.isPresent()
+        && findDate(schema, field.get(), document).orElse(Long.MAX_VALUE)
+            <= nowMillis - settings.getExpiryAfter().toMillis();
+  }
+
+  /** Returns the date of {@code field} in epoch millis, or empty if it is missing or unreadable. */
+  public static OptionalLong findDate(IndexSchema schema, String field, Document document) {
     try {
-      OptionalLong date =
-          DocumentErrors.callConfined(
-              () -> schema.readDate(field.get(), DocumentSources.parseStored(document.source())));
-      return date.orElse(Long.MAX_VALUE) <= nowMillis - settings.getExpiryAfter().toMillis();
+      return DocumentErrors.callConfined(
+          () -> schema.readDate(field, DocumentSources.parseStored(document.source())));
     } catch (CedarlineException _) {
-      // A document without a readable date does not expire.
-      return false;
+      return OptionalLong.empty();
     }
   }
 }
