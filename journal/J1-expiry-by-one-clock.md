@@ -1,0 +1,28 @@
+# J1: one clock that was ahead deleted live documents
+
+Known from the design ([retention-without-clocks.md](retention-without-clocks.md)), and shown on real processes by a model tester (history).
+
+## Symptom and cause
+
+Expiry compared dates with the wall clock of the shard's leader alone. With that clock two days ahead, it deleted documents that
+were due tomorrow, and default feeds showed nothing.
+
+## Fix
+
+Before each scan, `MajorityClock` asks the voters for their time, and takes the highest value that a majority has reached. The scan and
+its deletions use the lower of that and the leader's time. Nothing is stored, so a corrected clock leaves no trace.
+
+- A shard with one voter asks up to two other nodes of the cluster, live ones first.
+- A reading ends once the majority's time is within 1 s of the leader's. So a paused follower delays nothing, and a follower that is behind
+  does not decide by answering first.
+
+## Test
+
+`ExpirySafetyTest.oneClockAtATimeThatIsAheadExpiresNoLiveDocument`, for one and three voters, fails with the leader's clock alone.
+
+## Cost and limits
+
+One small request per voter and scan, `shard.read_clock`. Nodes of 0.2.0 lack it, so the fix holds from feature level 2. A shard with
+one voter expires nothing while it reaches neither of its other nodes. A cluster of one node has only one clock, and a majority of clocks
+that are all ahead still deletes early. Comparing the wall clock with the monotonic one was rejected on paper: it cannot tell a wrong
+step from a correction, and misses a clock that is wrong from the start.
