@@ -4,7 +4,6 @@ import io.cedarline.search.parse.JsonOptions;
 import java.io.Reader;
 import java.util.Set;
 import java.util.function.UnaryOperator;
-import org.apache.lucene.analysis.charfilter.HTMLStripCharFilter;
 import org.apache.lucene.analysis.charfilter.MappingCharFilter;
 import org.apache.lucene.analysis.charfilter.NormalizeCharMap;
 import org.apache.lucene.analysis.pattern.PatternReplaceCharFilter;
@@ -17,7 +16,7 @@ final class CharFilters {
     return switch (type) {
       case "html_strip" -> {
         Set<String> escapedTags = Set.copyOf(parameters.getStrings("escaped_tags"));
-        yield input -> new HTMLStripCharFilter(input, escapedTags);
+        yield input -> new SegmentedHtmlStripFilter(input, escapedTags);
       }
       case "mapping" -> {
         NormalizeCharMap.Builder builder = new NormalizeCharMap.Builder();

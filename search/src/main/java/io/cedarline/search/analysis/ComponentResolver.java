@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.LowerCaseFilter;
 import org.apache.lucene.analysis.Tokenizer;
@@ -33,7 +34,10 @@ final class ComponentResolver {
   }
 
   /** A tokenizer, and the filters that are part of its definition. */
-  private record Tokenization(Supplier<Tokenizer> tokenizer, List<Filter> filters) {}
+  private record Tokenization(
+      List<UnaryOperator<Reader>> charFilters,
+      Supplier<Tokenizer> tokenizer,
+      List<Filter> filters) {}
 
   private final IndexSettings settings;
   private final JsonNode analysis;
@@ -78,7 +82,8 @@ final class ComponentResolver {
           if (!type.equals("custom")) {
             throw parameters.createValueError("type", "[custom]");
           }
-          return createChain(parameters, new Tokenization(KeywordTokenizer::new, List.of()), true);
+          return createChain(
+              parameters, new Tokenization(List.of(), KeywordTokenizer::new, List.of()), true);
         });
   }
 
@@ -91,7 +96,10 @@ final class ComponentResolver {
       throw parameters.createError("more than " + MAX_FILTER_COUNT + " filters");
     }
     List<UnaryOperator<Reader>> charFilters =
-        charFilterReferences.stream().map(this::createCharFilter).toList();
+        Stream.concat(
+                charFilterReferences.stream().map(this::createCharFilter),
+                tokenization.charFilters().stream())
+            .toList();
     List<Filter> filters = new ArrayList<>(tokenization.filters());
     for (JsonNode reference : filterReferences) {
       List<Filter> ruleFilters =
@@ -121,9 +129,13 @@ final class ComponentResolver {
         (type, parameters) ->
             type.equals("lowercase")
                 ? new Tokenization(
+                    List.of(),
                     LetterTokenizer::new,
                     List.of(new Filter(Effect.NORMALIZING, LowerCaseFilter::new)))
-                : new Tokenization(Tokenizers.create(type, parameters, settings), List.of()));
+                : new Tokenization(
+                    type.equals("classic") ? List.of(WordChainSplitter::new) : List.of(),
+                    Tokenizers.create(type, parameters, settings),
+                    List.of()));
   }
 
   private Filter createFilter(JsonNode reference, Analyzer ruleAnalyzer) {

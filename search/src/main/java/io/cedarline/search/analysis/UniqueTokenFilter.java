@@ -1,7 +1,8 @@
 package io.cedarline.search.analysis;
 
 import java.io.IOException;
-import org.apache.lucene.analysis.CharArraySet;
+import java.util.HashSet;
+import java.util.Set;
 import org.apache.lucene.analysis.FilteringTokenFilter;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
@@ -9,7 +10,9 @@ import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 /** Keeps the first occurrence of each term. The thread that consumes the stream owns it. */
 final class UniqueTokenFilter extends FilteringTokenFilter {
   private final CharTermAttribute term = addAttribute(CharTermAttribute.class);
-  private final CharArraySet seenTerms = new CharArraySet(16, false);
+
+  /** Unlike Lucene's sets, this one stays fast if the terms have equal hash codes. */
+  private final Set<String> seenTerms = new HashSet<>();
 
   UniqueTokenFilter(TokenStream input) {
     super(input);

@@ -1,0 +1,121 @@
+package io.cedarline.search.analysis;
+
+import static io.cedarline.search.mapping.TestSchemas.parseJson;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cedarline.common.index.IndexSettings;
+import java.io.IOException;
+import java.io.Reader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.CharFilter;
+import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.charfilter.HTMLStripCharFilter;
+import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Text that is logged without an analysis check must not take quadratic time on the replicas. */
+class LinearAnalysisTest {
+  private static List<String> analyzeText(String definition, String text) throws IOException {
+    List<String> terms = new ArrayList<>();
+    try (Analyzer analyzer =
+            IndexAnalyzers.of(IndexSettings.DEFAULT)
+                .createTransientAnalyzer(parseJson(definition));
+        TokenStream stream = analyzer.tokenStream("field", text)) {
+      CharTermAttribute term = stream.addAttribute(CharTermAttribute.class);
+      stream.reset();
+      while (stream.incrementToken()) {
+        terms.add(term.toString());
+      }
+    }
+    return terms;
+  }
+
+  // Each case takes about a second, and tens of minutes in quadratic time.
+  @ParameterizedTest
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          {'tokenizer': 'standard', 'char_filter': 'html_strip'} | <? | 2
+          {'tokenizer': 'classic'}                               | a- | 500002
+          """)
+  void repeatedUnfinishedConstructIsAnalyzedCompletely(
+      String definition, String unit, int expectedTermCount) throws IOException {
+    assertThat(analyzeText(definition, "first " + unit.repeat(500_000) + " last"))
+        .hasSize(expectedTermCount)
+        .startsWith("first")
+        .endsWith("last");
+  }
+
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void uniqueFilterAcceptsWordsWithEqualHashCodes() throws IOException {
+    List<String> words = List.of("");
+    for (int i = 0; i < 18; i++) {
+      words = words.stream().flatMap(word -> Stream.of(word + "Aa", word + "BB")).toList();
+    }
+
+    assertThat(
+            analyzeText("{'tokenizer': 'whitespace', 'filter': 'unique'}", String.join(" ", words)))
+        .hasSameSizeAs(words);
+  }
+
+  @Test
+  void unsplitHtmlHasTheTextAndOffsetsOfLucenesFilter() throws IOException {
+    String[] pieces =
+        "<p>|</p>|<b>|<a href='x>y'>|<?x?>|&amp;|&#65|<!--|-->|<br|>|<|=|\"|word| |<script>|</script>|<![CDATA[|]]>"
+            .split("\\|", -1);
+    RandomGenerator random = new SplittableRandom(1);
+    for (int trial = 0; trial < 2000; trial++) {
+      assertStrippedLikeLucene(
+          random
+              .ints(random.nextInt(40), 0, pieces.length)
+              .mapToObj(i -> pieces[i])
+              .collect(Collectors.joining()));
+    }
+  }
+
+  @Test
+  void offsetsContinueAcrossSegments() throws IOException {
+    String text = ("<b>oak</b> " + "<?".repeat(100) + " &amp; <p>").repeat(3);
+
+    assertThat(HtmlScans.findSegmentEnd(text, 0)).isLessThan(text.length());
+    assertStrippedLikeLucene(text);
+  }
+
+  @Test
+  void longPageWithOrdinaryMistakesIsOneSegment() {
+    String text =
+        "<a title='open>"
+            + "<p class=\"x\">1 < 2 <?php echo ?> <a href=\"y>link</a></p>".repeat(5000);
+
+    assertThat(HtmlScans.findSegmentEnd(text, 0)).isEqualTo(text.length());
+  }
+
+  private static void assertStrippedLikeLucene(String text) throws IOException {
+    try (CharFilter expected = new HTMLStripCharFilter(Reader.of(text), Set.of("p"));
+        CharFilter actual = new SegmentedHtmlStripFilter(Reader.of(text), Set.of("p"))) {
+      String stripped = expected.readAllAsString();
+      for (int i = 0; i <= stripped.length(); i++) {
+        assertThat(actual.read())
+            .as(text)
+            .isEqualTo(i < stripped.length() ? (int) stripped.charAt(i) : -1);
+      }
+      for (int i = 0; i <= stripped.length(); i++) {
+        assertThat(actual.correctOffset(i)).as(text).isEqualTo(expected.correctOffset(i));
+      }
+    }
+  }
+}
