@@ -4,12 +4,21 @@ import static io.cedarline.shard.Mutations.describe;
 import static io.cedarline.shard.Mutations.index;
 import static io.cedarline.shard.ShardCluster.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cedarline.replication.ReplicaState;
+import io.cedarline.replication.testing.TestNode;
+import io.cedarline.shard.command.ShardCommand;
+import io.cedarline.shard.host.ShardHost;
 import io.cedarline.shard.mutation.ClientMutation;
+import io.cedarline.shard.task.Job;
+import io.cedarline.shard.write.Leadership;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.platform.commons.support.ReflectionSupport;
 
 /**
  * An unexpected exception fails its request, and stops no node. A null field stands for a defect.
@@ -54,5 +63,64 @@ class DefectConfinementTest {
     assertThat(outcomes.subList(savedCount, outcomes.size()))
         .containsOnly("refused 500 internal_server_error");
     assertShardContinuesAt(savedCount);
+  }
+
+  @Test
+  void entryThatCannotBeEncodedTakesNoSequenceNumber() {
+    ClientMutation valid = index("defective", "k", "{}");
+    ClientMutation defective =
+        new ClientMutation(
+            "defective", valid.operation(), null, valid.key(), null, valid.resolution());
+
+    assertThat(describe(cluster.write(defective))).isEqualTo("refused 500 internal_server_error");
+    assertShardContinuesAt(0);
+  }
+
+  @Test
+  void defectInACommandFailsOnlyThatCommand() {
+    assertThatThrownBy(() -> cluster.execute(ROOT, new ShardCommand.UpdateDefinition(null)))
+        .hasMessageContaining("NullPointerException");
+    assertShardContinuesAt(0);
+  }
+
+  @Test
+  void defectInABackgroundStepIsRetried() throws Exception {
+    Leadership leadership = getLeadership();
+    AtomicInteger stepCount = new AtomicInteger();
+    leadership
+        .scope()
+        .start(
+            () -> {
+              if (stepCount.incrementAndGet() == 1) {
+                throw new NullPointerException("injected");
+              }
+              return Job.skipStep();
+            });
+
+    cluster.waitUntil(() -> stepCount.get() > 1);
+    assertShardContinuesAt(0);
+  }
+
+  @Test
+  void defectAfterTheProposalStopsTheReplicaWithAnUnknownOutcome() throws Exception {
+    TestNode<ShardHost> node = cluster.nodes.awaitLeader(ROOT);
+    getLeadership().log().observeChanges(null);
+    ClientMutation mutation = index("a", "k", "{}");
+
+    assertThatThrownBy(() -> cluster.write(mutation))
+        .hasMessageContaining("before the write committed");
+    cluster.waitUntil(() -> node.findStatus(ROOT).orElseThrow().state() == ReplicaState.FAILED);
+    assertThat(describe(cluster.write(mutation))).isEqualTo("CREATE v1 #0");
+    assertThat(cluster.readEvents(ROOT, 0)).hasSize(1);
+  }
+
+  /** No input is known that causes a defect in these places. */
+  private Leadership getLeadership() throws Exception {
+    return (Leadership) readField(readField(leader, "machine"), "leadership");
+  }
+
+  private static Object readField(Object owner, String name) throws Exception {
+    return ReflectionSupport.tryToReadFieldValue(owner.getClass().getDeclaredField(name), owner)
+        .get();
   }
 }

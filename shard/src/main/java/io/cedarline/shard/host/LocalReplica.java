@@ -37,6 +37,7 @@ import io.cedarline.shard.store.ScanPage;
 import io.cedarline.shard.store.StoredValue;
 import io.cedarline.shard.store.TableKey;
 import io.cedarline.shard.task.ReplicaContext;
+import io.cedarline.shard.task.TaskScope;
 import io.cedarline.shard.write.ClientRequest;
 import io.cedarline.shard.write.CommandEvaluator;
 import io.cedarline.shard.write.Leadership;
@@ -62,6 +63,7 @@ final class LocalReplica implements ShardReplica, ShardStateMachine.Observer {
   private final ReplicatedGroup group;
   private final ShardStateMachine machine;
   private final ReplicaContext context;
+  private final TaskScope scope;
   private final Runnable deregistration;
   private final WriteBatcher writeBatcher;
 
@@ -79,6 +81,7 @@ final class LocalReplica implements ShardReplica, ShardStateMachine.Observer {
     this.deregistration = deregistration;
     machine = new ShardStateMachine(services, group, store, state, this);
     context = machine.getContext();
+    scope = context.createScope();
     writeBatcher = new WriteBatcher(group.getLoop(), services.runtime().getClock());
   }
 
@@ -388,11 +391,17 @@ final class LocalReplica implements ShardReplica, ShardStateMachine.Observer {
     if (closeCause != null) {
       return CompletableFuture.failedFuture(closeCause);
     }
-    try {
-      return action.get();
-    } catch (CedarlineException | NotLeaderException | ShardUnavailableException e) {
-      return CompletableFuture.failedFuture(e);
-    }
+    return scope.composeConfined(
+        () -> {
+          try {
+            return action.get();
+          } catch (NotLeaderException | ShardUnavailableException e) {
+            return CompletableFuture.failedFuture(e);
+          } catch (CorruptDataException e) {
+            group.reportCorruption(e);
+            return CompletableFuture.failedFuture(createUnreadable(e));
+          }
+        });
   }
 
   /** Another replica can serve what this one fails to read, so such failures ask for a retry. */

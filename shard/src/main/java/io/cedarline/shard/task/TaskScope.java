@@ -57,7 +57,7 @@ public final class TaskScope {
   }
 
   /** A task that throws may have left the replica inconsistent, so that replica stops. */
-  private Runnable guard(Runnable task) {
+  public Runnable guard(Runnable task) {
     return () -> {
       try {
         if (!closed) {

@@ -111,6 +111,9 @@ public final class LeaderLog {
    * Appends {@code records} as one entry, unless there are none. They must have been evaluated in
    * this turn of the event loop. The future yields the last index when all entries so far are
    * applied, which also covers every pending value that the evaluation read.
+   *
+   * <p>If this throws, the records have had no effect. A failure after the pending state has
+   * advanced stops the replica, and fails the future with an unknown outcome.
    */
   public CompletableFuture<Long> append(List<? extends LogRecord> records) {
     if (!canAppend()) {
@@ -118,7 +121,12 @@ public final class LeaderLog {
     }
     if (!records.isEmpty()) {
       appendTermEntry();
-      appendEntry(List.copyOf(records));
+      if (!stopped) {
+        appendEntry(List.copyOf(records));
+      }
+    }
+    if (stopped) {
+      return CompletableFuture.failedFuture(createOutcomeUnknown());
     }
     return pendingEntries.isEmpty()
         ? CompletableFuture.completedFuture(context.getState().appliedIndex())
@@ -128,15 +136,17 @@ public final class LeaderLog {
   /** Logs what must precede this term's events, once. The feature level can rise during a term. */
   private void appendTermEntry() {
     List<LogRecord> records = cursorsLimited ? new ArrayList<>() : createCursorLimits();
-    if (!epochBegun && context.runtime().getFeatureLevel().getCommitted() >= FeatureLevel.SECOND) {
+    boolean beginsEpoch =
+        !epochBegun && context.runtime().getFeatureLevel().getCommitted() >= FeatureLevel.SECOND;
+    if (beginsEpoch) {
       long epochId = context.runtime().createRandom().nextLong(1, Long.MAX_VALUE);
       records.add(new LogRecord.Command(new ShardCommand.BeginEpoch(epochId)));
-      epochBegun = true;
     }
-    cursorsLimited = true;
     if (!records.isEmpty()) {
       appendEntry(records);
     }
+    cursorsLimited = true;
+    epochBegun |= beginsEpoch;
   }
 
   /**
@@ -169,17 +179,25 @@ public final class LeaderLog {
             getReplicaCounts(),
             records);
     // Folding first keeps an entry that no replica could apply out of the log.
-    pendingState = pendingState.apply(pendingState.appliedIndex(), entry);
+    ShardState nextState = pendingState.apply(pendingState.appliedIndex(), entry);
     byte[] payload = entry.encode();
-    long index = context.group().propose(payload);
     List<StoreChange> changes = entry.getChanges(shardId.range());
-    for (StoreChange change : changes) {
-      pendingValues.put(change.key(), new PendingValue(index, change.value()));
-      changeObserver.accept(change.key());
+    try {
+      pendingState = nextState;
+      long index = context.group().propose(payload);
+      for (StoreChange change : changes) {
+        pendingValues.put(change.key(), new PendingValue(index, change.value()));
+        changeObserver.accept(change.key());
+      }
+      pendingEntries.add(
+          new PendingEntry(index, payload.length, changes, new CompletableFuture<>()));
+      pendingByteCount += payload.length;
+      splitProposed = records.contains(LogRecord.createSplit());
+    } catch (RuntimeException | StackOverflowError e) {
+      context.runtime().reportDefect("shard [" + shardId + "] failed to append an entry", e);
+      context.group().reportCorruption(e);
+      stop();
     }
-    pendingEntries.add(new PendingEntry(index, payload.length, changes, new CompletableFuture<>()));
-    pendingByteCount += payload.length;
-    splitProposed = records.contains(LogRecord.createSplit());
   }
 
   /** Completes the entries up to {@code index}, whose changes the store now holds. */

@@ -74,8 +74,8 @@ public final class WriteBatcher {
   }
 
   /**
-   * A write that throws may have left the replica's state inconsistent. So the rest of its batch
-   * fails without starting, and the exception reaches the loop, which stops the node.
+   * A write reports its failures through its future. If one throws nevertheless, the rest of its
+   * batch fails without starting, and the exception reaches the loop, which stops the node.
    */
   private void startBatch() {
     List<WaitingWrite<?>> batch = takeBatch();

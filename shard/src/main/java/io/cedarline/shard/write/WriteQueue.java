@@ -93,7 +93,7 @@ public final class WriteQueue {
     }
 
     items.add(new ClientItem(request, now));
-    prefetcher.addRequest(request);
+    scope.guard(() -> prefetcher.addRequest(request)).run();
     scheduleDrain();
   }
 
@@ -147,15 +147,16 @@ public final class WriteQueue {
   }
 
   private int appendBackgroundEntry(BackgroundItem item) {
-    CompletableFuture<List<LogRecord>> records =
-        scope.composeConfined(() -> CompletableFuture.completedFuture(item.evaluator.get()));
+    List<LogRecord> records = new ArrayList<>();
+    CompletableFuture<Long> applied =
+        scope.composeConfined(
+            () -> {
+              records.addAll(item.evaluator.get());
+              return log.append(records);
+            });
     items.removeFirst();
-    if (records.isCompletedExceptionally()) {
-      item.applied.completeExceptionally(records.exceptionNow());
-      return 0;
-    }
-    Futures.forward(log.append(records.resultNow()), item.applied);
-    return records.resultNow().size();
+    Futures.forward(applied, item.applied);
+    return records.size();
   }
 
   private int appendClientEntry(ClientItem item) {
@@ -186,7 +187,7 @@ public final class WriteQueue {
     } else if (request.getAnalysisChecks().hasPending()) {
       startAnalysis(request.getAnalysisChecks());
     } else {
-      request.markLogged(builder, log.append(builder.getRecords()));
+      request.markLogged(builder, scope.callConfined(() -> log.append(builder.getRecords())));
       prefetcher.removeChunks(request, request.getLoggedDocumentCount());
       if (request.isFullyLogged()) {
         items.removeFirst();
