@@ -29,13 +29,16 @@ public interface DocumentCoordinator {
    *
    * @param requestKey the {@code Idempotency-Key} header, which covers items without a key
    * @param credentialCheck as for a single write
+   * @param memory holds the documents that updates return; without room, a shard's items are
+   *     refused
    */
   CompletableFuture<List<WriteResult>> writeBulk(
       List<WriteItem> items,
       @Nullable String requestKey,
       RefreshPolicy refresh,
       Duration timeout,
-      Runnable credentialCheck);
+      Runnable credentialCheck,
+      MemoryReservation memory);
 
   /**
    * Reads documents linearizably, and completes with one result per item, in order. Fails if {@code

@@ -54,7 +54,7 @@ public final class RoutedDocumentCoordinator implements DocumentCoordinator {
       WriteItem item, RefreshPolicy refresh, Duration timeout, Runnable credentialCheck) {
     MutationFactory factory = new MutationFactory(false, null, this::generateKey);
     return writes
-        .write(List.of(item), factory, refresh, createWriteDeadline(timeout), credentialCheck)
+        .write(List.of(item), factory, refresh, createWriteDeadline(timeout), credentialCheck, null)
         .thenApply(List::getFirst);
   }
 
@@ -64,9 +64,11 @@ public final class RoutedDocumentCoordinator implements DocumentCoordinator {
       @Nullable String requestKey,
       RefreshPolicy refresh,
       Duration timeout,
-      Runnable credentialCheck) {
+      Runnable credentialCheck,
+      MemoryReservation memory) {
     MutationFactory factory = new MutationFactory(true, requestKey, this::generateKey);
-    return writes.write(items, factory, refresh, createWriteDeadline(timeout), credentialCheck);
+    return writes.write(
+        items, factory, refresh, createWriteDeadline(timeout), credentialCheck, memory);
   }
 
   private synchronized IdempotencyKey generateKey() {

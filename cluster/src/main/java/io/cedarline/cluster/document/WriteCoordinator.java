@@ -13,6 +13,7 @@ import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.runtime.Futures;
+import io.cedarline.common.runtime.MemoryReservation;
 import io.cedarline.shard.ShardBudget;
 import io.cedarline.shard.mutation.ClientMutation;
 import io.cedarline.shard.mutation.Operation;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Resolves, admits and sends the items of write requests. Thread-safe. */
 final class WriteCoordinator {
@@ -33,7 +35,11 @@ final class WriteCoordinator {
   private static final Duration MIN_THROTTLING_TIMEOUT = Duration.ofMillis(100);
 
   /** What the items of one request share. */
-  private record Request(MutationFactory factory, Runnable credentialCheck, Deadline deadline) {}
+  private record Request(
+      MutationFactory factory,
+      Runnable credentialCheck,
+      Deadline deadline,
+      @Nullable ReturnedSources sources) {}
 
   private final MetadataClient metadata;
   private final Fences fences;
@@ -62,12 +68,14 @@ final class WriteCoordinator {
     this.budget = budget;
   }
 
+  /** {@code memory} is null for a single write, whose result is at most one document. */
   CompletableFuture<List<WriteResult>> write(
       List<WriteItem> items,
       MutationFactory factory,
       RefreshPolicy refresh,
       Deadline deadline,
-      Runnable credentialCheck) {
+      Runnable credentialCheck,
+      @Nullable MemoryReservation memory) {
     List<PendingWrite> writes = items.stream().map(PendingWrite::new).toList();
     List<PendingWrite> validWrites = new ArrayList<>(writes.size());
     for (PendingWrite write : writes) {
@@ -79,7 +87,8 @@ final class WriteCoordinator {
       }
     }
     factory.addItems(items);
-    return resolveAndSend(validWrites, new Request(factory, credentialCheck, deadline))
+    ReturnedSources sources = memory == null ? null : new ReturnedSources(directory, memory);
+    return resolveAndSend(validWrites, new Request(factory, credentialCheck, deadline, sources))
         .thenCompose(_ -> finishWrites(writes, refresh, deadline));
   }
 
@@ -114,7 +123,7 @@ final class WriteCoordinator {
     List<PendingWrite> prepared = prepareWrites(writes, targets, stateVersion, request);
     return formerOutcomes
         .answerRetries(prepared, request.deadline)
-        .thenCompose(unanswered -> sendWrites(unanswered, request.deadline))
+        .thenCompose(unanswered -> sendWrites(unanswered, request))
         .thenCompose(_ -> repeatFencedWrites(prepared, stateVersion, request));
   }
 
@@ -169,13 +178,23 @@ final class WriteCoordinator {
             caughtUp -> caughtUp ? resolveAndSend(fenced, request) : completedFuture(null));
   }
 
-  private CompletableFuture<Void> sendWrites(List<PendingWrite> writes, Deadline deadline) {
-    var batches = new ShardBatches<>(directory, DocumentProtocol.WRITE, deadline);
+  private CompletableFuture<Void> sendWrites(List<PendingWrite> writes, Request request) {
+    ReturnedSources sources = request.sources;
+    var batches = new ShardBatches<>(directory, DocumentProtocol.WRITE, request.deadline);
     return batches.admitAll(
         writes,
         budget,
         write -> write.getRequest().estimateByteCount(),
-        (shard, parts) -> sendThrottled(batches, shard, parts));
+        (shard, parts) ->
+            sources == null
+                ? sendThrottled(batches, shard, parts)
+                : sources
+                    .reserveFor(parts, request.deadline)
+                    .thenCompose(
+                        reserved ->
+                            reserved
+                                ? sendThrottled(batches, shard, parts)
+                                : completedFuture(null)));
   }
 
   private CompletableFuture<Void> sendThrottled(

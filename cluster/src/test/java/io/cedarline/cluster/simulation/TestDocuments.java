@@ -42,7 +42,8 @@ public final class TestDocuments {
             requestKey,
             RefreshPolicy.NONE,
             DocumentCoordinator.DEFAULT_TIMEOUT,
-            NO_CREDENTIAL_CHECK);
+            NO_CREDENTIAL_CHECK,
+            _ -> {});
   }
 
   public static CompletableFuture<GetResult> getDocument(

@@ -8,6 +8,7 @@ import io.cedarline.cluster.document.DocumentCoordinator;
 import io.cedarline.cluster.document.RefreshPolicy;
 import io.cedarline.cluster.document.WriteItem;
 import io.cedarline.cluster.document.WriteResult;
+import io.cedarline.common.security.Principal;
 import io.cedarline.common.security.Role;
 import io.cedarline.http.RestRequest;
 import io.cedarline.http.RestResponse;
@@ -62,9 +63,16 @@ public final class BulkRoutes {
     }
     return documents
         .writeBulk(
-            writes, requestKey, options.refresh(), options.timeout(), request::checkCredential)
+            writes,
+            requestKey,
+            options.refresh(),
+            options.timeout(),
+            request::checkCredential,
+            request.openReadReservation())
         .thenApplyAsync(
-            results -> renderResults(items, results, options.refresh(), startNanos),
+            results ->
+                renderResults(
+                    items, results, options.refresh(), request.getPrincipal(), startNanos),
             request.getExecutor());
   }
 
@@ -73,6 +81,7 @@ public final class BulkRoutes {
       List<BulkParser.Item> items,
       List<WriteResult> results,
       RefreshPolicy refresh,
+      Principal client,
       long startNanos) {
     boolean hasErrors =
         results.size() < items.size()
@@ -87,7 +96,7 @@ public final class BulkRoutes {
           json.writeArrayFieldStart("items");
           Iterator<WriteResult> remainingResults = results.iterator();
           for (BulkParser.Item item : items) {
-            writeItem(json, item, remainingResults, refresh);
+            writeItem(json, item, remainingResults, refresh, client);
           }
           json.writeEndArray();
           json.writeEndObject();
@@ -98,13 +107,14 @@ public final class BulkRoutes {
       JsonGenerator json,
       BulkParser.Item item,
       Iterator<WriteResult> remainingResults,
-      RefreshPolicy refresh)
+      RefreshPolicy refresh,
+      Principal client)
       throws IOException {
     json.writeStartObject();
     json.writeObjectFieldStart(item.type().apiName);
     switch (item) {
       case BulkParser.Valid valid -> {
-        WriteResult result = remainingResults.next();
+        WriteResult result = valid.write().redactFailure(remainingResults.next(), client);
         DocumentJson.writeResult(json, result, refresh, valid.write().sourceFilter());
         json.writeNumberField("status", DocumentJson.getStatus(result.outcome()));
       }

@@ -1,6 +1,7 @@
 package io.cedarline.server.document;
 
 import io.cedarline.cluster.document.WriteItem;
+import io.cedarline.cluster.document.WriteResult;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.security.Principal;
@@ -9,6 +10,8 @@ import io.cedarline.common.text.Utf8;
 import io.cedarline.search.fetch.SourceFilter;
 import io.cedarline.shard.mutation.Operation;
 import io.cedarline.shard.mutation.Precondition;
+import io.cedarline.shard.mutation.WriteOutcome;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +27,9 @@ record WriteAction(
     @Nullable String idempotencyKey,
     boolean requiresAlias,
     SourceFilter sourceFilter) {
+
+  /** A missing document, a version conflict and a reused key. */
+  private static final Set<Integer> STATUSES_WITHOUT_CONTENT = Set.of(404, 409, 422);
 
   enum Type {
     INDEX("index"),
@@ -45,6 +51,29 @@ record WriteAction(
       if (sourceFilter.enabled()) {
         client.checkRole(Role.READ);
       }
+    }
+
+    /**
+     * A shard validates an update together with the stored document, and its reason may quote that.
+     * The reason is stored whole, because a retry can come from another credential.
+     */
+    WriteResult redactFailure(WriteResult result, Principal client) {
+      if (!(item.operation() instanceof Operation.Update)
+          || !(result.outcome() instanceof WriteOutcome.Failed failed)
+          || STATUSES_WITHOUT_CONTENT.contains(failed.type().status())
+          || client.hasRole(Role.READ)) {
+        return result;
+      }
+      String reason =
+          "the updated document was refused; the reason may quote stored values, so it requires"
+              + " role [read]";
+      return new WriteResult(
+          result.indexName(),
+          result.documentId(),
+          new WriteOutcome.Failed(failed.type(), reason),
+          result.copyCount(),
+          result.quorumSize(),
+          result.refreshed());
     }
   }
 

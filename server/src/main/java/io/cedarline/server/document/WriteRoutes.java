@@ -104,7 +104,11 @@ public final class WriteRoutes {
     return documents
         .write(write.item(), options.refresh(), options.timeout(), request::checkCredential)
         .thenApplyAsync(
-            result -> renderResult(result, options.refresh(), write.sourceFilter()),
+            result ->
+                renderResult(
+                    write.redactFailure(result, request.getPrincipal()),
+                    options.refresh(),
+                    write.sourceFilter()),
             request.getExecutor());
   }
 

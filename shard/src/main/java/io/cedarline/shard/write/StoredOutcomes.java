@@ -19,7 +19,7 @@ public final class StoredOutcomes {
       new ErrorType(422, "idempotency_key_expired_exception");
 
   /** Bounds the sources that the updates of one request return from one shard. */
-  static final int MAX_RETURNED_SOURCE_BYTES = 8 << 20;
+  public static final int MAX_RETURNED_SOURCE_BYTES = 8 << 20;
 
   private static final ErrorType KEY_REUSED =
       new ErrorType(422, "idempotency_key_reused_exception");

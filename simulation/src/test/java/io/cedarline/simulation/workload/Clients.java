@@ -178,7 +178,8 @@ public final class Clients {
     environment.call(
         node ->
             node.getDocuments()
-                .writeBulk(items, null, RefreshPolicy.NONE, REQUEST_TIMEOUT, NO_CREDENTIAL_CHECK),
+                .writeBulk(
+                    items, null, RefreshPolicy.NONE, REQUEST_TIMEOUT, NO_CREDENTIAL_CHECK, _ -> {}),
         results -> {
           for (int i = 0; i < writes.size(); i++) {
             recordResponse(writes.get(i), results.get(i).outcome());

@@ -1,0 +1,112 @@
+package io.cedarline.cluster.document;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cedarline.cluster.ClusterNode;
+import io.cedarline.cluster.simulation.SimulatedCluster;
+import io.cedarline.cluster.simulation.TestDocuments;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.runtime.MemoryReservation;
+import io.cedarline.shard.mutation.Operation;
+import io.cedarline.shard.mutation.WriteOutcome;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+
+/** A small bulk of updates cannot make a node hold the large documents of all its shards. */
+class WriteMemoryTest {
+  private static final int DOCUMENT_COUNT = 24;
+  private static final int DOCUMENT_BYTES = 50_000;
+
+  private final SimulatedCluster cluster = SimulatedCluster.start(1, 1);
+  private final ClusterNode node = cluster.getProcess(0);
+
+  private void loadDocuments(String analyzer) {
+    cluster.createIndex(
+        "items",
+        """
+        {"settings": {"number_of_shards": 8, "analysis": {"analyzer": {"comma": {"type": "pattern", "pattern": ","}}}},
+         "mappings": {"dynamic": false, "properties": {"tags": {"type": "text", "analyzer": "%s"}}}}
+        """
+            .formatted(analyzer));
+    String source = "{\"tags\":\"a,b\",\"text\":\"%s\"}".formatted("x".repeat(DOCUMENT_BYTES));
+    for (int i = 0; i < DOCUMENT_COUNT; i++) {
+      cluster.await(
+          TestDocuments.write(node, TestDocuments.createIndexItem("items", "d" + i, source, null)));
+    }
+  }
+
+  /** Checks that exactly the acknowledged updates were applied. */
+  private List<WriteResult> updateDocuments(
+      int updateCount, boolean returnsSource, MemoryReservation memory) {
+    List<WriteItem> items = new ArrayList<>();
+    for (int i = 0; i < updateCount * DOCUMENT_COUNT; i++) {
+      Operation update =
+          new Operation.Update(
+              ("{\"price\":" + i + "}").getBytes(UTF_8), null, false, returnsSource);
+      items.add(new WriteItem("items", "d" + i % DOCUMENT_COUNT, update, null, null));
+    }
+    List<WriteResult> results =
+        cluster.await(
+            node.getDocuments()
+                .writeBulk(
+                    items,
+                    null,
+                    RefreshPolicy.NONE,
+                    DocumentCoordinator.DEFAULT_TIMEOUT,
+                    () -> {},
+                    memory));
+    for (int i = 0; i < DOCUMENT_COUNT; i++) {
+      String id = "d" + i;
+      long savedCount =
+          results.stream()
+              .filter(
+                  result ->
+                      id.equals(result.documentId()) && TestDocuments.getStatus(result) == 200)
+              .count();
+      assertThat(cluster.await(TestDocuments.getDocument(node, "items", id)).document().version())
+          .isEqualTo(1 + savedCount);
+    }
+    return results;
+  }
+
+  @Test
+  void updatesWhoseSourcesDoNotFitTheResponseAreNotApplied() {
+    loadDocuments("standard");
+    AtomicLong reservedBytes = new AtomicLong();
+
+    List<WriteResult> results =
+        updateDocuments(
+            2,
+            true,
+            byteCount -> {
+              if (reservedBytes.get() + byteCount > 20 * DOCUMENT_BYTES) {
+                throw new CedarlineException(ErrorType.CONTENT_TOO_LONG, "no memory");
+              }
+              reservedBytes.addAndGet(byteCount);
+            });
+
+    assertThat(results).map(TestDocuments::getStatus).containsOnly(200, 413);
+    assertThat(
+            results.stream()
+                .mapToLong(
+                    result ->
+                        result.outcome() instanceof WriteOutcome.Saved saved
+                            ? saved.source().length
+                            : 0)
+                .sum())
+        .isBetween(reservedBytes.get() - DOCUMENT_BYTES, reservedBytes.get());
+  }
+
+  @Test
+  void sourcesThatWaitForAnalysisShareOneBudget() {
+    loadDocuments("comma");
+
+    List<WriteResult> results = updateDocuments(20, false, _ -> {});
+
+    assertThat(results).map(TestDocuments::getStatus).containsOnly(200, 429);
+  }
+}
