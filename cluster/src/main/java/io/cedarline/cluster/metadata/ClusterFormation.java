@@ -94,12 +94,17 @@ public final class ClusterFormation {
         new Update(newer ? List.of(StateDelta.of(state)) : List.of()));
   }
 
-  /** Asks the seeds and the last known metadata members for a newer state. */
+  /**
+   * Asks the seeds and the last known metadata members for a newer state. Without a state it asks
+   * the nodes that have connected to it instead of the members, because it may be the only seed.
+   */
   void discoverState() {
     NavigableSet<NodeId> peers = new TreeSet<>(seeds.keySet());
     ShardRoute route = localState.get().routes().get(ShardId.METADATA);
     if (route != null) {
       peers.addAll(route.getNodes());
+    } else {
+      peers.addAll(transport.listKnownNodes());
     }
     fetchState(peers);
   }

@@ -27,11 +27,14 @@ record Frame(Kind kind, long requestId, BinaryReader body) {
 
   /** A new kind needs a new {@link Hello} version. */
   enum Kind {
-    /** A {@link Hello}. The first frame of the connecting node, which then waits for an answer. */
+    /**
+     * A {@link Hello}. The first frame of the connecting node, which then waits for an answer.
+     * After joining a cluster, it repeats this with a peer that has an identity.
+     */
     HELLO(0),
-    /** The newest protocol version that both nodes support (one byte). Accepts the hello. */
+    /** An {@link Acceptance}. */
     ACCEPT(1),
-    /** A reason string. Refuses the hello; the connection then closes. */
+    /** A {@link Refusal} of the hello; the connection then closes. */
     REFUSE(2),
     /** The RPC name and the message. */
     MESSAGE(3),

@@ -3,6 +3,7 @@ package io.cedarline.cluster.transport;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.URISyntaxException;
+import java.util.concurrent.CompletableFuture;
 
 /** An unresolved address. An IPv6 host is in brackets. */
 public record HostAndPort(String host, int port) {
@@ -32,6 +33,11 @@ public record HostAndPort(String host, int port) {
   /** Looks the host up, which may block. */
   public InetSocketAddress resolve() {
     return new InetSocketAddress(host, port);
+  }
+
+  /** Looks the host up on a thread of its own. */
+  CompletableFuture<InetSocketAddress> resolveAsync() {
+    return CompletableFuture.supplyAsync(this::resolve, Thread::startVirtualThread);
   }
 
   @Override

@@ -8,6 +8,7 @@ import io.cedarline.common.id.NodeId;
 import io.cedarline.common.transport.Lane;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoopGroup;
@@ -17,6 +18,7 @@ import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import javax.net.ssl.SSLException;
@@ -30,11 +32,15 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
 
   private final TransportConfig config;
   private final ProtocolVersions versions;
+  private final PeerAdmission admission;
+  private final BiConsumer<NodeId, HostAndPort> addressListener;
   private final HandlerRegistry handlers;
   private final RefusalLog refusalLog;
   private final Function<Lane, EventLoopGroup> threadsByLane;
   private final Channel channel;
   private @Nullable NodeId sender;
+  private @Nullable PeerIdentity senderIdentity;
+  private boolean handshakePending;
   private int negotiatedVersion;
   private boolean keepAliveScheduled;
   private boolean batchesResponses;
@@ -45,12 +51,16 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
   InboundConnection(
       TransportConfig config,
       ProtocolVersions versions,
+      PeerAdmission admission,
+      BiConsumer<NodeId, HostAndPort> addressListener,
       HandlerRegistry handlers,
       RefusalLog refusalLog,
       Function<Lane, EventLoopGroup> threadsByLane,
       Channel channel) {
     this.config = config;
     this.versions = versions;
+    this.admission = admission;
+    this.addressListener = addressListener;
     this.handlers = handlers;
     this.refusalLog = refusalLog;
     this.threadsByLane = threadsByLane;
@@ -60,9 +70,12 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
   @Override
   protected void channelRead0(ChannelHandlerContext context, Frame frame) {
     Frame.Kind kind = frame.kind();
-    if (sender == null && kind == Frame.Kind.HELLO) {
+    if (!handshakePending && kind == Frame.Kind.HELLO) {
+      handshakePending = true;
       handleHello(frame.body());
-    } else if (sender != null && (kind == Frame.Kind.MESSAGE || kind == Frame.Kind.REQUEST)) {
+    } else if (!handshakePending
+        && sender != null
+        && (kind == Frame.Kind.MESSAGE || kind == Frame.Kind.REQUEST)) {
       handleCall(sender, frame);
     } else {
       throw new CorruptDataException("unexpected frame of kind " + kind);
@@ -96,35 +109,79 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
       refuse(reason);
       return;
     }
+    if (hello.isProbe()) {
+      writeAcceptance(version.getAsInt()).addListener(ChannelFutureListener.CLOSE);
+    } else {
+      admitSender(hello, version.getAsInt());
+    }
+  }
+
+  private void admitSender(Hello hello, int version) {
+    admission
+        .admitPeer(hello.sender(), hello.identity())
+        .thenAcceptAsync(
+            refusal -> {
+              if (refusal.isPresent()) {
+                refusalLog.logRefusal("refused a connection: " + refusal.get().reason());
+                writeRefusal(refusal.get());
+              } else {
+                acceptOnLaneThread(hello, version);
+              }
+            },
+            channel.eventLoop());
+  }
+
+  private void acceptOnLaneThread(Hello hello, int version) {
+    if (!channel.isActive()) {
+      return;
+    }
     EventLoopGroup threads = threadsByLane.apply(hello.lane());
     if (threads.equals(channel.eventLoop().parent())) {
       // Registering again with the same selector would make it spin; see journal/transport.md.
-      accept(hello, version.getAsInt());
+      accept(hello, version);
     } else {
       // The peer is silent until it gets the answer, so the channel can safely change threads.
       channel
           .deregister()
-          .addListener(
-              _ -> threads.register(channel).addListener(_ -> accept(hello, version.getAsInt())));
+          .addListener(_ -> threads.register(channel).addListener(_ -> accept(hello, version)));
     }
   }
 
   private void accept(Hello hello, int version) {
+    handshakePending = false;
     sender = hello.sender();
+    senderIdentity = hello.identity();
+    if (senderIdentity != null) {
+      addressListener.accept(sender, senderIdentity.run().address());
+    }
     negotiatedVersion = version;
     batchesResponses = hello.lane() == Lane.SEARCH;
-    channel.writeAndFlush(Frame.encode(Frame.Kind.ACCEPT, 0, output -> output.writeByte(version)));
+    writeAcceptance(version);
+  }
+
+  private ChannelFuture writeAcceptance(int version) {
+    Acceptance acceptance = new Acceptance(version, admission.getLocalIdentity());
+    return channel.writeAndFlush(Frame.encode(Frame.Kind.ACCEPT, 0, acceptance::write));
   }
 
   private void refuse(String reason) {
+    writeRefusal(new Refusal(reason, Refusal.Kind.MISMATCH));
+  }
+
+  private void writeRefusal(Refusal refusal) {
     channel
-        .writeAndFlush(Frame.encode(Frame.Kind.REFUSE, 0, output -> output.writeString(reason)))
+        .writeAndFlush(Frame.encode(Frame.Kind.REFUSE, 0, refusal::write))
         .addListener(ChannelFutureListener.CLOSE);
   }
 
-  /** Returns whether it closed the connection, because the feature level has passed its version. */
+  /**
+   * Returns whether it closed the connection, because the feature level has passed its version or
+   * the sender is no longer admitted.
+   */
   private boolean closeIfObsolete() {
-    if (versions.isAccepted(negotiatedVersion)) {
+    if (versions.isAccepted(negotiatedVersion)
+        && sender != null
+        && admission.isAdmitted(sender, senderIdentity)) {
       return false;
     }
     channel.close();

@@ -2,6 +2,7 @@ package io.cedarline.cluster.transport;
 
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.runtime.FeatureLevel;
+import io.cedarline.common.runtime.Futures;
 import io.cedarline.common.transport.Lane;
 import io.cedarline.common.transport.Rpc;
 import io.cedarline.common.transport.Transport;
@@ -27,6 +28,7 @@ import java.util.EnumMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -35,6 +37,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Sends messages between nodes over TCP. Thread-safe. */
@@ -43,7 +46,8 @@ public final class NettyTransport implements Transport, AutoCloseable {
   private static final ScopedValue<Set<OutboundConnection>> BATCH_CONNECTIONS =
       ScopedValue.newInstance();
 
-  private record Peer(HostAndPort address, Map<Lane, OutboundConnection> connections) {
+  private record Peer(
+      HostAndPort address, PeerConnector connector, Map<Lane, OutboundConnection> connections) {
     void close() {
       connections.values().forEach(OutboundConnection::close);
     }
@@ -58,6 +62,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
   private final RefusalLog refusalLog = new RefusalLog();
   private final Map<NodeId, Peer> peers = new ConcurrentHashMap<>();
   private final AtomicLong lastRequestId = new AtomicLong();
+  private volatile PeerAdmission admission = PeerAdmission.BY_NAME;
 
   public NettyTransport(TransportConfig config, FeatureLevel featureLevel) {
     this.config = config;
@@ -78,6 +83,40 @@ public final class NettyTransport implements Transport, AutoCloseable {
       case CONTROL -> controlThreads;
       default -> generalThreads;
     };
+  }
+
+  /**
+   * Makes every connection pass {@link IdentityAdmission}. Call it before the first message and
+   * before {@link #listen}. Reads a file, so it blocks.
+   */
+  public void verifyIdentities(LocalNode localNode) {
+    admission = new IdentityAdmission(config.localNode(), localNode, this::probePeer);
+  }
+
+  private CompletableFuture<List<IdentityProbe.Answer>> probePeer(
+      NodeId node, HostAndPort newAddress) {
+    Peer peer = peers.get(node);
+    PeerConnector connector = peer == null ? createConnector(node, newAddress) : peer.connector();
+    return Futures.collectAll(
+            Stream.concat(Stream.of(newAddress), connector.listAddresses().stream())
+                .distinct()
+                .map(
+                    address ->
+                        new IdentityProbe(
+                            connector, address, address.equals(newAddress), controlThreads.next()))
+                .map(IdentityProbe::requestAnswer)
+                .toList())
+        .thenApply(answers -> answers.stream().flatMap(Optional::stream).toList());
+  }
+
+  private PeerConnector createConnector(NodeId node, HostAndPort address) {
+    return new PeerConnector(config, versions, () -> admission, node, address);
+  }
+
+  private synchronized void setAddressIfAbsent(NodeId node, HostAndPort address) {
+    if (!peers.containsKey(node)) {
+      setAddress(node, address.toString());
+    }
   }
 
   /** Starts to accept connections, and returns the bound address. Register handlers first. */
@@ -113,7 +152,14 @@ public final class NettyTransport implements Transport, AutoCloseable {
             new FlushConsolidationHandler(MAX_WRITES_PER_FLUSH, true),
             new FrameDecoder(),
             new InboundConnection(
-                config, versions, handlers, refusalLog, this::getThreads, channel));
+                config,
+                versions,
+                admission,
+                this::setAddressIfAbsent,
+                handlers,
+                refusalLog,
+                this::getThreads,
+                channel));
     if (config.tls() != null) {
       config.tls().secureInbound(channel);
     }
@@ -131,17 +177,23 @@ public final class NettyTransport implements Transport, AutoCloseable {
     if (previous != null && previous.address().equals(newAddress)) {
       return;
     }
+    PeerConnector connector = createConnector(node, newAddress);
     Map<Lane, OutboundConnection> connections = new EnumMap<>(Lane.class);
     for (Lane lane : Lane.values()) {
       connections.put(
           lane,
           new OutboundConnection(
-              config, versions, refusalLog, node, lane, newAddress, pickLoop(node, lane)));
+              config, versions, refusalLog, node, lane, connector, pickLoop(node, lane)));
     }
-    peers.put(node, new Peer(newAddress, connections));
+    peers.put(node, new Peer(newAddress, connector, connections));
     if (previous != null) {
       previous.close();
     }
+  }
+
+  @Override
+  public List<NodeId> listKnownNodes() {
+    return List.copyOf(peers.keySet());
   }
 
   @Override

@@ -4,26 +4,23 @@ import io.cedarline.common.codec.CorruptDataException;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.transport.Lane;
-import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
@@ -43,7 +40,6 @@ import org.jspecify.annotations.Nullable;
 final class OutboundConnection {
   static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(256 << 10, 1 << 20);
 
-  private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
   private static final long RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final int MAX_SILENT_INTERVALS = 5;
 
@@ -55,7 +51,7 @@ final class OutboundConnection {
   private final RefusalLog refusalLog;
   private final NodeId peer;
   private final Lane lane;
-  private final HostAndPort address;
+  private final PeerConnector connector;
   private final EventLoop loop;
 
   private final Queue<Entry> submitted = new ConcurrentLinkedQueue<>();
@@ -66,6 +62,10 @@ final class OutboundConnection {
   private final Queue<Entry> unwritten = new ArrayDeque<>();
   private final Map<Long, OutboundCall<?>> calls = new HashMap<>();
   private @Nullable Session session;
+
+  /** The address of the latest session. */
+  private volatile HostAndPort address;
+
   private long nextConnectNanos = System.nanoTime();
   private String lastFailure = "";
   private boolean closed;
@@ -76,14 +76,15 @@ final class OutboundConnection {
       RefusalLog refusalLog,
       NodeId peer,
       Lane lane,
-      HostAndPort address,
+      PeerConnector connector,
       EventLoop loop) {
     this.config = config;
     this.versions = versions;
     this.refusalLog = refusalLog;
     this.peer = peer;
     this.lane = lane;
-    this.address = address;
+    this.connector = connector;
+    address = connector.getSelectedAddress();
     this.loop = loop;
   }
 
@@ -146,6 +147,7 @@ final class OutboundConnection {
     } else if (closed || System.nanoTime() - nextConnectNanos < 0) {
       failAll(lastFailure);
     } else if (!unwritten.isEmpty()) {
+      address = connector.getSelectedAddress();
       session = new Session();
       session.connect();
     }
@@ -190,7 +192,16 @@ final class OutboundConnection {
   private final class Session extends SimpleChannelInboundHandler<Frame> {
     private @Nullable Channel channel;
     private @Nullable Future<?> livenessTimer;
+    private final PeerAdmission admission = connector.getAdmission();
+    private @Nullable PeerIdentity peerIdentity;
+    private @Nullable UUID sentClusterUuid;
+
+    /** Whether the peer has accepted the first hello. */
+    private boolean established;
+
+    /** Whether both ends have admitted each other since the latest hello. */
     private boolean accepted;
+
     private boolean awaitingAnswer = true;
 
     /** Counted rather than timed, so that a pause of this process does not blame the peer. */
@@ -201,46 +212,42 @@ final class OutboundConnection {
       livenessTimer =
           loop.scheduleWithFixedDelay(
               this::checkLiveness, intervalNanos, intervalNanos, TimeUnit.NANOSECONDS);
-      CompletableFuture.supplyAsync(address::resolve, Thread::startVirtualThread)
-          .thenAcceptAsync(this::openChannel, loop);
+      address.resolveAsync().thenAcceptAsync(this::openChannel, loop);
     }
 
     private void openChannel(InetSocketAddress resolvedAddress) {
       if (resolvedAddress.isUnresolved()) {
-        fail("cannot resolve the host");
+        failAtAddress("cannot resolve the host");
       }
       if (!equals(session)) {
         return;
       }
-      ChannelFuture connecting =
-          new Bootstrap()
-              .group(loop)
-              .channel(NioSocketChannel.class)
-              .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-              .option(ChannelOption.WRITE_BUFFER_WATER_MARK, WATER_MARK)
-              .handler(
-                  new ChannelInitializer<>() {
-                    @Override
-                    protected void initChannel(Channel newChannel) {
-                      newChannel.pipeline().addLast(new FrameDecoder(), Session.this);
-                      if (config.tls() != null) {
-                        config.tls().secureOutbound(newChannel);
-                      }
-                    }
-                  })
-              .connect(resolvedAddress);
+      ChannelFuture connecting = connector.openChannel(resolvedAddress, loop, this);
       channel = connecting.channel();
       connecting.addListener(
           result -> {
             if (result.isSuccess()) {
-              Hello hello =
-                  new Hello(
-                      versions.getAccepted(), config.clusterName(), config.localNode(), peer, lane);
-              connecting.channel().writeAndFlush(Frame.encode(Frame.Kind.HELLO, 0, hello::write));
+              sendHello(connecting.channel());
             } else {
-              fail("cannot connect: " + result.cause().getMessage());
+              failAtAddress("cannot connect: " + result.cause().getMessage());
             }
           });
+    }
+
+    private void sendHello(Channel target) {
+      accepted = false;
+      awaitingAnswer = true;
+      sentClusterUuid = admission.getClusterUuid();
+      connector.sendHello(target, lane, /* isProbe= */ false);
+    }
+
+    /** Returns whether it ended the session, because the peer is no longer admitted. */
+    private boolean failIfNotAdmitted() {
+      if (admission.isAdmitted(peer, peerIdentity)) {
+        return false;
+      }
+      fail("the process was replaced, or belongs to another cluster");
+      return true;
     }
 
     void writeUnwritten() {
@@ -250,6 +257,13 @@ final class OutboundConnection {
       }
       if (!versions.isAccepted(negotiatedVersion.orElseThrow())) {
         handleRefusal("closed: the node does not support the cluster's feature level");
+        return;
+      }
+      if (failIfNotAdmitted()) {
+        return;
+      }
+      if (peerIdentity != null && !Objects.equals(sentClusterUuid, admission.getClusterUuid())) {
+        sendHello(target);
         return;
       }
       while (!unwritten.isEmpty() && target.isWritable()) {
@@ -280,6 +294,13 @@ final class OutboundConnection {
       }
     }
 
+    private void failAtAddress(String reason) {
+      if (equals(session)) {
+        connector.skipAddress(address);
+        disconnect(reason);
+      }
+    }
+
     void release() {
       accepted = false;
       if (livenessTimer != null) {
@@ -295,13 +316,22 @@ final class OutboundConnection {
       if (!equals(session)) {
         return;
       }
-      if (!accepted && frame.kind() != Frame.Kind.ACCEPT && frame.kind() != Frame.Kind.REFUSE) {
+      if (!established && frame.kind() != Frame.Kind.ACCEPT && frame.kind() != Frame.Kind.REFUSE) {
         throw new CorruptDataException(
             "frame of kind " + frame.kind() + " before the handshake ended");
       }
+      if (accepted && peerIdentity != null && failIfNotAdmitted()) {
+        return;
+      }
       switch (frame.kind()) {
-        case ACCEPT -> handleAcceptance(context.channel(), frame.body().readByte());
-        case REFUSE -> handleRefusal("refused: " + frame.body().readString());
+        case ACCEPT -> handleAcceptance(context.channel(), Acceptance.read(frame.body()));
+        case REFUSE -> {
+          Refusal refusal = Refusal.read(frame.body());
+          if (connector.isAuthenticated(context.channel())) {
+            admission.handleRefusal(peer, refusal);
+          }
+          failHandshake("refused: ", refusal);
+        }
         case RESPONSE -> {
           OutboundCall<?> call = calls.remove(frame.requestId());
           if (call != null) {
@@ -321,16 +351,38 @@ final class OutboundConnection {
       }
     }
 
-    private void handleAcceptance(Channel acceptedChannel, int version) {
+    private void handleAcceptance(Channel acceptedChannel, Acceptance acceptance) {
       String mismatch = config.findPeerMismatch(acceptedChannel, peer);
       if (mismatch != null) {
-        handleRefusal("failed: " + mismatch);
+        failHandshake("failed: ", new Refusal(mismatch, Refusal.Kind.MISMATCH));
+        return;
+      }
+      established = true;
+      admission
+          .admitPeer(peer, acceptance.identity())
+          .thenAcceptAsync(refusal -> finishHandshake(acceptance, refusal), loop);
+    }
+
+    private void finishHandshake(Acceptance acceptance, Optional<Refusal> refusal) {
+      if (!equals(session)) {
+        return;
+      }
+      if (refusal.isPresent()) {
+        failHandshake("failed: ", refusal.get());
         return;
       }
       accepted = true;
-      negotiatedVersion = OptionalInt.of(version);
+      peerIdentity = acceptance.identity();
+      negotiatedVersion = OptionalInt.of(acceptance.version());
       lastFailure = "";
       writeUnwritten();
+    }
+
+    private void failHandshake(String prefix, Refusal refusal) {
+      if (refusal.kind() != Refusal.Kind.UNVERIFIED) {
+        connector.skipAddress(address);
+      }
+      handleRefusal(prefix + refusal.reason());
     }
 
     private void handleRefusal(String reason) {

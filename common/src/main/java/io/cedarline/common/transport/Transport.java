@@ -2,6 +2,7 @@ package io.cedarline.common.transport;
 
 import io.cedarline.common.id.NodeId;
 import java.time.Duration;
+import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 
@@ -31,6 +32,11 @@ public interface Transport {
    */
   default OptionalInt findNegotiatedLevel(NodeId target) {
     return OptionalInt.empty();
+  }
+
+  /** Returns the nodes whose address is known, from {@link #setAddress} or from their handshake. */
+  default List<NodeId> listKnownNodes() {
+    return List.of();
   }
 
   <Q, R> void register(Rpc<Q, R> rpc, Handler<Q, R> handler);

@@ -7,7 +7,9 @@ import io.cedarline.cluster.metadata.LocalState;
 import io.cedarline.cluster.placement.PlacementSettings;
 import io.cedarline.cluster.startup.NodeStartup;
 import io.cedarline.cluster.transport.HostAndPort;
+import io.cedarline.cluster.transport.LocalNode;
 import io.cedarline.cluster.transport.NettyTransport;
+import io.cedarline.cluster.transport.NodeRun;
 import io.cedarline.cluster.transport.TransportConfig;
 import io.cedarline.cluster.transport.TransportTls;
 import io.cedarline.common.codec.CorruptDataException;
@@ -20,6 +22,7 @@ import io.cedarline.feed.push.HttpSinkClient;
 import io.cedarline.http.HttpServer;
 import io.cedarline.http.HttpServerConfig;
 import io.cedarline.http.Router;
+import io.cedarline.replication.DiskIncarnation;
 import io.cedarline.replication.ReplicationSettings;
 import io.cedarline.search.index.LuceneOptions;
 import io.cedarline.search.index.LuceneSearchIndexStore;
@@ -33,6 +36,7 @@ import io.cedarline.storage.document.RocksEngine;
 import io.cedarline.storage.document.SharedStoreMigration;
 import io.cedarline.storage.log.DurableLogStore;
 import io.cedarline.storage.log.LogStoreOptions;
+import io.cedarline.storage.log.RestartMarker;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -106,8 +110,11 @@ public final class Node implements AutoCloseable {
             TransportConfig.of(
                 config.clusterName(), config.name(), transportTls, Math.ceilDiv(processorCount, 4)),
             runtime.getFeatureLevel());
+    RestartMarker marker =
+        RuntimeDirectory.prepareMarker(disk, config.runtimeDirectory(), config.dataDirectory());
     ClusterNode clusterNode =
-        new ClusterNode(clusterConfig, openPorts(config, runtime, disk, transport));
+        new ClusterNode(clusterConfig, openPorts(config, runtime, disk, marker, transport));
+    transport.verifyIdentities(describeLocalNode(clusterNode, clusterConfig, marker));
     ClusterCredentials credentials = new ClusterCredentials(clusterNode.getMetadata());
     Router router = Routes.createRouter(config, clusterNode, credentials, runtime.getClock());
     HttpServer httpServer = new HttpServer(httpConfig, router, credentials);
@@ -137,6 +144,29 @@ public final class Node implements AutoCloseable {
     return new Node(httpServer, clusterNode);
   }
 
+  private static LocalNode describeLocalNode(
+      ClusterNode node, ClusterConfig config, RestartMarker marker) {
+    NodePorts ports = node.getPorts();
+    DiskIncarnation incarnation = node.getInfo().incarnation();
+    return new LocalNode(
+        new NodeRun(
+            incarnation.continuityId(),
+            ports.logStore().getRunNumber(),
+            incarnation.incarnationId(),
+            HostAndPort.parse(config.address())),
+        ports.runtime(),
+        ports.disk(),
+        config.getMetadataDirectory().resolve("runs"),
+        node.getMetadata()::getState,
+        reason -> {
+          try {
+            marker.disk().delete(marker.path());
+          } finally {
+            haltProcess(reason, new IllegalStateException("the process has lost its node name"));
+          }
+        });
+  }
+
   private static ClusterConfig createClusterConfig(NodeConfig config, ThreadedRuntime runtime) {
     return new ClusterConfig(
         BuildInfo.load().version(),
@@ -155,7 +185,11 @@ public final class Node implements AutoCloseable {
   }
 
   private static NodePorts openPorts(
-      NodeConfig config, ThreadedRuntime runtime, Disk disk, NettyTransport transport)
+      NodeConfig config,
+      ThreadedRuntime runtime,
+      Disk disk,
+      RestartMarker marker,
+      NettyTransport transport)
       throws IOException {
     Path directory = config.dataDirectory();
     DurableLogStore.requireLogForState(
@@ -168,7 +202,7 @@ public final class Node implements AutoCloseable {
             runtime,
             disk,
             directory.resolve("log"),
-            RuntimeDirectory.prepareMarker(disk, config.runtimeDirectory(), directory),
+            marker,
             LogStoreOptions.forMemoryBudget(getHeapBytes() / 8));
     DocumentStores documentStores = openDocumentStores(config, runtime, disk);
     LuceneOptions luceneOptions =

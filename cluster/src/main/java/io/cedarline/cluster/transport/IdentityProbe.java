@@ -1,0 +1,90 @@
+package io.cedarline.cluster.transport;
+
+import io.cedarline.common.transport.Lane;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import java.net.InetSocketAddress;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks which process answers under a peer's name at one address. It uses a connection of its own,
+ * which neither end admits and which carries no message. {@code loop} runs every step.
+ */
+final class IdentityProbe {
+  private static final long TIMEOUT_MILLIS = 3_000;
+  private static final long RETRY_DELAY_MILLIS = 50;
+
+  /** {@code identity} is null if a release of feature level 1 has answered. */
+  record Answer(HostAndPort address, @Nullable PeerIdentity identity) {}
+
+  private final PeerConnector connector;
+  private final HostAndPort address;
+  private final boolean retries;
+  private final EventLoop loop;
+  private final CompletableFuture<Optional<Answer>> result = new CompletableFuture<>();
+
+  /** With {@code retries}, it waits for a starting process, which connects before it listens. */
+  IdentityProbe(PeerConnector connector, HostAndPort address, boolean retries, EventLoop loop) {
+    this.connector = connector;
+    this.address = address;
+    this.retries = retries;
+    this.loop = loop;
+  }
+
+  /** Call once. The future never fails, and is empty if no node of that name has answered. */
+  CompletableFuture<Optional<Answer>> requestAnswer() {
+    loop.schedule(() -> result.complete(Optional.empty()), TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+    startAttempt();
+    return result;
+  }
+
+  private void startAttempt() {
+    address.resolveAsync().thenAcceptAsync(this::openChannel, loop);
+  }
+
+  private void openChannel(InetSocketAddress resolvedAddress) {
+    if (resolvedAddress.isUnresolved()) {
+      finishAttempt();
+      return;
+    }
+    ChannelFuture connecting = connector.openChannel(resolvedAddress, loop, new AnswerHandler());
+    connecting.addListener(
+        attempt -> {
+          if (attempt.isSuccess()) {
+            connecting.channel().closeFuture().addListener(_ -> finishAttempt());
+            result.thenRun(connecting.channel()::close);
+            connector.sendHello(connecting.channel(), Lane.REPLICATION, /* isProbe= */ true);
+          } else {
+            finishAttempt();
+          }
+        });
+  }
+
+  private void finishAttempt() {
+    if (retries && !result.isDone()) {
+      loop.schedule(this::startAttempt, RETRY_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+    } else {
+      result.complete(Optional.empty());
+    }
+  }
+
+  private final class AnswerHandler extends SimpleChannelInboundHandler<Frame> {
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, Frame frame) {
+      result.complete(
+          frame.kind() == Frame.Kind.ACCEPT && connector.isAuthenticated(context.channel())
+              ? Optional.of(new Answer(address, Acceptance.read(frame.body()).identity()))
+              : Optional.empty());
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      context.close();
+    }
+  }
+}

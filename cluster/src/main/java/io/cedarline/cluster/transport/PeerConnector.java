@@ -1,0 +1,107 @@
+package io.cedarline.cluster.transport;
+
+import io.cedarline.common.id.NodeId;
+import io.cedarline.common.transport.Lane;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * Opens the channels to one peer, and selects their address. It starts with the configured address,
+ * and tries the published ones in turn while the peer is not found. Thread-safe.
+ */
+final class PeerConnector {
+  private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
+
+  private final TransportConfig config;
+  private final ProtocolVersions versions;
+  private final Supplier<PeerAdmission> admission;
+  private final NodeId peer;
+  private final HostAndPort configuredAddress;
+  private final AtomicReference<HostAndPort> selectedAddress;
+
+  PeerConnector(
+      TransportConfig config,
+      ProtocolVersions versions,
+      Supplier<PeerAdmission> admission,
+      NodeId peer,
+      HostAndPort configuredAddress) {
+    this.config = config;
+    this.versions = versions;
+    this.admission = admission;
+    this.peer = peer;
+    this.configuredAddress = configuredAddress;
+    selectedAddress = new AtomicReference<>(configuredAddress);
+  }
+
+  PeerAdmission getAdmission() {
+    return admission.get();
+  }
+
+  HostAndPort getSelectedAddress() {
+    return Objects.requireNonNull(selectedAddress.get());
+  }
+
+  List<HostAndPort> listAddresses() {
+    return Stream.concat(
+            Stream.of(configuredAddress), getAdmission().listPublishedAddresses(peer).stream())
+        .distinct()
+        .toList();
+  }
+
+  /** Selects the next address, unless another lane has already left {@code failedAddress}. */
+  void skipAddress(HostAndPort failedAddress) {
+    List<HostAndPort> addresses = listAddresses();
+    HostAndPort next = addresses.get((addresses.indexOf(failedAddress) + 1) % addresses.size());
+    selectedAddress.updateAndGet(selected -> selected.equals(failedAddress) ? next : selected);
+  }
+
+  /** Connects to {@code address}; {@code handler} gets the frames, on {@code loop}. */
+  ChannelFuture openChannel(InetSocketAddress address, EventLoop loop, ChannelHandler handler) {
+    return new Bootstrap()
+        .group(loop)
+        .channel(NioSocketChannel.class)
+        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+        .option(ChannelOption.WRITE_BUFFER_WATER_MARK, OutboundConnection.WATER_MARK)
+        .handler(
+            new ChannelInitializer<>() {
+              @Override
+              protected void initChannel(Channel channel) {
+                channel.pipeline().addLast(new FrameDecoder(), handler);
+                if (config.tls() != null) {
+                  config.tls().secureOutbound(channel);
+                }
+              }
+            })
+        .connect(address);
+  }
+
+  void sendHello(Channel channel, Lane lane, boolean isProbe) {
+    Hello hello =
+        new Hello(
+            versions.getAccepted(),
+            config.clusterName(),
+            config.localNode(),
+            peer,
+            lane,
+            getAdmission().getLocalIdentity(),
+            isProbe);
+    channel.writeAndFlush(Frame.encode(Frame.Kind.HELLO, 0, hello::write));
+  }
+
+  /** Returns whether the certificate of {@code channel}, if TLS is on, is that of the peer. */
+  boolean isAuthenticated(Channel channel) {
+    return config.findPeerMismatch(channel, peer) == null;
+  }
+}
