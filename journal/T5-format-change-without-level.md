@@ -9,4 +9,6 @@ any new version.
 `operations/rollback_to_previous_release.py` now runs in CI. It builds release 0.2.0 from the Git history, upgrades three nodes one
 at a time and rolls them back, with writes, feeds, expiry and the three tasks in each mix. It takes about 80 s, beside the other scripts.
 
+It caught a planted bug: with `LeaderLog` logging its epoch at level 1, the node of 0.2.0 exited, and health never became green.
+
 It covers no secured cluster, replica copy or backup, and only the messages that its workload sends.

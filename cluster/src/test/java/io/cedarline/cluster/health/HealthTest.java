@@ -11,6 +11,7 @@ import io.cedarline.cluster.simulation.TestSearches;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.runtime.WorkerPool;
+import io.cedarline.common.simulation.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -145,7 +146,7 @@ class HealthTest {
         .getNodes()
         .forEach(node -> node.getRuntime().setServiceTime(WorkerPool.SEARCH, Duration.ofHours(1)));
 
-    sendFailingSearches("");
+    sendFailingSearches(INDEX, "");
 
     ClusterHealth health = cluster.await(requestHealth(INDEX));
     assertThat(health.getStatus()).isEqualTo(HealthStatus.RED);
@@ -158,18 +159,36 @@ class HealthTest {
   }
 
   @Test
+  @KnownIssue(id = "J18", message = "health after the failed searches")
+  void failingSearchesOfSeveralIndicesAreNotGreen() {
+    cluster.createIndex(
+        "other", "{\"settings\": {\"number_of_shards\": 3, \"number_of_replicas\": 0}}");
+    cluster.awaitStatus(HealthStatus.GREEN);
+    String indices = INDEX + ",other";
+    assertThat(cluster.await(TestSearches.countDocuments(cluster.getProcess(1), indices)))
+        .isPositive();
+    cluster.getNetwork().setDropFilter(packet -> packet.rpcName().equals("search.query"));
+
+    sendFailingSearches(indices, "");
+
+    assertThat(cluster.await(requestHealth("other")).getStatus())
+        .as("health after the failed searches")
+        .isNotEqualTo(HealthStatus.GREEN);
+  }
+
+  @Test
   void invalidSearchesLeaveHealthGreen() {
-    sendFailingSearches("not a number");
+    sendFailingSearches(INDEX, "not a number");
 
     assertThat(cluster.await(requestHealth(INDEX)).getStatus()).isEqualTo(HealthStatus.GREEN);
   }
 
   /** Sends distinct searches through another node than the one that is asked for health. */
-  private void sendFailingSearches(String pricePrefix) {
+  private void sendFailingSearches(String indices, String pricePrefix) {
     List<CompletableFuture<Long>> searches = new ArrayList<>();
     for (int i = 0; i < 50; i++) {
       String query = "{\"term\": {\"price\": \"" + pricePrefix + i + "\"}}";
-      searches.add(TestSearches.countMatches(cluster.getProcess(1), INDEX, query));
+      searches.add(TestSearches.countMatches(cluster.getProcess(1), indices, query));
     }
     cluster.getScheduler().runUntil(() -> searches.stream().allMatch(CompletableFuture::isDone));
     assertThat(searches).allMatch(CompletableFuture::isCompletedExceptionally);

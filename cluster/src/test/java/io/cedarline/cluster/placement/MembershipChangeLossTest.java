@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cedarline.cluster.health.HealthStatus;
 import io.cedarline.cluster.simulation.SimulatedCluster;
 import io.cedarline.cluster.simulation.SimulatedNode;
+import io.cedarline.cluster.simulation.TestDocuments;
+import io.cedarline.cluster.simulation.TestSearches;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.id.ReplicaId;
 import io.cedarline.common.id.ShardId;
+import io.cedarline.common.simulation.KnownIssue;
 import io.cedarline.raft.Membership;
 import java.time.Duration;
 import java.util.List;
@@ -120,6 +123,50 @@ class MembershipChangeLossTest {
 
     assertThat(PlacementFixture.getShardReplicas(soleVoter)).isEmpty();
     assertThat(cluster.findLeader(getShardId(fixture))).isEmpty();
+  }
+
+  @Test
+  @KnownIssue(id = "J8", message = "documents after the restoration")
+  void unseenChangeToOneVoterLosesNoWriteSilently() {
+    PlacementFixture fixture = new PlacementFixture(1, 3, 1, 2);
+    SimulatedCluster cluster = fixture.cluster;
+    ShardId shardId = getShardId(fixture);
+    Predicate<SimulatedNode> isSoleVoter =
+        node ->
+            findLatestMembership(node, shardId)
+                .filter(membership -> membership.getElectorate().size() == 1)
+                .isPresent();
+    cluster
+        .getNetwork()
+        .setDropFilter(packet -> isSoleVoter.test(cluster.getNode(packet.sender())));
+    PlacementTest.setReplicaCount(fixture, 0);
+    cluster.getScheduler().runUntil(() -> cluster.getNodes().stream().anyMatch(isSoleVoter));
+    SimulatedNode soleVoter = cluster.awaitLeader(shardId);
+    var item = TestDocuments.createIndexItem(PlacementFixture.INDEX, "new", "{}", "key");
+    assertThat(
+            TestDocuments.getStatus(
+                cluster.await(TestDocuments.write(soleVoter.getProcess(), item))))
+        .isEqualTo(200);
+    cluster.runFor(Duration.ofSeconds(2));
+    long savedCount =
+        cluster.await(TestSearches.countDocuments(soleVoter.getProcess(), PlacementFixture.INDEX));
+
+    soleVoter.kill();
+    cluster.getNetwork().setDropFilter(_ -> false);
+    restartWithEmptyDisk(cluster, soleVoter);
+    cluster.runFor(Duration.ofSeconds(30));
+
+    // The write had no other copy, so a shard that stays without a leader is right.
+    assertThat(
+            cluster
+                .findLeader(shardId)
+                .map(
+                    leader ->
+                        cluster.await(
+                            TestSearches.countDocuments(
+                                leader.getProcess(), PlacementFixture.INDEX))))
+        .as("documents after the restoration")
+        .isIn(Optional.empty(), Optional.of(savedCount));
   }
 
   /** After its restart, the peer's commit index precedes its own promotion. */
