@@ -89,7 +89,7 @@ class PasswordCheckerTest {
   void servesKnownLoginsWhileTheQueueIsFull() {
     checkPassword("right", APPLICATION);
     runHashes();
-    for (int index = 1; index < 50; index++) {
+    for (int index = 2; index < 50; index++) {
       sendWrongPasswords(InetAddress.ofLiteral("127.0.0." + index));
     }
 
@@ -105,5 +105,31 @@ class PasswordCheckerTest {
 
     assertRejected(checkPassword("another wrong one", OTHER_CLIENT));
     assertRejected(checkPassword("right", OTHER_CLIENT));
+  }
+
+  @Test
+  void answersOneUnhashedGuessPerHashFromTheAddressOfAKnownLogin() {
+    checkPassword("right", APPLICATION);
+    runHashes();
+    sendWrongPasswords(APPLICATION);
+
+    assertRejected(checkPassword("right", APPLICATION));
+
+    queuedHashes.remove().run();
+    assertThat(checkPassword("right", APPLICATION)).isCompletedWithValue(true);
+  }
+
+  @Test
+  void servesOtherUsersAtTheAddressOfWrongPasswords() {
+    sendWrongPasswords(APPLICATION);
+    CompletableFuture<Boolean> first = checker.check("bob", "hash of own", "own", APPLICATION);
+    runHashes();
+    assertThat(first).isCompletedWithValue(true);
+
+    for (int index = 0; index < 100; index++) {
+      checker.check("user " + index, "hash of right", "wrong", APPLICATION);
+    }
+    assertThat(queuedHashes).hasSize(8);
+    assertThat(checker.check("bob", "hash of own", "own", APPLICATION)).isCompletedWithValue(true);
   }
 }
