@@ -276,4 +276,28 @@ class RestoreIT {
         .toIterable()
         .containsExactly("sellers-1");
   }
+
+  @Test
+  void restoreOfAFormerIndexLeavesItsMovedAliasUnchanged() throws Exception {
+    putInSource("/prices-1", "{'aliases':{'prices':{'is_write_index':true},'old-prices':{}}}");
+    send(target, "PUT", "/prices-2", "{'aliases':{'prices':{}}}").checkSuccess();
+
+    copyIndices("prices");
+
+    assertThat(send(target, "PUT", "/prices/_doc/a", "{}").requireSuccess().path("_index").asText())
+        .isEqualTo("prices-2");
+    assertStatus(target.getClient().get("/prices/_doc/a"), 200);
+    assertStatus(target.getClient().get("/prices-1/_alias/old-prices"), 200);
+  }
+
+  @Test
+  void backupOfAPatternOmitsAnUnfinishedRestore() throws Exception {
+    putInSource("/stock-1/_restore", "{'definition':{},'next_sequence':0,'key_watermark':0}");
+    putInSource("/stock-2/_doc/a", "{}");
+
+    copyIndices("stock");
+
+    assertStatus(target.getClient().get("/stock-1"), 404);
+    assertStatus(target.getClient().get("/stock-2/_doc/a"), 200);
+  }
 }

@@ -2,6 +2,8 @@ package io.cedarline.cli.backup;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.client.http.ApiClient;
+import io.cedarline.client.http.ApiException;
+import io.cedarline.cluster.state.IndexNames;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -49,6 +51,16 @@ public final class BackupCommand implements Callable<Integer> {
     BackupDirectory directory = BackupDirectory.create(outputDirectory);
     List<Manifest.Index> indices = new ArrayList<>();
     for (Map.Entry<String, JsonNode> index : aliasesByIndex.properties()) {
+      if (IndexNames.isPattern(indexExpression)
+          && !indexExpression.contains(",")
+          && isBeingRestored(index.getKey())) {
+        command
+            .commandLine()
+            .getOut()
+            .printf(
+                "Index [%s] is omitted, because its restore has not finished.%n", index.getKey());
+        continue;
+      }
       indices.add(
           IndexBackup.writeIndex(
               transfer,
@@ -75,5 +87,17 @@ public final class BackupCommand implements Callable<Integer> {
     }
     output.println("The backup in [" + outputDirectory + "] is complete.");
     return 0;
+  }
+
+  private boolean isBeingRestored(String indexName) throws IOException {
+    try {
+      transfer.sendRequest("GET", "/" + ApiClient.encodeComponent(indexName) + "/_backup", null);
+      return false;
+    } catch (ApiException e) {
+      if (e.getErrorType().equals("index_restoring_exception")) {
+        return true;
+      }
+      throw e;
+    }
   }
 }

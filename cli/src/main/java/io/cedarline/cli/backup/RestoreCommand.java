@@ -87,7 +87,7 @@ public final class RestoreCommand implements Callable<Integer> {
         .getOut()
         .printf("The backup from %s to %s is intact.%n", manifest.startTime(), manifest.endTime());
     if (!verifiesOnly) {
-      restoreIndices(directory, indices, Instant.parse(manifest.endTime()));
+      restoreIndices(directory, manifest, indices);
     }
     return 0;
   }
@@ -129,8 +129,9 @@ public final class RestoreCommand implements Callable<Integer> {
 
   /** No index opens before all have their aliases and outcomes, because an alias can span them. */
   private void restoreIndices(
-      BackupDirectory directory, SortedMap<Integer, Manifest.Index> indices, Instant backupTime)
+      BackupDirectory directory, Manifest manifest, SortedMap<Integer, Manifest.Index> indices)
       throws IOException {
+    Instant backupTime = Instant.parse(manifest.endTime());
     boolean supportsHistories = checkFeatureLevel(indices.values());
     List<String> consumerNames = new ArrayList<>();
     for (Manifest.Index index : indices.values()) {
@@ -138,13 +139,15 @@ public final class RestoreCommand implements Callable<Integer> {
       consumers.checkNames();
       consumerNames.addAll(consumers.listNames());
     }
+    AliasRestore aliases =
+        new AliasRestore(manifest, transfer.sendRequest("GET", "/_alias", null), consumerNames);
     List<IndexRestore> restores = new ArrayList<>();
     for (Map.Entry<Integer, Manifest.Index> entry : indices.entrySet()) {
       Manifest.Index index = entry.getValue();
       String name = Objects.requireNonNullElse(newName, index.name());
       ObjectNode request =
           createRequest(index, backupTime, supportsHistories)
-              .set("definition", adaptDefinition(index, consumerNames));
+              .set("definition", adaptDefinition(index, aliases));
       JsonNode response =
           transfer.sendRequest("PUT", "/" + ApiClient.encodeComponent(name) + "/_restore", request);
       restores.add(
@@ -199,16 +202,13 @@ public final class RestoreCommand implements Callable<Integer> {
         : request;
   }
 
-  private ObjectNode adaptDefinition(Manifest.Index index, List<String> consumerNames) {
+  private ObjectNode adaptDefinition(Manifest.Index index, AliasRestore aliases) {
     ObjectNode definition = index.definition().deepCopy();
     if (newName != null) {
       definition.remove("aliases");
-    }
-    // An interrupted run can have left these consumers on an index that this run replaces later.
-    for (JsonNode alias : definition.path("aliases")) {
-      if (alias.path("is_write_index").asBoolean()) {
-        consumerNames.forEach(alias.withArrayProperty("leave_consumers")::add);
-      }
+    } else {
+      aliases.adaptAliases(
+          index.name(), definition.withObjectProperty("aliases"), command.commandLine().getOut());
     }
     if (shardCount != null) {
       definition.withObjectProperty("settings").put("index.number_of_shards", shardCount);

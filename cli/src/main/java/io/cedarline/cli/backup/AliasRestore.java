@@ -1,0 +1,63 @@
+package io.cedarline.cli.backup;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.common.json.Json;
+import java.io.PrintWriter;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Decides which aliases a restore adds. One thread owns an instance. */
+final class AliasRestore {
+  /**
+   * For each alias that has changed since the backup, an index that it names in another way now.
+   */
+  private final Map<String, String> indicesByChangedAlias = new HashMap<>();
+
+  private final List<String> consumerNames;
+
+  /** {@code currentAliases} is the response of {@code GET /_alias} before the restore. */
+  AliasRestore(Manifest manifest, JsonNode currentAliases, List<String> consumerNames) {
+    this.consumerNames = consumerNames;
+    ObjectNode storedAliases = Json.MAPPER.createObjectNode();
+    manifest
+        .indices()
+        .forEach(index -> storedAliases.set(index.name(), index.definition().get("aliases")));
+    for (Map.Entry<String, JsonNode> index : currentAliases.properties()) {
+      for (Map.Entry<String, JsonNode> alias : index.getValue().path("aliases").properties()) {
+        JsonNode stored = storedAliases.path(index.getKey()).path(alias.getKey());
+        if (stored.isMissingNode()
+            || !findWriteFlag(stored).equals(findWriteFlag(alias.getValue()))) {
+          indicesByChangedAlias.put(alias.getKey(), index.getKey());
+        }
+      }
+    }
+  }
+
+  private static Optional<JsonNode> findWriteFlag(JsonNode options) {
+    return Optional.of(options.path("is_write_index")).filter(JsonNode::isBoolean);
+  }
+
+  /**
+   * Edits the {@code aliases} of an index, so that its restore redirects no alias that has changed.
+   */
+  void adaptAliases(String indexName, ObjectNode aliases, PrintWriter output) {
+    indicesByChangedAlias.forEach(
+        (alias, currentIndex) -> {
+          if (!currentIndex.equals(indexName) && aliases.remove(alias) != null) {
+            output.printf(
+                "Alias [%s] is not added to [%s], because it now names [%s]. To change it, use POST"
+                    + " /_aliases.%n",
+                alias, indexName, currentIndex);
+          }
+        });
+    // An interrupted run can have left these consumers on an index that this run replaces later.
+    for (JsonNode options : aliases) {
+      if (options.path("is_write_index").asBoolean()) {
+        consumerNames.forEach(options.withArrayProperty("leave_consumers")::add);
+      }
+    }
+  }
+}
