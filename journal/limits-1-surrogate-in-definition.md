@@ -19,6 +19,8 @@ compile, and `IndexSchema.of` threw on the event loop, where every job reads the
 Storing the surrogates as JSON escapes was considered and not built. Java matches by code point, so that pattern would be accepted
 and match no emoji.
 
-**Tests.** `StoredDefinitionTest` and `InvalidDefinitionTest`; each case fails without the fix.
+**Tests.** `StoredDefinitionTest` and `InvalidDefinitionTest`; each case fails without the fix. `InvalidIndexTest` searches and
+deletes such an index. Three real nodes of 596f9e9 that had exited on it started with the fix, deleted it, and repaired another index by a
+rollover. That run showed a gap in the first fix: `_analyze` answered with the default analyzer. It and `stored_fields` now get the 400 too.
 
 **Cost.** A new refusal. Each mapping change, including a dynamic field, parses the mappings' text once more.

@@ -14,5 +14,5 @@ Stored ones are exempt, so `MeteredPattern` compiles every expression above 512 
 
 **Cost.** A new refusal, and a short-lived thread for each long expression. The caller waits for it, so the simulator stays deterministic.
 
-**Not covered.** Matching can overflow the stack too, as `(a|b)*` does on a long text. That stops no node. By reading, a text near
-that depth can pass the leader's analysis check and be indexed only in part by a replica with colder code.
+**Wrong guess.** Matching can overflow the stack too, as `(a|b)*` does on a long text, and it seemed that a text could pass the leader's
+check and fail on a colder replica. It cannot: indexing threads already have far larger stacks than the check.

@@ -10,6 +10,7 @@ characters, so every replica took the entry for corrupt.
 **Fix.** A `Rejection` cuts its reason to 4,000 characters, also when it is read. `Codec.ofJson` reads strings of any length, so a
 log that already holds such an entry opens. Commands keep the limit, because nodes of 596f9e9 must read what they store.
 
-**Test.** `MetadataImageTest.longRejectionIsCutAndOneLoggedByAnEarlierReleaseIsRead`.
+**Test.** `MetadataImageTest.longRejectionIsCutAndOneLoggedByAnEarlierReleaseIsRead`. A real node of 596f9e9 that had logged
+such an entry created indices again after the upgrade.
 
 **Cost.** A longer reason loses its end.

@@ -110,7 +110,10 @@ public final class GetRoutes {
       IndexMetadata index = IndexNames.resolveSingle(metadata.getState(), result.indexName());
       try (MemoryAccount memory = pool.openThreadAccount("reading [stored_fields]")) {
         memory.reserve(JsonMemory.estimateTreeBytes(document.source()));
-        new FieldReader(projection.fields(), IndexSchema.of(index.definition()), NestedPaths.ROOT)
+        new FieldReader(
+                projection.fields(),
+                IndexSchema.of(index.definition()).requireUsable(),
+                NestedPaths.ROOT)
             .writeFields(
                 json,
                 result.documentId(),

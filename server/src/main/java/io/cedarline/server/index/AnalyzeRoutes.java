@@ -53,7 +53,7 @@ public final class AnalyzeRoutes {
           ErrorType.ILLEGAL_ARGUMENT,
           "[_analyze] needs exactly one index, found " + indices.size());
     }
-    return IndexSchema.of(indices.getFirst().definition());
+    return IndexSchema.of(indices.getFirst().definition()).requireUsable();
   }
 
   private static RestResponse analyzeText(RestRequest request, @Nullable IndexSchema schema) {
