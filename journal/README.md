@@ -118,6 +118,7 @@ showed, its cause, the fix and its test. The table omits those files. [findings/
 | [transport](transport.md) | The transport between nodes |
 | [two-voters](two-voters.md) | Old disks in a group of two voters |
 | [validation-before-analysis](validation-before-analysis.md) | Validate without analysing, and make indexing unable to fail |
+| [untried-leads](untried-leads.md) | Possible bugs that nobody has tested |
 | [verification](verification.md) | Black-box verification |
 | [verifying-name-switches](verifying-name-switches.md) | Verifying alias switches and index deletions |
 | [write-hazards](write-hazards.md) | Duplicated and lost writes under default settings |

@@ -78,15 +78,3 @@ The J and T items below were collected from the journal, the documents and the t
 | T4 | `verify` reaches no snapshot or `earliest` consumer, stepped start, full or damaged disk, ranking, paging or aggregation. No test calls `FeedConsumer.createAtTime`. | [docs/verification](../../docs/verification.md) |
 | T5 | Nothing in CI notices a format change without its feature level. The upgrade fixture has no rollover, copy or load in flight. | [feature-levels](../feature-levels.md), [format-versions](../format-versions.md) |
 | T6 | Intermittent: test ports in some machines' ephemeral range; `BenchIT` off by one, cause unconfirmed; the simulator out of heap, cause unconfirmed. `WriteBatcherTest` went from 250 to 290 batches. | [verification](../verification.md), [load-generators](../load-generators.md), [test-changes](../test-changes.md) |
-
-## Untried leads
-
-Each was seen once or read in the code. Each "Same mistake" line in these pages is a lead too.
-
-- Core: operations-1 by moving a node to another machine and back; operations-3 through wrong seeds; concurrent bootstraps with different seeds; lost directory entries after a power loss; an EIO in the write-ahead log at a start; a copy whose install takes over 65 s; a damaged search file during an export; `refresh_interval: -1` pinning outcome partitions; a repair with a frozen voter; the 24-hour tombstone sweep; a late drain or node removal; 500 instead of 503 for a new field without a metadata leader.
-- Feed: feed-1 through `FeedProcessor` and the relay; old disks from before a split; slices of an unavailable shard holding read slots; a snapshot beside a repair that changes values; TLS sinks.
-- Search: a point in time sorted by `_shard_doc` over two indices with equal ids returned 167 of 200 documents, as in OpenSearch; a field listed twice in `multi_match`; an empty fuzzy `match` on a keyword; `collapse` over indices with different number types; percentiles; `rescore` on several nodes; the caches after a repair that changes a value.
-- Clients: Kafka 3.x, TLS and SASL; clients on a secured cluster; two consumers on one topic; CSV id cells such as `NULL` or `4.00638E+12`, which merge rows; the relay's undocumented need for `DescribeConfigs`.
-- Operations: green health during an unfinished restore; 0.1.0's `--verify-only` accepting a newer backup; a migration on a full disk; users and sink credentials through an upgrade.
-- Limits: whether a few documents like those of limits-2 stall other indices; a 500 for an unpaired surrogate in an `inner_hits` name; heap use by large synonym lists on many shards; `_reshard` not checking the limit of replicas per node; a credential's revocation during a partition.
-- Not checked on this commit: B8 and B9 at their full size, and O8 (there is no later build).

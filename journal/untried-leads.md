@@ -1,0 +1,28 @@
+# Untried leads
+
+Model testers of release 0.2.0 left these. Some of the first list have since become [findings](findings): core-14 to core-17,
+clients-20 and operations-25.
+
+## From the first testers
+
+Each was seen once or read in the code. Each "Same mistake" line in the findings is a lead too.
+
+- Core: operations-1 by moving a node to another machine and back; operations-3 through wrong seeds; concurrent bootstraps with different seeds; lost directory entries after a power loss; an EIO in the write-ahead log at a start; a copy whose install takes over 65 s; a damaged search file during an export; `refresh_interval: -1` pinning outcome partitions; a repair with a frozen voter; the 24-hour tombstone sweep; a late drain or node removal; 500 instead of 503 for a new field without a metadata leader.
+- Feed: feed-1 through `FeedProcessor` and the relay; old disks from before a split; slices of an unavailable shard holding read slots; a snapshot beside a repair that changes values; TLS sinks.
+- Search: a point in time sorted by `_shard_doc` over two indices with equal ids returned 167 of 200 documents, as in OpenSearch; a field listed twice in `multi_match`; an empty fuzzy `match` on a keyword; `collapse` over indices with different number types; percentiles; `rescore` on several nodes; the caches after a repair that changes a value.
+- Clients: Kafka 3.x, TLS and SASL; clients on a secured cluster; two consumers on one topic; CSV id cells such as `NULL` or `4.00638E+12`, which merge rows; the relay's undocumented need for `DescribeConfigs`.
+- Operations: green health during an unfinished restore; 0.1.0's `--verify-only` accepting a newer backup; a migration on a full disk; users and sink credentials through an upgrade.
+- Limits: whether a few documents like those of limits-2 stall other indices; a 500 for an unpaired surrogate in an `inner_hits` name; heap use by large synonym lists on many shards; `_reshard` not checking the limit of replicas per node; a credential's revocation during a partition.
+- Not checked on this commit: B8 and B9 at their full size, and O8 (there is no later build).
+
+## From the later testers
+
+- The Python hook was not run.
+- On a shared topic, `readLatestStable` can miss a relay's own claim behind the other consumer's open transaction: a false exit code 3.
+- The producer id's rollover after 32,767 transactions; `inferOutcome` on Kafka 4.0; Kafka ACLs.
+- `TransactionLimits` never lowers a timeout that an outage has doubled.
+- A queue read beyond `next_offset` gets 200, so a reader cannot notice a restored queue that refills at other offsets.
+- The Java and JavaScript hooks pass on a resend's 429 for a whole request; Python's converts it.
+- The official clients on a secured cluster.
+- `_reshard` accepts 3,072 replicas on one node, whose limit at creation is 1,100. Seen once.
+- J25 may be a SIGHUP to an orphaned process group with a paused member: one paused node exited with 129 when its shell ended.
