@@ -37,6 +37,7 @@ import io.cedarline.cluster.search.SearchService;
 import io.cedarline.cluster.segments.SegmentService;
 import io.cedarline.cluster.startup.NodeStartup;
 import io.cedarline.cluster.startup.RequestWarmer;
+import io.cedarline.cluster.startup.RouteMembershipCheck;
 import io.cedarline.cluster.state.ClusterState;
 import io.cedarline.cluster.state.NodeInfo;
 import io.cedarline.cluster.state.Release;
@@ -93,6 +94,7 @@ public final class ClusterNode {
   private final BackupService backups;
   private final SegmentService segments;
   private final NodeStartup startup;
+  private final RouteMembershipCheck membershipCheck;
 
   /** Reads the stored cluster state, so it blocks. */
   public ClusterNode(ClusterConfig config, NodePorts ports) {
@@ -123,6 +125,8 @@ public final class ClusterNode {
     Executor shortJobs = runtime.getExecutor(WorkerPool.READ);
     Path metadataDirectory = config.getMetadataDirectory();
     localState = new LocalState(runtime, ports.disk(), metadataDirectory, controlLoop, shortJobs);
+    membershipCheck = new RouteMembershipCheck(info.id(), localState::get);
+    replication.setMembershipCheck(membershipCheck);
     leaders = new LeaderDirectory(transport, timers, localState::get);
     LeaderEndpoint endpoint = new LeaderEndpoint(transport, replication);
     CommandTypes commandTypes = new CommandTypes();
@@ -224,7 +228,8 @@ public final class ClusterNode {
     metadataGroup.addController(new WriteHistoryAger(clock, metadata));
     metadataGroup.addController(new TaskController(clock, controlLoop, metadata, router));
     placement =
-        new PlacementService(clock, transport, metadata, replication, shards, config.placement());
+        new PlacementService(
+            clock, transport, metadata, replication, ports.logStore(), shards, config.placement());
     metadataGroup.addController(placement.getController());
     metadataGroup.addController(new PlacementConfirmer(controlLoop, metadata));
     addFenceController(
@@ -271,6 +276,7 @@ public final class ClusterNode {
     reconciler.reconcilePeriodically();
     heartbeats.runStep();
     progress.samplePeriodically();
+    membershipCheck.startContactPeriod(controlLoop);
     startup.start(warmer);
   }
 

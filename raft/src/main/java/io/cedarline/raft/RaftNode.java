@@ -229,6 +229,14 @@ public final class RaftNode {
     state.applyBlocked = blocked;
   }
 
+  /**
+   * Reports whether the group may have voters that this log lacks. A suspect that is the only voter
+   * of its log then keeps recovering, until a peer shows it a later membership.
+   */
+  public void setMembershipUnconfirmed(boolean unconfirmed) {
+    state.membershipUnconfirmed = unconfirmed;
+  }
+
   public RoleType getRole() {
     return role.getType();
   }

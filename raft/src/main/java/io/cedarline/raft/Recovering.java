@@ -70,10 +70,14 @@ final class Recovering implements Role {
 
   @Override
   public Role flush() {
-    if (responses.size() == peers.size()) {
+    boolean mayFinish =
+        !state.membershipUnconfirmed
+            || !findLatestMembership().getElectorate().equals(List.of(state.id));
+    if (mayFinish && responses.size() == peers.size()) {
       return finishRecovery(0);
     }
-    if (elapsedTicks >= state.config.minElectionTicks()
+    if (mayFinish
+        && elapsedTicks >= state.config.minElectionTicks()
         && QuorumRules.isRecoveryQuorum(findLatestMembership(), state.id, responses.keySet())) {
       // A peer that has not responded may be a candidate that holds a forgotten vote. Its pre-vote
       // brought a majority to the term before its own, so it is at most one term ahead.

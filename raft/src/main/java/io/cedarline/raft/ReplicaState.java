@@ -21,6 +21,9 @@ final class ReplicaState {
   final long nonce;
   boolean applyBlocked;
 
+  /** See {@link RaftNode#setMembershipUnconfirmed}. */
+  boolean membershipUnconfirmed;
+
   private final RaftLog storage;
   private final MessageSender sender;
   private final RandomGenerator random;

@@ -17,6 +17,9 @@ public interface ReplicationHost {
 
   DiskIncarnation getIncarnation();
 
+  /** Call before {@link #start}. Without a check, a suspect sole voter leads at once. */
+  void setMembershipCheck(MembershipCheck check);
+
   /**
    * Creates this node's member of a new group, in which every voter has the replica number 0. It is
    * safe to call repeatedly, and from stale metadata: nothing happens if the member exists or ever

@@ -16,6 +16,8 @@ import io.cedarline.common.transport.Transport;
 import io.cedarline.common.transport.TransportException;
 import io.cedarline.replication.ReplicationHost;
 import io.cedarline.shard.LocalShards;
+import io.cedarline.storage.log.LogStore;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +27,7 @@ import org.slf4j.LoggerFactory;
 /** The operator's actions on nodes, and this node's part in placement. Thread-safe. */
 public final class PlacementService {
   private static final Logger LOGGER = LoggerFactory.getLogger(PlacementService.class);
+  private static final ErrorType OLD_DISK = new ErrorType(409, "illegal_state_exception");
   private static final ErrorType NODE_UNREACHABLE =
       new ErrorType(503, "node_not_connected_exception");
   private static final Rpc<Empty, List<ShardId>> TRUST_DISK =
@@ -43,6 +46,7 @@ public final class PlacementService {
       Transport transport,
       MetadataClient metadata,
       ReplicationHost replication,
+      LogStore logStore,
       LocalShards shards,
       PlacementSettings settings) {
     this.transport = transport;
@@ -55,9 +59,17 @@ public final class PlacementService {
     transport.register(
         TRUST_DISK,
         (_, _) -> {
+          logStore.findRollbackRecord().ifPresent(this::refuseOldDisk);
           LOGGER.warn("an operator has declared that this node's disk is current");
           return replication.trustDisk();
         });
+  }
+
+  private void refuseOldDisk(Path rollbackRecord) {
+    throw new CedarlineException(
+        OLD_DISK,
+        "the restart marker of node [%s] proves that its disk lacks changes that it had stored; start the nodes that it waits for, or delete [%s] on that node to accept the loss of acknowledged writes"
+            .formatted(transport.getLocalNode(), rollbackRecord));
   }
 
   /** Returns the controller to run while this node leads the metadata group. */

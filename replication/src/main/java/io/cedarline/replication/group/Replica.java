@@ -303,6 +303,10 @@ public final class Replica {
         () -> {
           membershipAge.observe(log.getMembershipIndex());
           reads.markSent();
+          if (raft.getRole() == RoleType.RECOVERING && log.getMembership().voters().size() == 1) {
+            raft.setMembershipUnconfirmed(
+                listener.mayHaveOtherVoters(getShardId(), log.getLastIndex()));
+          }
           raft.flush();
           log.writePending();
         });

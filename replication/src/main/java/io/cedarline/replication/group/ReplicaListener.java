@@ -2,6 +2,7 @@ package io.cedarline.replication.group;
 
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.id.ReplicaId;
+import io.cedarline.common.id.ShardId;
 import io.cedarline.raft.HardState;
 
 /** What a replica needs from its host. Every method is called on the replica's loop. */
@@ -17,6 +18,9 @@ public interface ReplicaListener {
 
   /** {@code follower} lacks entries that {@code leader} has trimmed. */
   void offerCopy(Replica leader, ReplicaId follower);
+
+  /** See {@link io.cedarline.replication.MembershipCheck}. */
+  boolean mayHaveOtherVoters(ShardId shardId, long lastIndex);
 
   /** Returns what {@code node} last reported, or {@code Long.MAX_VALUE}. */
   long getUsableDiskBytes(NodeId node);

@@ -11,6 +11,7 @@ import io.cedarline.common.runtime.WorkerPool;
 import io.cedarline.common.transport.Transport;
 import io.cedarline.raft.Membership;
 import io.cedarline.replication.DiskIncarnation;
+import io.cedarline.replication.MembershipCheck;
 import io.cedarline.replication.NotLeaderException;
 import io.cedarline.replication.ReadIndexAge;
 import io.cedarline.replication.ReplicaState;
@@ -198,6 +199,11 @@ public final class LocalReplicationHost implements ReplicationHost {
 
   private <T> CompletableFuture<T> runOnControlLoop(Supplier<CompletableFuture<T>> operation) {
     return recovered.thenComposeAsync(_ -> operation.get(), controlLoop);
+  }
+
+  @Override
+  public void setMembershipCheck(MembershipCheck check) {
+    lifecycle.setMembershipCheck(check);
   }
 
   @Override

@@ -11,6 +11,7 @@ import io.cedarline.common.runtime.WorkerPool;
 import io.cedarline.raft.HardState;
 import io.cedarline.raft.LogPosition;
 import io.cedarline.raft.Membership;
+import io.cedarline.replication.MembershipCheck;
 import io.cedarline.replication.ReplicaState;
 import io.cedarline.replication.StateMachineFactory;
 import io.cedarline.replication.group.NodeContext;
@@ -53,6 +54,7 @@ final class ReplicaLifecycle implements ReplicaListener {
   private final Executor background;
   private final ReplicationLoop metadataLoop;
   private final List<ReplicationLoop> shardLoops = new ArrayList<>();
+  private volatile MembershipCheck membershipCheck = (_, _) -> false;
   private boolean closed;
 
   ReplicaLifecycle(
@@ -336,6 +338,16 @@ final class ReplicaLifecycle implements ReplicaListener {
     CopyOffer offer =
         new CopyOffer(leader.getShardId(), follower, leader.getGroup().getFirstIndex() - 1);
     context.transport().send(follower.node(), HostProtocol.OFFER_COPY, offer);
+  }
+
+  /** Any thread. */
+  void setMembershipCheck(MembershipCheck check) {
+    membershipCheck = check;
+  }
+
+  @Override
+  public boolean mayHaveOtherVoters(ShardId shardId, long lastIndex) {
+    return membershipCheck.mayHaveOtherVoters(shardId, lastIndex);
   }
 
   @Override

@@ -11,6 +11,7 @@ import io.cedarline.storage.disk.Disk;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -21,6 +22,7 @@ public final class DurableLogStore implements LogStore {
   private static final Duration SPACE_CHECK_INTERVAL = Duration.ofSeconds(1);
 
   private final Disk.Lock directoryLock;
+  private final RestartMarker marker;
   private final UUID diskId;
   private final UUID continuityId;
   private final long runNumber;
@@ -37,6 +39,7 @@ public final class DurableLogStore implements LogStore {
       RestartMarker marker,
       LogStoreOptions options) {
     this.directoryLock = directoryLock;
+    this.marker = marker;
     LogRecovery recovery = LogRecovery.recover(directory, marker, options, runtime.createRandom());
     Incarnation incarnation = recovery.incarnation();
     diskId = incarnation.diskId();
@@ -127,6 +130,11 @@ public final class DurableLogStore implements LogStore {
   @Override
   public long getRunNumber() {
     return runNumber;
+  }
+
+  @Override
+  public Optional<Path> findRollbackRecord() {
+    return marker.findRollbackRecord(continuityId);
   }
 
   @Override

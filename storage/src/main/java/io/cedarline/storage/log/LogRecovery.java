@@ -33,9 +33,7 @@ record LogRecovery(
     directory.disk().syncDirectory(directory.path());
     AtomicFile<Manifest> manifestFile = directory.getManifestFile();
     if (manifestFile.exists()) {
-      Manifest manifest = manifestFile.read();
-      Optional<Position> position = marker.read(manifest.incarnation().diskId());
-      return replay(directory, manifest, position, options, generateUuid(random));
+      return replay(directory, manifestFile.read(), marker, options, generateUuid(random));
     }
     if (directory.disk().exists(directory.getWalPath())) {
       throw new CorruptDataException("[" + manifestFile.path() + "] is missing");
@@ -56,7 +54,7 @@ record LogRecovery(
   private static LogRecovery replay(
       LogDirectory directory,
       Manifest manifest,
-      Optional<Position> marker,
+      RestartMarker marker,
       LogStoreOptions options,
       UUID incarnationId) {
     Incarnation previous = manifest.incarnation();
@@ -65,8 +63,14 @@ record LogRecovery(
         new GroupRegistry(new SegmentTable(directory, number), options.segmentBytes());
     registry.putGroups(manifest.groups(), manifest.segments());
     WriteAheadLog.Replay replay = WriteAheadLog.replay(directory, manifest, registry::apply);
+    Optional<Position> position = marker.read(previous.diskId());
     Optional<UUID> predecessorId =
-        marker.filter(position -> isCurrent(previous, replay, position)).map(Position::incarnation);
+        position.filter(each -> isCurrent(previous, replay, each)).map(Position::incarnation);
+    boolean lacksBatches =
+        !replay.damaged() && position.map(Position::incarnation).equals(Optional.of(previous.id()));
+    if (predecessorId.isEmpty() && (lacksBatches || marker.hasLaterRun(previous))) {
+      marker.recordRollback(incarnationId);
+    }
     for (GroupState group : registry.listGroups()) {
       if (predecessorId.isEmpty()) {
         group.markSuspect();

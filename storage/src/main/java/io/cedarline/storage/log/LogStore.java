@@ -6,6 +6,7 @@ import io.cedarline.raft.HardState;
 import io.cedarline.raft.Membership;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +31,9 @@ public interface LogStore extends AutoCloseable {
 
   /** Returns how often the directory has been opened. Copies of it count independently. */
   long getRunNumber();
+
+  /** Returns the file, in memory, that records that the disk was proved to be an old copy. */
+  Optional<Path> findRollbackRecord();
 
   DiskStatus getDiskStatus();
 

@@ -1,15 +1,14 @@
 package io.cedarline.storage.log;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.cedarline.common.codec.BinaryReader;
 import io.cedarline.common.codec.BinaryWriter;
+import io.cedarline.common.codec.Codec;
+import io.cedarline.common.codec.CorruptDataException;
+import io.cedarline.storage.disk.AtomicFile;
 import io.cedarline.storage.disk.Checksums;
 import io.cedarline.storage.disk.Disk;
 import io.cedarline.storage.disk.DiskFile;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
@@ -24,18 +23,25 @@ import java.util.function.Function;
  * CRC32C (4). A marker of another version or scope proves nothing, and counts as missing.
  *
  * <p>A copy of the disk at another path has another marker, so a run there leaves this one valid.
- * The sibling file {@code DISK_ID.latest} therefore holds the file name, in UTF-8, of the marker of
- * the disk's latest run. No other marker counts.
+ * The sibling file {@code DISK_ID.latest} therefore holds the {@link LatestRun} of the disk, as an
+ * {@link AtomicFile} of JSON. No other marker counts.
+ *
+ * <p>The empty sibling file {@code CONTINUITY_ID.rollback} records that a start has proved its disk
+ * to be an old copy.
  *
  * @param scopeId the scope of the file that the previous run left at {@code path}
  * @param scopeByFile yields an id that changes whenever the file is replaced, and at every boot
  */
 public record RestartMarker(Disk disk, Path path, UUID scopeId, Function<Path, UUID> scopeByFile) {
   private static final int FORMAT_VERSION = 2;
+  private static final int LATEST_RUN_FORMAT_VERSION = 1;
   private static final int FILE_BYTES = 1 + 16 + 16 + 8 + Checksums.CHECKSUM_BYTES;
 
   /** A batch of one run of the store. */
   record Position(UUID incarnation, long sequence) {}
+
+  /** The file name of a run's marker, and its {@link Incarnation#number}. */
+  record LatestRun(String markerName, long number) {}
 
   /** For a {@code disk} whose files have no identity. */
   public RestartMarker(Disk disk, Path path, UUID scopeId) {
@@ -58,21 +64,44 @@ public record RestartMarker(Disk disk, Path path, UUID scopeId, Function<Path, U
     }
   }
 
-  private Path getLatestPath(UUID diskId) {
-    return path.resolveSibling(diskId + ".latest");
+  private AtomicFile<LatestRun> getLatestRunFile(UUID diskId) {
+    return new AtomicFile<>(
+        disk,
+        path.resolveSibling(diskId + ".latest"),
+        LATEST_RUN_FORMAT_VERSION,
+        Codec.ofJson(LatestRun.class));
   }
 
-  private byte[] encodeFileName() {
-    return path.getFileName().toString().getBytes(UTF_8);
+  private Optional<LatestRun> readLatestRun(UUID diskId) {
+    try {
+      return Optional.of(getLatestRunFile(diskId)).filter(AtomicFile::exists).map(AtomicFile::read);
+    } catch (CorruptDataException _) {
+      // It names no marker, so the disk is suspect.
+      return Optional.of(new LatestRun("", 0));
+    }
   }
 
   private boolean isSuperseded(UUID diskId) {
-    if (!disk.exists(getLatestPath(diskId))) {
-      return false;
-    }
-    try (DiskFile file = disk.open(getLatestPath(diskId))) {
-      return !Arrays.equals(file.read(0, Math.toIntExact(file.getSize())), encodeFileName());
-    }
+    return readLatestRun(diskId).filter(run -> !path.endsWith(run.markerName())).isPresent();
+  }
+
+  /** Returns whether a copy of the disk has had a later run than {@code incarnation}. */
+  boolean hasLaterRun(Incarnation incarnation) {
+    return readLatestRun(incarnation.diskId())
+        .filter(run -> run.number() > incarnation.number())
+        .isPresent();
+  }
+
+  private Path getRollbackPath(UUID continuityId) {
+    return path.resolveSibling(continuityId + ".rollback");
+  }
+
+  void recordRollback(UUID continuityId) {
+    disk.create(getRollbackPath(continuityId)).close();
+  }
+
+  Optional<Path> findRollbackRecord(UUID continuityId) {
+    return Optional.of(getRollbackPath(continuityId)).filter(disk::exists);
   }
 
   /**
@@ -81,12 +110,8 @@ public record RestartMarker(Disk disk, Path path, UUID scopeId, Function<Path, U
    */
   Writer openWriter(Incarnation incarnation, long sequence) {
     disk.createDirectories(Objects.requireNonNull(path.getParent()));
-    Path latestPath = getLatestPath(incarnation.diskId());
-    if (!disk.exists(latestPath) || isSuperseded(incarnation.diskId())) {
-      try (DiskFile file = disk.create(latestPath)) {
-        file.write(0, ByteBuffer.wrap(encodeFileName()));
-      }
-    }
+    getLatestRunFile(incarnation.diskId())
+        .write(new LatestRun(path.getFileName().toString(), incarnation.number()));
     Path temporaryPath = path.resolveSibling(path.getFileName() + ".tmp");
     Writer writer =
         new Writer(disk.create(temporaryPath), scopeByFile.apply(temporaryPath), incarnation.id());

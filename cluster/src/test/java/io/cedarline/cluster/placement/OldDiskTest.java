@@ -1,0 +1,98 @@
+package io.cedarline.cluster.placement;
+
+import static io.cedarline.cluster.simulation.SimulatedCluster.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cedarline.cluster.simulation.SimulatedNode;
+import io.cedarline.cluster.simulation.TestDocuments;
+import io.cedarline.replication.ReplicaState;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Old disks that the suspect rule alone does not stop. */
+class OldDiskTest {
+  private static void restartFromBackup(
+      PlacementFixture fixture, SimulatedNode node, SimulatedNode.Backup backup) {
+    node.kill();
+    node.restoreBackup(backup);
+    node.start();
+    fixture.cluster.awaitStartup();
+  }
+
+  @Test
+  void diskFromBeforeTheClusterGrewServesNoOldData() {
+    PlacementFixture fixture = new PlacementFixture(1, 1, 1);
+    SimulatedNode node = fixture.cluster.getNode(0);
+    SimulatedNode.Backup backup = node.createBackup();
+    PlacementTest.addNodes(fixture.cluster, 2);
+    fixture.writeUntil(() -> fixture.isConverged(3, 3));
+
+    restartFromBackup(fixture, node, backup);
+
+    String lastId = "d" + (fixture.getWriteCount() - 1);
+    assertThat(
+            fixture
+                .cluster
+                .await(TestDocuments.getDocument(node.getProcess(), PlacementFixture.INDEX, lastId))
+                .document())
+        .isNotNull();
+    fixture.writeDocuments(10);
+    fixture.writeUntil(() -> fixture.isConverged(3, 3));
+    fixture.checkFeedAndDocuments();
+  }
+
+  @Test
+  void soleReplicaThatHasSinceMovedNeverLeadsAgain() {
+    PlacementFixture fixture = new PlacementFixture(1, 4, 1, 0);
+    SimulatedNode node =
+        fixture.cluster.getNode(fixture.getRoutes().getFirst().getNodes().getFirst());
+    SimulatedNode.Backup backup = node.createBackup();
+    fixture.drainNode(node);
+    // Placement would otherwise delete the old replica within seconds.
+    fixture.cluster.getNetwork().setDropFilter(packet -> packet.rpcName().startsWith("placement"));
+
+    restartFromBackup(fixture, node, backup);
+    fixture.cluster.runFor(Duration.ofSeconds(20));
+
+    assertThat(PlacementFixture.getShardReplicas(node))
+        .singleElement()
+        .matches(status -> status.suspect() && status.state() != ReplicaState.LEADER);
+    fixture.cluster.getNetwork().heal();
+    fixture.writeUntil(() -> fixture.isConverged(1, 3));
+    fixture.checkFeedAndDocuments();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void trustDiskRefusesADiskThatTheMarkerProvesOld(boolean restartsAfterBackup) {
+    PlacementFixture fixture = new PlacementFixture(1, 3, 1);
+    SimulatedNode node = fixture.cluster.getNode(2);
+    SimulatedNode.Backup backup = node.createBackup();
+    if (restartsAfterBackup) {
+      node.kill();
+      node.start();
+    }
+    fixture.cluster.getNode(1).kill();
+    fixture.writeDocuments(5);
+    fixture.cluster.getNode(0).kill();
+    fixture.cluster.getNode(1).start();
+    restartFromBackup(fixture, node, backup);
+    node.kill();
+    node.start();
+    fixture.cluster.awaitStartup();
+
+    assertThatThrownBy(
+            () ->
+                fixture.cluster.await(
+                    fixture.getProcess().getPlacement().trustDisk(node.getId(), TIMEOUT)))
+        .hasMessageContaining("proves that its disk lacks changes");
+
+    fixture.cluster.runFor(Duration.ofSeconds(10));
+    fixture.cluster.getNode(0).start();
+    fixture.writeUntil(() -> fixture.isConverged(3, 3));
+    fixture.checkFeedAndDocuments();
+  }
+}

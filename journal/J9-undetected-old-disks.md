@@ -1,0 +1,43 @@
+# J9: old disks that go undetected
+
+Found by review, and listed as uncovered in [old-disks](old-disks.md) and in the recovery manual. In each case saved writes vanish without an error.
+All four are now narrower. None can be closed completely.
+
+## Old bytes in the marker file
+
+The marker's scope was its inode, which lasted for the whole boot. Each start now renames a new file over the marker, so the bytes of any earlier
+run have the wrong scope. That happens under the directory's lock; before it, a refused second process would detach the running one from its marker.
+Test: `RestartMarkerTest.bytesOfAnEarlierRunAreInvalidInTheMarker`.
+
+Bytes that were copied during the latest run stay valid. Comparing the file's ctime with a time inside it would detect those. It was rejected on
+paper: `chown`, a rename or a relabelled volume also change ctime, and would make ordinary restarts suspect.
+
+## A memory snapshot
+
+Peers now record each process's run number, and refuse a process whose number is not above that of another run of the same continuity id.
+Test: `IdentityAdmissionTest.snapshotWithAValidMarkerIsRefusedOnceALaterRunIsKnown`.
+
+No complete fix exists. Stop n1, snapshot n2, write through n0 and n2, stop n0, restore n2 and start n1. The disks and memory of n1 and n2 are now those
+of a history in which n2 was only paused, and n0 stopped without a write. There they must elect a leader, because a minority's failure must not
+stop a shard. They cannot act differently here.
+
+## A disk from a time with one voter
+
+A suspect asks the other voters of its log. With none, it led at once, and answered from the old data. It now keeps recovering for 3 s after the node starts
+to listen, and afterwards while its route shows a voter on another node beyond its last index (`RouteMembershipCheck`). A peer's later membership ends the
+wait, and the usual rules apply. Tests: `OldDiskTest.diskFromBeforeTheClusterGrewServesNoOldData` and `soleReplicaThatHasSinceMovedNeverLeadsAgain`.
+
+Asking the known nodes instead of waiting was rejected on paper: a disk from a cluster of one knows none. For the same reason, such a disk that no node
+reaches cannot be told from a single node that has rebooted, which must lead. In a larger cluster the replica could wait for a metadata leader, but existing
+shards are promised to work without one, also after a restart.
+
+Cost: a group of one voter is unavailable for 3 s longer after a reboot.
+
+## `trust-disk` on an old disk
+
+The command ignored what the start had found. A start now records in the runtime directory if the marker has more batches than the disk, or a copy of
+the disk has had a later run. `trust-disk` then gets a 409, also after further restarts. Deleting the record accepts the loss, for a shard whose other voter is gone
+for good. Test: `OldDiskTest.trustDiskRefusesADiskThatTheMarkerProvesOld`.
+
+After a reboot nothing on the node, or on a peer that missed the writes, distinguishes an old disk from a current one. The command exists to
+decide exactly that case, so it cannot be checked there.
