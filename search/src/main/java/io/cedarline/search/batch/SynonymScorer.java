@@ -23,9 +23,16 @@ record SynonymScorer(TermGroup synonyms, ScoredField field, float weight) implem
     batch.scratch.release(frequencies);
   }
 
-  /** Returns the scorer of the documents that have no synonym but {@code term}. */
+  /**
+   * Returns the scorer of the documents that have no synonym but {@code term}. Analysis can yield a
+   * term several times at one position, and each copy adds to the frequency.
+   */
   SynonymScorer retainTerm(TermScorer term) {
-    return new SynonymScorer(new TermGroup(List.of(term)), field, weight);
+    List<TermScorer> copies =
+        synonyms.terms().stream()
+            .filter(each -> each.getFilter().equals(term.getFilter()))
+            .toList();
+    return new SynonymScorer(new TermGroup(copies), field, weight);
   }
 
   @Override
