@@ -9,6 +9,8 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -38,6 +40,12 @@ public final class LuceneSearchIndexStore implements SearchIndexStore {
 
   /** Shared by whatever removes a commit's files; exclusive while another thread reads them. */
   private final ReadWriteLock commitFilesLock = new ReentrantReadWriteLock();
+
+  /** The indices that this store has opened, and so verified. */
+  private final Set<SearchIndexId> verifiedIndices = ConcurrentHashMap.newKeySet();
+
+  /** Unopened forks of verified indices. Reading their files again would delay a split. */
+  private final Set<SearchIndexId> verifiedForks = ConcurrentHashMap.newKeySet();
 
   /** Creates {@code root} if needed. Nothing else may write to it. */
   public LuceneSearchIndexStore(Path root, LuceneOptions options) {
@@ -105,6 +113,11 @@ public final class LuceneSearchIndexStore implements SearchIndexStore {
         () -> {
           Files.createDirectories(getPath(id));
           IOUtils.fsync(root, true);
+          verifiedIndices.remove(id);
+          if (!verifiedForks.remove(id) && isCommitted(id.toString())) {
+            CommitFiles.verifyChecksums(getPath(id));
+          }
+          verifiedIndices.add(id);
           return LuceneSearchIndex.open(
               id,
               getPath(id),
@@ -141,6 +154,9 @@ public final class LuceneSearchIndexStore implements SearchIndexStore {
             writer.commit();
           }
           publish(id, staging);
+          if (verifiedIndices.contains(ancestor)) {
+            verifiedForks.add(id);
+          }
         });
   }
 
@@ -174,6 +190,8 @@ public final class LuceneSearchIndexStore implements SearchIndexStore {
   }
 
   private void deleteDirectory(SearchIndexId id) throws IOException {
+    verifiedIndices.remove(id);
+    verifiedForks.remove(id);
     if (!Files.exists(getPath(id))) {
       return;
     }

@@ -149,12 +149,32 @@ class LuceneSearchIndexStoreTest extends SearchIndexStoreContract {
         byte[] damaged = original.clone();
         damaged[offset] ^= 0x41;
         Files.write(file, damaged);
-        assertThatThrownBy(this::openAndVerify, "%s at %d", file.getFileName(), offset)
+        assertThatThrownBy(() -> store.open(ID).close(), "%s at %d", file.getFileName(), offset)
             .isInstanceOf(CorruptDataException.class);
       }
       Files.write(file, original);
     }
     openAndVerify();
+  }
+
+  @Test
+  void damagedFilesDoNotOpenAsAForkOrACopy() throws IOException {
+    commitDocuments(100);
+    Path source = directory.resolve("store").resolve(ID.toString());
+    Path file = source.resolve("_0.cfs");
+    byte[] content = Files.readAllBytes(file);
+    // Lucene compares this checksum only if it reads the whole file.
+    content[content.length - 1] ^= 1;
+    Files.write(file, content);
+    SearchIndexStore restarted = createStore();
+
+    restarted.fork(ID, CHILD);
+    assertThatThrownBy(() -> restarted.open(CHILD_ID).close())
+        .isInstanceOf(DamagedIndexException.class);
+    store.fork(ID, CHILD);
+    store.install(CHILD_ID, source);
+    assertThatThrownBy(() -> store.open(CHILD_ID).close())
+        .isInstanceOf(DamagedIndexException.class);
   }
 
   @Test
