@@ -228,11 +228,31 @@ final class TermsAggregator implements Aggregator {
     return reportFirstBuckets(entries, unlistedCount);
   }
 
+  /**
+   * In key order, a node reports every key up to the {@code size}-th that reaches {@code
+   * min_doc_count} on this node alone. The response cannot have a later key, so it is exact.
+   */
+  private int countReportedBuckets(List<Entry> entries) {
+    if (!aggregation.order().startsWithKey() || aggregation.minDocumentCount() <= 1) {
+      return aggregation.nodeSize();
+    }
+    List<Entry> sorted = aggregation.order().selectFirst(entries, entries.size());
+    int bucketCount = 0;
+    int frequentCount = 0;
+    while (bucketCount < sorted.size() && frequentCount < aggregation.size()) {
+      if (sorted.get(bucketCount++).getDocumentCount() >= aggregation.minDocumentCount()) {
+        frequentCount++;
+      }
+    }
+    return Math.max(aggregation.nodeSize(), bucketCount);
+  }
+
   private Buckets reportFirstBuckets(List<Entry> entries, long unlistedCount) {
-    if (entries.size() <= aggregation.nodeSize()) {
+    int reportedCount = countReportedBuckets(entries);
+    if (entries.size() <= reportedCount) {
       return new Buckets(entries.stream().map(Entry::buildBucket).toList(), unlistedCount, 0);
     }
-    List<Entry> selected = aggregation.order().selectFirst(entries, aggregation.nodeSize());
+    List<Entry> selected = aggregation.order().selectFirst(entries, reportedCount);
     Set<Entry> selectedSet = new HashSet<>(selected);
     LongSummaryStatistics omitted =
         entries.stream()

@@ -60,6 +60,9 @@ final class TopHitsAggregator implements Aggregator {
     @Nullable LeafReaderContext leaf;
     @Nullable LeafCollector leafCollector;
 
+    /** The collector returns its hits only once, but ordering a bucket builds its partial too. */
+    @Nullable TopHits partial;
+
     BucketState(TopFieldCollector collector, int hitCount) {
       bestKeys = new HighestValues(hitCount);
       this.collector = collector;
@@ -174,6 +177,13 @@ final class TopHitsAggregator implements Aggregator {
     if (state == null) {
       return new TopHits(0, Float.NaN, List.of());
     }
+    if (state.partial == null) {
+      state.partial = drainCollector(state);
+    }
+    return state.partial;
+  }
+
+  private TopHits drainCollector(BucketState state) {
     TopDocs top = state.collector.topDocs();
     List<TopHit> hits = new ArrayList<>();
     try {

@@ -6,6 +6,7 @@ import io.cedarline.common.json.Json;
 import io.cedarline.search.TestMemory;
 import io.cedarline.search.compile.CompileContext;
 import io.cedarline.search.mapping.IndexSchema;
+import io.cedarline.search.mapping.MetadataFields;
 import io.cedarline.search.mapping.TestSchemas;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import org.apache.lucene.document.BinaryDocValuesField;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.IndexWriter;
@@ -25,6 +27,7 @@ import org.apache.lucene.search.LeafCollector;
 import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.store.ByteBuffersDirectory;
+import org.apache.lucene.util.BytesRef;
 
 /** Aggregates all documents of several nodes, each with several segments. Filters are terms. */
 final class TestNodes {
@@ -37,7 +40,10 @@ final class TestNodes {
     config.setMaxBufferedDocs(2 + sources.size() / 3);
     try (IndexWriter writer = new IndexWriter(new ByteBuffersDirectory(), config)) {
       for (ObjectNode source : sources) {
-        writer.addDocuments(schema.createLuceneDocuments(source));
+        var documents = schema.createLuceneDocuments(source);
+        BytesRef id = new BytesRef("d" + writer.getDocStats().maxDoc);
+        documents.getLast().add(new BinaryDocValuesField(MetadataFields.ID, id));
+        writer.addDocuments(documents);
       }
       nodes.add(new Node(schema, DirectoryReader.open(writer), sources));
       return this;
