@@ -28,7 +28,6 @@ import io.cedarline.shard.Document;
 import io.cedarline.shard.DocumentRead;
 import io.cedarline.shard.ShardView;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -39,7 +38,7 @@ final class NodeSearcher {
 
   private final ViewSource shards;
   private final PinnedViews pinnedViews;
-  private final MetadataClient metadata;
+  private final ViewSchemas schemas;
   private final Fences fences;
   private final ViewLeases leases;
   private final FetchCache fetchCache;
@@ -58,7 +57,7 @@ final class NodeSearcher {
       NodeRuntime runtime) {
     this.shards = shards;
     this.pinnedViews = pinnedViews;
-    this.metadata = metadata;
+    schemas = new ViewSchemas(metadata);
     this.fences = fences;
     this.leases = leases;
     this.fetchCache = fetchCache;
@@ -95,8 +94,8 @@ final class NodeSearcher {
               views,
               () ->
                   executor.execute(
-                      request.search().withTopHitCount(plan.hitCount()),
-                      chooseSchema(views),
+                      createLocalSearch(request),
+                      chooseSchema(request.search(), views),
                       targets,
                       timeout,
                       memory));
@@ -171,23 +170,20 @@ final class NodeSearcher {
         id -> requireDocument(view, id).source());
   }
 
-  /**
-   * Returns the latest schema of the generation. It suits every view, because fields are only
-   * added, and it knows a field whose mapping was acknowledged after the views were taken.
-   */
-  private IndexSchema chooseSchema(List<ShardView> views) {
-    IndexSchema latest =
-        views.stream()
-            .map(ShardView::getSchema)
-            .max(Comparator.comparingLong(schema -> schema.getDefinition().version()))
-            .orElseThrow();
-    return metadata
-        .getState()
-        .findIndex(latest.getDefinition().uuid())
-        .flatMap(index -> index.findDefinition(latest.getDefinition().generation()))
-        .filter(definition -> definition.version() > latest.getDefinition().version())
-        .map(IndexSchema::of)
-        .orElse(latest);
+  private IndexSchema chooseSchema(SearchRequest search, List<ShardView> views) {
+    PointInTimeReference pointInTime = search.pointInTime();
+    return pointInTime == null
+        ? schemas.findLatestSchema(views)
+        : pinnedViews.getSchema(pointInTime, views.getFirst().getShardId().indexUuid());
+  }
+
+  /** The id of a point in time names its indices, so it needs no flag from the coordinator. */
+  private static SearchRequest createLocalSearch(QueryRequest request) {
+    SearchRequest search = request.search().withTopHitCount(request.hitPlan().hitCount());
+    PointInTimeReference pointInTime = search.pointInTime();
+    return pointInTime != null && PointInTimeId.decode(pointInTime.id()).getIndexUuids().size() > 1
+        ? search.withExactSearchAfter()
+        : search;
   }
 
   List<DocumentRead> fetchDocuments(FetchRequest request, MemoryAccount memory) {
@@ -227,7 +223,7 @@ final class NodeSearcher {
             views, item -> requireDocument(views.get(item.viewIndex()), item.id()));
     return executor.callWithRenderer(
         search,
-        chooseSchema(views),
+        chooseSchema(search, views),
         views.stream().map(view -> view.getReader().getLuceneReader()).toList(),
         memory,
         renderer ->

@@ -2,16 +2,17 @@ package io.cedarline.cluster.search;
 
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
-import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.common.runtime.MemoryAccount;
 import io.cedarline.common.runtime.MemoryPool;
 import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.shard.ShardView;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.LeafReaderContext;
 
@@ -40,11 +41,14 @@ final class PinnedMemory {
   }
 
   /** Current segments count too, because a merge can replace them at any time. */
-  static Set<Item> listItems(List<ShardView> views) {
+  static Set<Item> listItems(List<ShardView> views, Collection<IndexSchema> searchSchemas) {
     Set<Item> items = new HashSet<>();
+    Stream.concat(searchSchemas.stream(), views.stream().map(ShardView::getSchema))
+        .map(IndexSchema::getDefinition)
+        .forEach(
+            definition ->
+                items.add(new Item(definition, IndexSchema.estimateHeapBytes(definition))));
     for (ShardView view : views) {
-      IndexDefinition definition = view.getSchema().getDefinition();
-      items.add(new Item(definition, IndexSchema.estimateHeapBytes(definition)));
 
       for (LeafReaderContext leaf : view.getReader().getLuceneReader().leaves()) {
         LeafReader segment = leaf.reader();

@@ -6,6 +6,7 @@ import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.runtime.Clock;
 import io.cedarline.common.runtime.EventLoop;
+import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.search.request.PointInTimeReference;
 import io.cedarline.shard.ShardView;
 import java.time.Duration;
@@ -13,9 +14,11 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,13 +35,23 @@ final class PinnedViews {
 
   private static final class Entry {
     private final List<Pin> pins;
+
+    /** By index, as of the opening: a later search analyzer would change the matches. */
+    private final Map<UUID, IndexSchema> schemas;
+
     private final Set<PinnedMemory.Item> items;
     private final long finalExpiryNanos;
     private Duration keepAlive;
     private long expiryNanos;
     private @Nullable String scrollPosition;
 
-    Entry(List<Pin> pins, Set<PinnedMemory.Item> items, Duration keepAlive, long nowNanos) {
+    Entry(
+        List<Pin> pins,
+        Map<UUID, IndexSchema> schemas,
+        Set<PinnedMemory.Item> items,
+        Duration keepAlive,
+        long nowNanos) {
+      this.schemas = schemas;
       this.items = items;
       this.pins = pins;
       this.keepAlive = keepAlive;
@@ -53,6 +66,7 @@ final class PinnedViews {
 
   private final NodeId localNode;
   private final ViewSource shards;
+  private final ViewSchemas viewSchemas;
   private final PinnedMemory memory;
   private final Clock clock;
   private final EventLoop loop;
@@ -61,7 +75,13 @@ final class PinnedViews {
   private boolean closed;
 
   PinnedViews(
-      NodeId localNode, ViewSource shards, PinnedMemory memory, Clock clock, EventLoop loop) {
+      NodeId localNode,
+      ViewSource shards,
+      ViewSchemas viewSchemas,
+      PinnedMemory memory,
+      Clock clock,
+      EventLoop loop) {
+    this.viewSchemas = viewSchemas;
     this.memory = memory;
     this.localNode = localNode;
     this.shards = shards;
@@ -87,15 +107,27 @@ final class PinnedViews {
           throw SearchErrors.createStaleError(localNode);
         }
       }
-      Set<PinnedMemory.Item> items = PinnedMemory.listItems(pins.stream().map(Pin::view).toList());
+      Map<UUID, IndexSchema> schemas = findLatestSchemas(pins);
+      Set<PinnedMemory.Item> items =
+          PinnedMemory.listItems(pins.stream().map(Pin::view).toList(), schemas.values());
       memory.retainItems(items);
       entries.put(
-          reference.id(), new Entry(pins, items, reference.keepAlive(), clock.getNanoTime()));
+          reference.id(),
+          new Entry(pins, schemas, items, reference.keepAlive(), clock.getNanoTime()));
     } catch (RuntimeException e) {
       release(pins);
       throw e;
     }
     scheduleSweep();
+  }
+
+  private Map<UUID, IndexSchema> findLatestSchemas(List<Pin> pins) {
+    return pins.stream()
+        .map(Pin::view)
+        .collect(
+            Collectors.groupingBy(
+                view -> view.getShardId().indexUuid(),
+                Collectors.collectingAndThen(Collectors.toList(), viewSchemas::findLatestSchema)));
   }
 
   private boolean pinRanges(PointInTimeId.Part part, List<Pin> pins) {
@@ -122,6 +154,10 @@ final class PinnedViews {
         .filter(pin -> pin.indexUuid().equals(indexUuid) && pin.range().equals(range))
         .map(pin -> pin.view().share())
         .toList();
+  }
+
+  synchronized IndexSchema getSchema(PointInTimeReference reference, UUID indexUuid) {
+    return Objects.requireNonNull(requireEntry(reference.id()).schemas.get(indexUuid));
   }
 
   private Entry requireEntry(String id) {

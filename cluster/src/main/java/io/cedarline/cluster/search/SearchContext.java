@@ -49,12 +49,20 @@ record SearchContext(
   private static final Duration PARTIAL_RETRY_WINDOW = Duration.ofMillis(250);
 
   SearchContext withStateVersion(long version) {
+    return createCopy(version, request);
+  }
+
+  SearchContext withExactSearchAfter() {
+    return createCopy(stateVersion, request.withExactSearchAfter());
+  }
+
+  private SearchContext createCopy(long version, SearchRequest newRequest) {
     return new SearchContext(
         searchId,
         version,
         answered,
         restarted,
-        request,
+        newRequest,
         options,
         memory,
         pool,

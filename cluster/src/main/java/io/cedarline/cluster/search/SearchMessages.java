@@ -3,6 +3,7 @@ package io.cedarline.cluster.search;
 import io.cedarline.common.codec.BinaryReader;
 import io.cedarline.common.codec.BinaryWriter;
 import io.cedarline.common.codec.Codec;
+import io.cedarline.common.codec.CorruptDataException;
 import io.cedarline.common.codec.Empty;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.ShardId;
@@ -142,6 +143,11 @@ final class SearchMessages {
       boolean mayDecline,
       HitPlan hitPlan,
       long timeoutNanos) {
+    private static final int MAY_DECLINE_FLAG = 1;
+
+    /** Set only from feature level 2. At level 1, the byte of the flags is a boolean. */
+    private static final int EXACT_SEARCH_AFTER_FLAG = 2;
+
     /** Only a busy coordinator, which also sends its queries in batches, asks for few hits. */
     boolean isBatched() {
       return hitPlan.hitCount() < search.getTopHitCount();
@@ -166,15 +172,26 @@ final class SearchMessages {
     }
 
     static QueryRequest read(BinaryReader input) {
+      long searchId = input.readLong();
+      UUID indexUuid = input.readUuid();
+      long stateVersion = input.readVarLong();
+      int generation = input.readVarInt();
+      List<HashRange> ranges = input.readList(HashRange::read);
+      SearchRequest search = SearchRequest.read(input);
+      boolean usesCache = input.readBoolean();
+      int flags = input.readByte();
+      if ((flags & ~(MAY_DECLINE_FLAG | EXACT_SEARCH_AFTER_FLAG)) != 0) {
+        throw new CorruptDataException("unknown query flags " + flags);
+      }
       return new QueryRequest(
-          input.readLong(),
-          input.readUuid(),
-          input.readVarLong(),
-          input.readVarInt(),
-          input.readList(HashRange::read),
-          SearchRequest.read(input),
-          input.readBoolean(),
-          input.readBoolean(),
+          searchId,
+          indexUuid,
+          stateVersion,
+          generation,
+          ranges,
+          (flags & EXACT_SEARCH_AFTER_FLAG) != 0 ? search.withExactSearchAfter() : search,
+          usesCache,
+          (flags & MAY_DECLINE_FLAG) != 0,
           HitPlan.read(input),
           input.readVarLong());
     }
@@ -187,7 +204,11 @@ final class SearchMessages {
           .writeVarLong(generation)
           .writeList(ranges, HashRange::write);
       search.write(output);
-      output.writeBoolean(usesCache).writeBoolean(mayDecline);
+      output
+          .writeBoolean(usesCache)
+          .writeByte(
+              (mayDecline ? MAY_DECLINE_FLAG : 0)
+                  | (search.hasExactSearchAfter() ? EXACT_SEARCH_AFTER_FLAG : 0));
       hitPlan.write(output);
       output.writeVarLong(timeoutNanos);
     }

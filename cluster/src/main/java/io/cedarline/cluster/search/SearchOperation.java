@@ -7,6 +7,7 @@ import io.cedarline.cluster.search.SearchMessages.FetchRequest;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.index.IndexDefinition;
+import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.runtime.Futures;
 import io.cedarline.common.runtime.NodeCounter;
 import io.cedarline.search.execution.QueryResult;
@@ -29,7 +30,9 @@ final class SearchOperation {
   private final List<IndexDefinition> indices;
 
   SearchOperation(SearchContext context, List<IndexDefinition> indices) {
-    this.context = context;
+    boolean isExact =
+        indices.size() > 1 && context.metadata().getState().featureLevel() >= FeatureLevel.SECOND;
+    this.context = isExact ? context.withExactSearchAfter() : context;
     this.request = context.request();
     this.indices = indices;
   }

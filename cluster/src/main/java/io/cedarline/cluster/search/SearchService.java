@@ -106,7 +106,13 @@ public final class SearchService {
     pool = new MemoryPool("search memory", memoryBytes);
     leases = new ViewLeases(clock, loop, runtime.createRandom().nextLong());
     pinnedViews =
-        new PinnedViews(localNode, shards, new PinnedMemory(pool, memoryBytes / 2), clock, loop);
+        new PinnedViews(
+            localNode,
+            shards,
+            new ViewSchemas(metadata),
+            new PinnedMemory(pool, memoryBytes / 2),
+            clock,
+            loop);
     executor =
         new SearchExecutor(
             (long) (Runtime.getRuntime().maxMemory() * RESIDENT_HEAP_SHARE), counters);

@@ -84,6 +84,32 @@ class PointInTimeTest {
   }
 
   @Test
+  void keepsTheSearchAnalyzerOfItsOpening(@TempDir Path directory) {
+    cluster.close();
+    cluster =
+        new SearchCluster(
+            1, 2, directory, new SearchCluster.Contents(4, 20, (_, _) -> "{\"tag\":\"oak\"}"));
+    service = cluster.nodes.getFirst().service.getPointsInTime();
+    String mappings =
+        "{'properties':{'tag':{'type':'text','analyzer':'keyword','search_analyzer':'%s'}}}";
+    cluster.publishMappings(2, mappings.formatted("standard"));
+    PointInTimeId before = open();
+    cluster.publishMappings(3, mappings.formatted("whitespace"));
+
+    assertThat(countUppercaseMatches(before)).isEqualTo(20);
+    assertThat(countUppercaseMatches(open())).isZero();
+  }
+
+  private long countUppercaseMatches(PointInTimeId id) {
+    String body =
+        "{'size':0,'query':{'match':{'tag':'OAK'}},'pit':{'id':'%s'}}".formatted(id.encode());
+    return cluster
+        .scheduler
+        .awaitResult(cluster.startSearch(cluster.nodes.getLast(), body, SearchOptions.DEFAULT))
+        .matchCount();
+  }
+
+  @Test
   void keepsItsViewsThroughWritesSplitAndRollover() {
     PointInTimeId id = open();
     for (int generation : List.of(1, 2)) {

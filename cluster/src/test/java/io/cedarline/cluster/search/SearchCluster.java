@@ -174,6 +174,24 @@ final class SearchCluster implements AutoCloseable {
 
   /** Routes each shard to its first {@code replicaCount} holders. */
   void publishState(int generation, boolean split, int replicaCount) {
+    publishState(createDefinition(generation), split, replicaCount);
+  }
+
+  /** Publishes a later version of the first generation, which no view has yet. */
+  void publishMappings(int version, String mappings) {
+    publishState(
+        new IndexDefinition(
+            DEFINITION.name(),
+            DEFINITION.uuid(),
+            version,
+            1,
+            DEFINITION.settingsJson(),
+            TestSchemas.createSchema(mappings).getDefinition().mappingsJson()),
+        false,
+        nodes.size() / rowSize);
+  }
+
+  private void publishState(IndexDefinition definition, boolean split, int replicaCount) {
     DiskIncarnation disk = new DiskIncarnation(new UUID(0, 0), new UUID(0, 0), new UUID(0, 0));
     NavigableMap<NodeId, NodeMetadata> members = new TreeMap<>();
     for (int i = 0; i < nodes.size(); i++) {
@@ -196,8 +214,7 @@ final class SearchCluster implements AutoCloseable {
             state.version() + 1,
             state.featureLevel(),
             members,
-            new TreeMap<>(
-                Map.of(DEFINITION.name(), IndexMetadata.create(createDefinition(generation), 0))),
+            new TreeMap<>(Map.of(DEFINITION.name(), IndexMetadata.create(definition, 0))),
             routes,
             new TreeMap<>(),
             new TreeMap<>(),

@@ -57,7 +57,8 @@ public final class ScoreFunctionsQuery extends ScoreWrapperQuery {
   public Weight createWeight(IndexSearcher searcher, ScoreMode scoreMode, float boost)
       throws IOException {
     if (!scoreMode.needsScores()) {
-      return searcher.createWeight(innerQuery, scoreMode, 1);
+      // The boost decides the matches of an inner min_score.
+      return searcher.createWeight(innerQuery, scoreMode, boost);
     }
     List<Weight> filters = new ArrayList<>();
     for (CompiledFunction function : functions) {

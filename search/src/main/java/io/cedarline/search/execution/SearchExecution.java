@@ -7,6 +7,7 @@ import io.cedarline.search.aggregation.Aggregated;
 import io.cedarline.search.aggregation.Aggregations;
 import io.cedarline.search.aggregation.SearchScope;
 import io.cedarline.search.compile.CompileContext;
+import io.cedarline.search.compile.MinScoreQuery;
 import io.cedarline.search.compile.QueryCompiler;
 import io.cedarline.search.compile.QueryRewriter;
 import io.cedarline.search.index.UnionReader;
@@ -85,7 +86,9 @@ final class SearchExecution {
         new LuceneSort(
             context, request.sort().stream().filter(clause -> !isOmitted(clause)).toList());
     FieldDoc after =
-        request.searchAfter().isEmpty() ? null : sort.createPositionAfter(request.searchAfter());
+        request.searchAfter().isEmpty()
+            ? null
+            : sort.createPositionAfter(request.searchAfter(), request.hasExactSearchAfter());
 
     Aggregations aggregations = request.aggregations();
     Aggregated aggregated = aggregations == null ? null : aggregate(aggregations, query);
@@ -144,9 +147,10 @@ final class SearchExecution {
   private Query compileMainQuery() {
     Query query = compile(() -> compiler.compileRestricted(request.query()));
     if (request.minScore() != null) {
-      query = QueryCompiler.applyMinScore(query, request.minScore());
+      return QueryCompiler.applyMinScore(query, request.minScore());
     }
-    return query;
+    // Lucene drops the boosts of a query that it counts, but not those inside this wrapper.
+    return MinScoreQuery.occursIn(query) ? QueryCompiler.applyMinScore(query, 0) : query;
   }
 
   /** Rewrites at once, because several passes use the query and expanding fuzzy terms is slow. */

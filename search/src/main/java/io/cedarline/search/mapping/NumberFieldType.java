@@ -116,7 +116,8 @@ public sealed class NumberFieldType extends NumericFieldType permits RankFeature
         bounds.includeUpper());
   }
 
-  private static BigDecimal parseDecimal(JsonNode value) {
+  /** Parses a number or its text; anything else raises a 400. */
+  public static BigDecimal parseDecimal(JsonNode value) {
     if (value.isIntegralNumber()) {
       return value.decimalValue();
     }

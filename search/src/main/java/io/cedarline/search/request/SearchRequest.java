@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param queryHash equal for requests whose {@code query} is equal, on every node
  * @param mayReadClock false only if the result does not depend on {@code nowMillis}
  * @param searchAfter empty, or one value for each element of {@code sort}
+ * @param hasExactSearchAfter whether a number of {@code searchAfter} keeps its value, instead of
+ *     being rounded to the type of its field. It is no part of {@code json}.
  * @param totalHitsLimit up to how many matches are counted exactly, or {@link #NO_TOTAL_HITS}
  * @param details null unless a hit needs more than its source. A node then returns a JSON object of
  *     the hit's {@code _source}, {@code highlight} and {@code inner_hits} in place of its source.
@@ -39,6 +41,7 @@ public record SearchRequest(
     @Nullable Aggregations aggregations,
     List<SortClause> sort,
     List<JsonNode> searchAfter,
+    boolean hasExactSearchAfter,
     int from,
     int size,
     int totalHitsLimit,
@@ -86,31 +89,39 @@ public record SearchRequest(
 
   /** Returns this search for only the best {@code hitCount} hits. Its {@code json} is unchanged. */
   public SearchRequest withTopHitCount(int hitCount) {
-    return hitCount == getTopHitCount()
-        ? this
-        : new SearchRequest(
-            json,
-            nowMillis,
-            query,
-            queryHash,
-            mayReadClock,
-            postFilter,
-            minScore,
-            aggregations,
-            sort,
-            searchAfter,
-            0,
-            hitCount,
-            totalHitsLimit,
-            trackScores,
-            source,
-            includeVersion,
-            includeSequence,
-            timeout,
-            rescore,
-            collapse,
-            details,
-            pointInTime);
+    return hitCount == getTopHitCount() ? this : createCopy(0, hitCount, hasExactSearchAfter);
+  }
+
+  /** Returns this search for one of several indices, whose fields may have different types. */
+  public SearchRequest withExactSearchAfter() {
+    return searchAfter.isEmpty() ? this : createCopy(from, size, true);
+  }
+
+  private SearchRequest createCopy(int newFrom, int newSize, boolean isExact) {
+    return new SearchRequest(
+        json,
+        nowMillis,
+        query,
+        queryHash,
+        mayReadClock,
+        postFilter,
+        minScore,
+        aggregations,
+        sort,
+        searchAfter,
+        isExact,
+        newFrom,
+        newSize,
+        totalHitsLimit,
+        trackScores,
+        source,
+        includeVersion,
+        includeSequence,
+        timeout,
+        rescore,
+        collapse,
+        details,
+        pointInTime);
   }
 
   /** Returns the index of the first {@code _score} in {@code sort}, or -1. */

@@ -56,6 +56,7 @@ final class SearchRequestParser {
             parseAggregations(options, nowMillis),
             sort,
             parseSearchAfter(options, sort, from),
+            /* hasExactSearchAfter= */ false,
             from,
             size,
             parseTotalHitsLimit(options),

@@ -65,10 +65,7 @@ final class FieldSortKeys {
         DocumentValues.fromField(
             name, clause::measureDistance, clause.mode(), Double.POSITIVE_INFINITY);
     SortKey computed = NumericSortKeys.createComputedKey(distances, clause.descending(), false);
-    return new SortKey(
-        new DistanceSortField(name, clause, computed.field()),
-        computed.formatter(),
-        computed.parser());
+    return computed.withField(new DistanceSortField(name, clause, computed.field()));
   }
 
   private static CedarlineException createUnmappedError(String field) {

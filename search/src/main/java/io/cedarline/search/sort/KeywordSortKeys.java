@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.cedarline.search.compile.CompileContext;
+import io.cedarline.search.sort.SortKey.ParsedValue;
 import java.io.IOException;
 import java.util.Locale;
 import org.apache.lucene.index.DocValues;
@@ -21,6 +22,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Creates the sort keys whose values are strings, in the order of their UTF-8 bytes. */
 final class KeywordSortKeys {
+  private static final BytesRef LEAST_TERM = new BytesRef();
+
+  /** UTF-8 has no such byte. */
+  private static final BytesRef GREATEST_TERM = new BytesRef(new byte[] {(byte) 0xff});
+
   private KeywordSortKeys() {}
 
   static SortKey compile(String field, SortClause.Field clause) {
@@ -49,14 +55,19 @@ final class KeywordSortKeys {
     return new SortKey(
         new SortField(field, source, clause.descending()),
         KeywordSortKeys::formatValue,
-        after -> after.isNull() ? substitute : new BytesRef(after.asText()));
+        after -> new ParsedValue(after.isNull() ? substitute : new BytesRef(after.asText())),
+        LEAST_TERM,
+        GREATEST_TERM);
   }
 
   static SortKey createKey(SortField field) {
+    boolean isMissingGreatest = SortField.STRING_LAST.equals(field.getMissingValue());
     return new SortKey(
         field,
         KeywordSortKeys::formatValue,
-        after -> after.isNull() ? null : new BytesRef(after.asText()));
+        after -> new ParsedValue(after.isNull() ? null : new BytesRef(after.asText())),
+        isMissingGreatest ? LEAST_TERM : null,
+        isMissingGreatest ? null : GREATEST_TERM);
   }
 
   private static JsonNode formatValue(@Nullable Object value) {

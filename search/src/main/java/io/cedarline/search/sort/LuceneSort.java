@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.FloatNode;
 import io.cedarline.common.id.RoutingHash;
 import io.cedarline.search.compile.CompileContext;
 import io.cedarline.search.mapping.MetadataFields;
+import io.cedarline.search.sort.SortKey.ParsedValue;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,12 +20,14 @@ import org.jspecify.annotations.Nullable;
 /** A request's sort, compiled for one schema. Its last two fields are the routing hash and id. */
 public final class LuceneSort {
   private final Sort sort;
+  private final List<SortClause> clauses;
   private final List<SortKey> keys = new ArrayList<>();
 
   /** For each of {@link #keys}, the index of the clause that it belongs to. */
   private final List<Integer> clauseIndexes = new ArrayList<>();
 
   public LuceneSort(CompileContext context, List<SortClause> clauses) throws IOException {
+    this.clauses = clauses;
     for (int i = 0; i < clauses.size(); i++) {
       for (SortKey key : compileClause(context, clauses.get(i))) {
         keys.add(key);
@@ -45,7 +48,9 @@ public final class LuceneSort {
               new SortKey(
                   new SortField(null, SortField.Type.SCORE, !descending),
                   score -> FloatNode.valueOf((Float) Objects.requireNonNull(score)),
-                  after -> (float) NumericSortKeys.parseDouble(after)));
+                  after -> new ParsedValue((float) NumericSortKeys.parseDouble(after)),
+                  0f,
+                  Float.POSITIVE_INFINITY));
       case SortClause.Id(boolean descending) -> List.of(createIdKey(descending));
       case SortClause.DocumentOrder(boolean descending) ->
           List.of(createHashKey(descending), createIdKey(descending));
@@ -75,7 +80,9 @@ public final class LuceneSort {
             descending,
             descending ? Long.MIN_VALUE : Long.MAX_VALUE),
         null,
-        id -> RoutingHash.compute(id.asText()));
+        id -> new ParsedValue(RoutingHash.compute(id.asText())),
+        Long.MIN_VALUE,
+        Long.MAX_VALUE);
   }
 
   private static SortKey createIdKey(boolean descending) {
@@ -87,13 +94,29 @@ public final class LuceneSort {
     return sort;
   }
 
-  /** Returns the position after every document that has the sort values {@code searchAfter}. */
-  public FieldDoc createPositionAfter(List<JsonNode> searchAfter) {
+  /**
+   * Returns the position after every document that has the sort values {@code searchAfter}.
+   *
+   * @param isExact whether a number that its field cannot represent ties with no document. The
+   *     position is then before or after all that have the rounded number, whatever the later keys.
+   */
+  public FieldDoc createPositionAfter(List<JsonNode> searchAfter, boolean isExact) {
     @Nullable Object[] values = new Object[keys.size() + 2];
+    boolean isRounded = false;
+    boolean includesTies = false;
     for (int i = 0; i < keys.size(); i++) {
-      values[i] = keys.get(i).parser().apply(searchAfter.get(clauseIndexes.get(i)));
+      SortKey key = keys.get(i);
+      boolean descending = clauses.get(clauseIndexes.get(i)).descending();
+      ParsedValue parsed = key.parser().apply(searchAfter.get(clauseIndexes.get(i)));
+      if (isRounded) {
+        values[i] = includesTies == descending ? key.greatest() : key.least();
+      } else {
+        values[i] = parsed.value();
+        isRounded = isExact && parsed.roundingSign() != 0;
+        includesTies = isRounded && (parsed.roundingSign() < 0) == descending;
+      }
     }
-    values[keys.size()] = Long.MAX_VALUE;
+    values[keys.size()] = includesTies ? Long.MIN_VALUE : Long.MAX_VALUE;
     values[keys.size() + 1] = new BytesRef();
     return new FieldDoc(0, Float.NaN, values);
   }

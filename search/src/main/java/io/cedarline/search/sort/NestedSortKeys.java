@@ -53,8 +53,7 @@ final class NestedSortKeys {
                 leaf -> new NestedValuesReader(leaf, context.level(), weight, maxChildren));
           }
         };
-    return new SortKey(
-        new SortField(field, source, key.field().getReverse()), key.formatter(), key.parser());
+    return key.withField(new SortField(field, source, key.field().getReverse()));
   }
 
   /** Returns the query for the objects of the innermost level. */

@@ -1,13 +1,17 @@
 package io.cedarline.search.sort;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.DecimalNode;
 import com.fasterxml.jackson.databind.node.DoubleNode;
 import com.fasterxml.jackson.databind.node.LongNode;
 import io.cedarline.search.compile.DocumentValues;
+import io.cedarline.search.mapping.NumberFieldType;
 import io.cedarline.search.mapping.NumericFieldType;
 import io.cedarline.search.parse.JsonOptions;
 import io.cedarline.search.query.MultiValueMode;
+import io.cedarline.search.sort.SortKey.ParsedValue;
 import java.util.Objects;
+import java.util.function.LongFunction;
 import org.apache.lucene.search.SortField;
 import org.apache.lucene.search.SortedNumericSelector;
 import org.apache.lucene.search.SortedNumericSortField;
@@ -40,31 +44,63 @@ final class NumericSortKeys {
             ? SortedNumericSelector.Type.MIN
             : SortedNumericSelector.Type.MAX;
     JsonNode formattedExtreme = formatComputedValue(getInfinity(clause), integral);
+    LongFunction<JsonNode> formatter =
+        stored -> stored == extreme ? formattedExtreme : field.formatSortValue(stored);
     return new SortKey(
         isComputed
             ? new ReducedLongsSource(field.getName(), clause.mode(), missing)
                 .getSortField(clause.descending())
             : new SortedNumericSortField(
                 field.getName(), SortField.Type.LONG, clause.descending(), selector, missing),
-        value -> {
-          long stored = (Long) Objects.requireNonNull(value);
-          return stored == extreme ? formattedExtreme : field.formatSortValue(stored);
-        },
-        after -> isExtreme(after, clause) ? extreme : field.parseSortValue(after, nowMillis));
+        value -> formatter.apply((Long) Objects.requireNonNull(value)),
+        after ->
+            after.isNull()
+                ? new ParsedValue(extreme)
+                : parseFieldValue(field, after, extreme, formatter, nowMillis),
+        Long.MIN_VALUE,
+        Long.MAX_VALUE);
   }
 
-  /**
-   * Returns whether {@code after} is the reported value of a missing field. JavaScript rounds the
-   * extreme longs to just outside their range.
-   */
-  private static boolean isExtreme(JsonNode after, SortClause.Field clause) {
-    boolean greatest = clause.isMissingGreatest();
-    if (after.isIntegralNumber() && !after.canConvertToLong()) {
-      return after.doubleValue() == (greatest ? 0x1p63 : -0x1p63);
+  /** {@code after} may come from an index in which the field has a wider type. */
+  private static ParsedValue parseFieldValue(
+      NumericFieldType field,
+      JsonNode after,
+      long extreme,
+      LongFunction<JsonNode> formatter,
+      long nowMillis) {
+    if (!after.isNumber() && !isInfinity(after) && !(field instanceof NumberFieldType)) {
+      return new ParsedValue(
+          after.asText().equals(Long.toString(extreme))
+              ? extreme
+              : field.parseSortValue(after, nowMillis));
     }
-    return after.isNull()
-        || after.asText().equals(Double.toString(getInfinity(clause)))
-        || after.asText().equals(Long.toString(greatest ? Long.MAX_VALUE : Long.MIN_VALUE));
+    JsonNode number = parseExactNumber(after);
+    long stored;
+    if (SortValues.compareNumbers(formatter.apply(extreme), number) == 0) {
+      stored = extreme;
+    } else if (field.isIntegral() && !number.canConvertToLong()) {
+      stored = number.doubleValue() > 0 ? Long.MAX_VALUE : Long.MIN_VALUE;
+    } else {
+      stored = field.parseSortValue(number, nowMillis);
+    }
+    return new ParsedValue(stored, SortValues.compareNumbers(formatter.apply(stored), number));
+  }
+
+  /** JavaScript rounds the extreme longs to just outside their range, which this reverses. */
+  private static JsonNode parseExactNumber(JsonNode after) {
+    if (isInfinity(after)) {
+      return DoubleNode.valueOf(parseDouble(after));
+    }
+    if (after.isIntegralNumber()
+        && !after.canConvertToLong()
+        && Math.abs(after.doubleValue()) == 0x1p63) {
+      return LongNode.valueOf((long) after.doubleValue());
+    }
+    return DecimalNode.valueOf(NumberFieldType.parseDecimal(after));
+  }
+
+  private static boolean isInfinity(JsonNode value) {
+    return value.asText().equals("Infinity") || value.asText().equals("-Infinity");
   }
 
   private static double getInfinity(SortClause.Field clause) {
@@ -84,7 +120,15 @@ final class NumericSortKeys {
     return new SortKey(
         new ComputedValuesSource(rounded).getSortField(descending),
         value -> formatComputedValue((Double) Objects.requireNonNull(value), integral),
-        NumericSortKeys::parseDouble);
+        after -> {
+          double value = parseDouble(after);
+          return new ParsedValue(
+              value,
+              SortValues.compareNumbers(
+                  formatComputedValue(value, integral), parseExactNumber(after)));
+        },
+        Double.NEGATIVE_INFINITY,
+        Double.POSITIVE_INFINITY);
   }
 
   private static JsonNode formatComputedValue(double value, boolean integral) {

@@ -11,6 +11,7 @@ import io.cedarline.common.codec.BinaryWriter;
 import io.cedarline.common.codec.CorruptDataException;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
+import java.math.BigDecimal;
 import org.apache.lucene.util.BytesRef;
 
 /**
@@ -33,17 +34,32 @@ public final class SortValues {
           ErrorType.ILLEGAL_ARGUMENT,
           "cannot sort by a field that is numeric in one index and a keyword in another");
     }
-    if (first.isIntegralNumber() && second.isIntegralNumber()) {
-      return Long.compare(first.longValue(), second.longValue());
-    }
+
     if (first.isNumber()) {
-      return Double.compare(first.doubleValue(), second.doubleValue());
+      return compareNumbers(first, second);
     }
     if (first.isNull() || second.isNull()) {
       int order = Boolean.compare(first.isNull(), second.isNull());
       return clause instanceof SortClause.Field field && field.isMissingGreatest() ? order : -order;
     }
     return compareUtf8(first.textValue(), second.textValue());
+  }
+
+  /**
+   * Numbers of different types compare as the decimals that a response shows, because {@code
+   * search_after} has no types: the float 2.49 equals the double 2.49.
+   */
+  static int compareNumbers(JsonNode first, JsonNode second) {
+    if (first.isLong() && second.isLong()) {
+      return Long.compare(first.longValue(), second.longValue());
+    }
+    if ((first.isFloat() && second.isFloat())
+        || (first.isDouble() && second.isDouble())
+        || !Double.isFinite(first.doubleValue())
+        || !Double.isFinite(second.doubleValue())) {
+      return Double.compare(first.doubleValue(), second.doubleValue());
+    }
+    return new BigDecimal(first.asText()).compareTo(new BigDecimal(second.asText()));
   }
 
   public static int compareUtf8(String first, String second) {
