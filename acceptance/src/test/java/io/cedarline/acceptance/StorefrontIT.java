@@ -226,10 +226,20 @@ class StorefrontIT {
   }
 
   @Test
-  void retryOfTheLastPageWithTheFirstIdFailsWhenTheScrollIsCleared() throws Exception {
+  void scrollEndsOnlyIfItsLastPageWasDelivered() throws Exception {
     loadProducts("retried", 2);
+    String lost = startScrollOfTwoPages();
+    readPageOnNewConnection(lost);
+    for (int node = 0; node < 3; node++) {
+      assertError(
+          cluster.getNode(node).getClient().send("POST", "/_search/scroll", lost),
+          400,
+          "illegal_argument_exception");
+    }
+    send("DELETE", "/_search/scroll", lost).requireSuccess();
+
     String reused = startScrollOfTwoPages();
-    readPageOnNewConnection(reused);
+    assertThat(listNumbers(post("/_search/scroll", reused))).hasSize(1);
     assertThat(listNumbers(post("/_search/scroll", reused))).isEmpty();
     send("DELETE", "/_search/scroll", reused).requireSuccess();
 
@@ -261,6 +271,26 @@ class StorefrontIT {
         .formatted(
             post("/retried/_search?scroll=1m", "{'size':%d}".formatted(PRODUCT_COUNT - 1))
                 .get("_scroll_id"));
+  }
+
+  @Test
+  void pagesThroughALongAndAFloatFieldReturnEachDocumentOnce() throws Exception {
+    List<String> prices = List.of("3", "2.9", "2.5", "2", "1.5", "1");
+    for (String price : prices) {
+      String index = price.contains(".") ? "mixed-float" : "mixed-long";
+      post("/%s/_doc/%s?refresh=true".formatted(index, price), "{'price':%s}".formatted(price));
+    }
+    String search = "{'size':1,'sort':{'price':'desc'}%s}";
+    JsonNode page = post("/mixed-*/_search?scroll=1m", search.formatted(""));
+    for (String price : prices.subList(1, prices.size())) {
+      String after = ",'search_after':" + page.at("/hits/hits/0/sort");
+      assertThat(post("/mixed-*/_search", search.formatted(after)).findValuesAsText("_id"))
+          .containsExactly(price);
+      page = post("/_search/scroll", "{'scroll_id':%s}".formatted(page.get("_scroll_id")));
+      assertThat(page.findValuesAsText("_id")).containsExactly(price);
+    }
+    send("DELETE", "/_search/scroll", "{'scroll_id':%s}".formatted(page.get("_scroll_id")))
+        .requireSuccess();
   }
 
   @Test

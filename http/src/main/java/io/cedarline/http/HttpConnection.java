@@ -315,7 +315,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         head.checkBodyAllowed();
       }
       RestRequest complete =
-          new RestRequest(head, body, executor, request.memory(), () -> clientGone);
+          new RestRequest(head, body, executor, request.memory(), () -> clientGone, channel.id());
       Authenticator authenticator = services.authenticator();
       result =
           authenticator != null && head.authentication().isRevocable()

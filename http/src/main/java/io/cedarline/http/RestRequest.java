@@ -10,6 +10,7 @@ import io.cedarline.common.json.Json;
 import io.cedarline.common.json.JsonMemory;
 import io.cedarline.common.security.Principal;
 import io.cedarline.common.text.Utf8;
+import io.netty.channel.ChannelId;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
@@ -26,13 +27,16 @@ public final class RestRequest {
   private final Executor executor;
   private final RequestMemory memory;
   private final BooleanSupplier clientGone;
+  private final ChannelId connectionId;
 
   RestRequest(
       RequestHead head,
       byte[] body,
       Executor executor,
       RequestMemory memory,
-      BooleanSupplier clientGone) {
+      BooleanSupplier clientGone,
+      ChannelId connectionId) {
+    this.connectionId = connectionId;
     this.clientGone = clientGone;
     this.memory = memory;
     this.head = head;
@@ -87,6 +91,11 @@ public final class RestRequest {
   /** Returns whether the client has closed its connection, so that work for a read may stop. */
   public boolean isClientGone() {
     return clientGone.getAsBoolean();
+  }
+
+  /** Returns an id that only the requests of this connection share, among all nodes. */
+  public String getConnectionId() {
+    return connectionId.asLongText();
   }
 
   public boolean hasBody() {

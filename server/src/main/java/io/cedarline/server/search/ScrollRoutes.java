@@ -3,9 +3,7 @@ package io.cedarline.server.search;
 import static io.cedarline.http.Method.DELETE;
 import static io.cedarline.http.Method.GET;
 import static io.cedarline.http.Method.POST;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.cluster.search.PointInTimeId;
 import io.cedarline.cluster.search.PointInTimeService;
@@ -28,12 +26,13 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Starts, continues and clears scrolls. */
 final class ScrollRoutes {
   private static final String[] PATHS = {"/_search/scroll", "/_search/scroll/{scroll_id}"};
 
-  private record Page(RestResponse response, ScrollId next) {}
+  private record Page(RestResponse response, ScrollId next, boolean isEmpty) {}
 
   private final SearchService searches;
   private final PointInTimeService pointsInTime;
@@ -116,38 +115,55 @@ final class ScrollRoutes {
     return new CedarlineException(
         ErrorType.ILLEGAL_ARGUMENT,
         "the first [scroll_id] of this scroll was sent twice, so its second page may have"
-            + " been lost; start the scroll again");
+            + " been lost; start the scroll again, and send the [_scroll_id] of the latest page");
   }
 
   private CompletableFuture<RestResponse> readStoredPage(
       RestRequest request, ScrollId firstId, String keepAlive) {
-    String pointInTimeId = firstId.pointInTimeId();
     return pointsInTime
-        .updateScrollPosition(pointInTimeId, null)
+        .updateScrollPosition(firstId.pointInTimeId(), null)
         .thenComposeAsync(
             stored ->
                 stored.isEmpty()
-                    ? readPage(request, firstId, keepAlive, ScrollId.Kind.LATER)
-                    : readPage(
-                        request,
-                        firstId.moveTo(parsePosition(stored.get())),
-                        keepAlive,
-                        ScrollId.Kind.AFTER_REUSE),
-            request.getExecutor())
+                    ? readSecondPage(request, firstId, keepAlive)
+                    : readLaterPage(
+                        request, firstId, keepAlive, ScrollPosition.decode(stored.get())),
+            request.getExecutor());
+  }
+
+  private CompletableFuture<RestResponse> readSecondPage(
+      RestRequest request, ScrollId firstId, String keepAlive) {
+    return readPage(request, firstId, keepAlive, ScrollId.Kind.LATER)
         .thenCompose(
-            page ->
-                pointsInTime
-                    .updateScrollPosition(pointInTimeId, formatPosition(page.next()))
-                    .thenApply(_ -> page.response()));
+            page -> storePosition(page, page.isEmpty() ? null : request.getConnectionId()));
   }
 
-  private static String formatPosition(ScrollId id) {
-    return Json.MAPPER.createObjectNode().set("after", id.after()).toString();
+  /**
+   * The request is either a retry of the second page or a step of a loop that reuses the first id.
+   * A page with hits tells them apart by its id, but no client sends the id of an empty page. That
+   * one is returned only on the connection of the second page, whose client has read that page.
+   */
+  private CompletableFuture<RestResponse> readLaterPage(
+      RestRequest request, ScrollId firstId, String keepAlive, ScrollPosition position) {
+    return readPage(request, firstId.moveTo(position.after()), keepAlive, ScrollId.Kind.AFTER_REUSE)
+        .thenCompose(
+            page -> {
+              String connectionId = position.secondPageConnectionId();
+              if (page.isEmpty()
+                  && connectionId != null
+                  && !connectionId.equals(request.getConnectionId())) {
+                throw createLostPageError();
+              }
+              return storePosition(page, null);
+            });
   }
 
-  private static JsonNode parsePosition(String position) {
-    return Json.parseObject(position.getBytes(UTF_8), ErrorType.INTERNAL, "scroll position")
-        .path("after");
+  private CompletableFuture<RestResponse> storePosition(
+      Page page, @Nullable String secondPageConnectionId) {
+    ScrollPosition position = new ScrollPosition(page.next().after(), secondPageConnectionId);
+    return pointsInTime
+        .updateScrollPosition(page.next().pointInTimeId(), position.encode())
+        .thenApply(_ -> page.response());
   }
 
   /** A partial page would make the next one skip documents, so none is returned. */
@@ -164,7 +180,10 @@ final class ScrollRoutes {
                 searches.finishSearch(
                     () -> {
                       ScrollId next = page.createNextId(response, nextKind);
-                      return new Page(page.render(response, next, format, renderer), next);
+                      return new Page(
+                          page.render(response, next, format, renderer),
+                          next,
+                          response.hits().isEmpty());
                     }));
   }
 
