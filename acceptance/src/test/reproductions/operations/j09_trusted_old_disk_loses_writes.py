@@ -1,10 +1,11 @@
 """J9 (R3, X4): `trust-disk` on a restored disk loses acknowledged writes without an error.
 
-n0 and n2 save writes while n1 is down. n0 then fails, and n2 returns with a copy of its disk from
+n0 and n2 save writes while n1 is down. n0 then fails, and n2 reboots with a copy of its disk from
 before those writes. --control keeps the current disk of n2.
 """
 
 import shutil
+import tempfile
 
 from operations_support import Deployment, call_api, call_checked, wait_for_green, write_documents
 
@@ -28,6 +29,7 @@ def main():
         if not CONTROL:
             shutil.rmtree(third.data_directory)
             old_disk.rename(third.data_directory)
+        third.runtime_directory = tempfile.mkdtemp(dir=deployment.runtime_directory)
         second.start().wait_for_port()
         third.start().wait_for_port()
 
