@@ -10,7 +10,8 @@
 or 422. The field's name is withheld too, because a name can be stored content. The HTTP layer redacts, so this also covers stored
 outcomes, a retry by another credential, and leaders of 596f9e9.
 
-**Test.** `AccessControlIT.showsTheReasonOfARefusedUpdateOnlyToReaders`, for single and bulk updates.
+**Test.** `AccessControlIT.showsTheReasonOfARefusedUpdateOnlyToReaders`, for single and bulk updates. Its first version took the
+index name of another test in that class, which then failed.
 
 **Cost.** A writer no longer learns which of its own values was wrong.
 

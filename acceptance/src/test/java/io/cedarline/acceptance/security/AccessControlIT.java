@@ -147,24 +147,24 @@ class AccessControlIT {
   @Test
   void showsTheReasonOfARefusedUpdateOnlyToReaders() throws Exception {
     cluster.createIndex(
-        "sellers", "{\"mappings\":{\"properties\":{\"home\":{\"type\":\"geo_point\"}}}}");
+        "couriers", "{\"mappings\":{\"properties\":{\"home\":{\"type\":\"geo_point\"}}}}");
     assertStatus(
         sendAsAdmin(
-            "PUT", "/sellers/_doc/1?timeout=50s", "{\"home\":{\"lat\":52.1234,\"lon\":13}}"),
+            "PUT", "/couriers/_doc/1?timeout=50s", "{\"home\":{\"lat\":52.1234,\"lon\":13}}"),
         201);
     ApiClient writer = clientsByRole.get("write");
     String update = "{\"doc\":{\"home\":{\"x\":1}}}\n";
 
-    ApiResponse single = writer.send("POST", "/sellers/_update/1?error_trace=true", update);
+    ApiResponse single = writer.send("POST", "/couriers/_update/1?error_trace=true", update);
     ApiResponse bulk =
-        writer.send("POST", "/sellers/_bulk", "{\"update\":{\"_id\":\"1\"}}\n" + update);
+        writer.send("POST", "/couriers/_bulk", "{\"update\":{\"_id\":\"1\"}}\n" + update);
 
     for (Object body : List.of(assertStatus(single, 400), assertStatus(bulk, 200))) {
       assertThat(body.toString())
           .contains("mapper_parsing_exception", "requires role [read]")
           .doesNotContain("52.1234");
     }
-    assertThat(assertStatus(sendAsAdmin("POST", "/sellers/_update/1", update), 400).toString())
+    assertThat(assertStatus(sendAsAdmin("POST", "/couriers/_update/1", update), 400).toString())
         .contains("52.1234");
   }
 
