@@ -274,6 +274,23 @@ class StorefrontIT {
   }
 
   @Test
+  void innerHitsHaveADocumentOnlyInTheGroupOfItsLowestValue() throws Exception {
+    post("/grouped/_doc/both", "{'size':[1,2]}");
+    post("/grouped/_doc/large", "{'size':2}");
+    post("/grouped/_refresh", "");
+
+    JsonNode groups =
+        post(
+                "/grouped/_search",
+                "{'sort':'size','collapse':{'field':'size','inner_hits':{'name':'all'}}}")
+            .at("/hits/hits");
+
+    assertThat(groups.findValues("all"))
+        .map(group -> group.findValuesAsText("_id"))
+        .containsExactly(List.of("both"), List.of("large"));
+  }
+
+  @Test
   void pagesThroughALongAndAFloatFieldReturnEachDocumentOnce() throws Exception {
     List<String> prices = List.of("3", "2.9", "2.5", "2", "1.5", "1");
     for (String price : prices) {

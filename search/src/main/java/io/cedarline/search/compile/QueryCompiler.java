@@ -78,6 +78,8 @@ public final class QueryCompiler {
       case QueryNode.Terms terms -> compileTerms(terms);
       case QueryNode.Range range -> compileOnField(range.field(), f -> compileRange(f, range));
       case QueryNode.Exists exists -> compileExists(exists.fieldPattern());
+      case QueryNode.CollapseGroup group ->
+          compileOnField(group.field(), f -> compileCollapseGroup(f, group.key()));
       case QueryNode.Prefix(String name, String prefix, boolean caseInsensitive) ->
           compilePattern(
               name, prefix, f -> PatternQueries.createPrefix(f, prefix, caseInsensitive));
@@ -136,7 +138,7 @@ public final class QueryCompiler {
                   && hasUniformScore(nested.query()));
       case QueryNode.DisMax _, QueryNode.Boosting _, QueryNode.FunctionScore _ -> false;
       case QueryNode.DistanceFeature _, QueryNode.RankFeature _ -> false;
-      case QueryNode.Regexp _ -> true;
+      case QueryNode.Regexp _, QueryNode.CollapseGroup _ -> true;
       case QueryNode.Fuzzy _, QueryNode.MultiMatch _, QueryNode.SimpleQueryString _ -> false;
     };
   }
@@ -273,6 +275,13 @@ public final class QueryCompiler {
               "[exists] does not support the metadata field [" + pattern + "]");
       default -> context.schema().createExistsQuery(pattern);
     };
+  }
+
+  private Query compileCollapseGroup(FieldType field, JsonNode key) {
+    return new BooleanQuery.Builder()
+        .add(field.createTermQuery(key, context.nowMillis()), Occur.FILTER)
+        .add(new LowerValueQuery(field, key), Occur.MUST_NOT)
+        .build();
   }
 
   private Query compileRange(FieldType field, QueryNode.Range range) {

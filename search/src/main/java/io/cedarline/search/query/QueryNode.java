@@ -74,6 +74,12 @@ public sealed interface QueryNode {
 
   record Exists(String fieldPattern) implements QueryNode {}
 
+  /** The documents whose lowest value of {@code field} is {@code key}. */
+  record CollapseGroup(String field, JsonNode key) implements QueryNode {
+    /** The name of this query, which only a coordinator writes, from feature level 2. */
+    public static final String TYPE = "_collapse_group";
+  }
+
   record Prefix(String field, String prefix, boolean caseInsensitive) implements QueryNode {}
 
   record Wildcard(String field, String pattern, boolean caseInsensitive) implements QueryNode {}

@@ -58,6 +58,22 @@ class CollapseTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"seller", "kind"})
+  void groupHasOnlyTheDocumentsWhoseLowestValueIsItsKey(String field, @TempDir Path directory) {
+    try (TestShards index = new TestShards(directory, SCHEMA, 1)) {
+      for (String values : List.of("[2]", "[1, 2]", "[3, 2]", "[1, 3]", "[3]")) {
+        index.upsert(values, TestSchemas.parseJson("{'%s': %s}".formatted(field, values)));
+        index.refresh();
+      }
+      String body = "{'query': {'_collapse_group': {'%s': 2}}}".formatted(field);
+
+      assertThat(index.search(body).hits())
+          .extracting(Hit::id)
+          .containsExactlyInAnyOrder("[2]", "[3, 2]");
+    }
+  }
+
+  @ParameterizedTest
   @ValueSource(
       strings = {
         "'query':{'match':{'title':'oak table'}}",

@@ -7,6 +7,8 @@ import io.cedarline.cluster.search.SearchResponse.FetchedHit;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.json.Json;
 import io.cedarline.common.json.JsonMemory;
+import io.cedarline.common.runtime.FeatureLevel;
+import io.cedarline.search.query.QueryNode;
 import io.cedarline.search.request.Collapse;
 import io.cedarline.search.request.SearchRequest;
 import java.util.Arrays;
@@ -23,6 +25,7 @@ import java.util.function.Function;
 final class CollapseExpansion {
   private final SearchRequest request;
   private final Collapse collapse;
+  private final String groupQueryType;
   private final Function<SearchRequest, CompletableFuture<SearchResponse>> searcher;
   private final ObjectNode body;
   private final ResponseRenderer renderer;
@@ -31,12 +34,15 @@ final class CollapseExpansion {
 
   private CollapseExpansion(
       SearchRequest request,
+      int featureLevel,
       Collapse collapse,
       List<FetchedHit> hits,
       ResponseRenderer renderer,
       Function<SearchRequest, CompletableFuture<SearchResponse>> searcher) {
     this.request = request;
     this.collapse = collapse;
+    // A term also matches the documents of other groups that have the key as a further value.
+    groupQueryType = featureLevel >= FeatureLevel.SECOND ? QueryNode.CollapseGroup.TYPE : "term";
     this.searcher = searcher;
     this.hits = hits.toArray(FetchedHit[]::new);
     this.renderer = renderer;
@@ -52,6 +58,7 @@ final class CollapseExpansion {
   /** Runs {@code request} with {@code searcher}, followed by the searches of its groups, if any. */
   static CompletableFuture<SearchResponse> search(
       SearchRequest request,
+      int featureLevel,
       ResponseRenderer renderer,
       Function<SearchRequest, CompletableFuture<SearchResponse>> searcher) {
     Collapse collapse = request.collapse();
@@ -60,7 +67,8 @@ final class CollapseExpansion {
         ? result
         : result.thenCompose(
             response ->
-                new CollapseExpansion(request, collapse, response.hits(), renderer, searcher)
+                new CollapseExpansion(
+                        request, featureLevel, collapse, response.hits(), renderer, searcher)
                     .expand(response));
   }
 
@@ -124,7 +132,7 @@ final class CollapseExpansion {
     if (key.isNull()) {
       bool.putObject("must_not").putObject("exists").put("field", collapse.field());
     } else {
-      bool.putObject("filter").putObject("term").set(collapse.field(), key);
+      bool.putObject("filter").putObject(groupQueryType).set(collapse.field(), key);
     }
     return SearchRequest.parse(search, request.nowMillis());
   }

@@ -125,6 +125,7 @@ public final class SearchRoutes {
     CompletableFuture<SearchResponse> result =
         CollapseExpansion.search(
             call.request(),
+            searches.getFeatureLevel(),
             responses,
             search ->
                 searches.search(call.indices().createOpenLookup(), search, call.options(), memory));
