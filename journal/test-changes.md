@@ -164,6 +164,9 @@ fault or workload changed. `ClientsTest` fails without it.
 closed. That is what a correct `curl` loop does, so the test required [a fault](point-in-time.md#the-retried-last-page). Its replacement
 requires that loop to end normally, and a 400 when a retrying client clears its scroll, even if its connection stayed open.
 
+The fix of [J14](J14-retried-last-scroll-page.md) restored the name and the 400, now for a retry on any other connection. The test keeps
+the 400 at clearing, and requires the empty page only on the connection that read the last one.
+
 ## A search pool that was only probably stalled
 
 `HealthTest.indexWhoseSearchesFailIsRedUntilTheyStop` delayed each search task by a random time of up to an hour, and required every
