@@ -78,6 +78,16 @@ public final class AliasConsumers {
     return builder.build();
   }
 
+  /** Returns {@code after}, in which each consumer records an alias that has written elsewhere. */
+  static ClusterState recordMissedAliases(ClusterState before, ClusterState after) {
+    ClusterStateBuilder builder = after.toBuilder();
+    after
+        .consumers()
+        .values()
+        .forEach(consumer -> builder.putConsumer(recordMissedAlias(before, after, consumer)));
+    return builder.build();
+  }
+
   /** {@code before} counts too, because the alias may have moved below feature level 2. */
   private static ConsumerConfig recordMissedAlias(
       ClusterState before, ClusterState after, ConsumerConfig consumer) {

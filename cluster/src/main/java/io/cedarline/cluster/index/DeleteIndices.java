@@ -52,7 +52,7 @@ public record DeleteIndices(String expression, boolean ignoreUnavailable)
       }
       removeIndex(state, builder, index, epochMillis);
     }
-    return builder.build();
+    return AliasConsumers.recordMissedAliases(state, builder.build());
   }
 
   /**

@@ -9,6 +9,7 @@ import io.cedarline.cluster.feed.ConsumerSpec;
 import io.cedarline.cluster.simulation.SimulatedCluster;
 import io.cedarline.cluster.state.ClusterState;
 import io.cedarline.common.json.Json;
+import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.feed.ConsumerConfig;
 import io.cedarline.shard.consumer.ConsumerStart;
 import io.cedarline.shard.event.Origin;
@@ -99,5 +100,16 @@ class AliasConsumersTest {
     assertThat(Json.toBytes(state.consumers().get("pricing")))
         .asString()
         .doesNotContain("missedAlias");
+  }
+
+  @Test
+  void consumerStaysLeftBehindAfterTheDeletionOfAWriteIndexFromLevelOne() {
+    state = state.toBuilder().setFeatureLevel(FeatureLevel.FIRST).build();
+    setWriteIndex("other");
+    state = state.toBuilder().setFeatureLevel(FeatureLevel.SECOND).build();
+    state = new DeleteIndices("other", false).apply(state, 0);
+    setWriteIndex("items");
+
+    assertThat(isLeftBehind()).isTrue();
   }
 }

@@ -90,20 +90,22 @@ public final class LagMeter {
                                     millis -> computeLag(first, blocks, filter, end, millis))));
   }
 
-  /** Reads the first block that has an event of the consumer, if {@code first} has none. */
+  /**
+   * Reads the first block that may have an event of the consumer, if {@code first} has none. A
+   * block that is not sampled may have one, so the age is never too low.
+   */
   private static CompletableFuture<OptionalLong> findOldestMillis(
       ShardReplica replica, FirstPage first, List<CountedInterval> blocks, EventFilter filter) {
-    CountedInterval block =
-        blocks.stream()
-            .filter(each -> each.getDensity(filter.consumer().registration()) > 0)
-            .findFirst()
-            .orElse(null);
-    if (first.matchCount > 0 || block == null) {
-      return CompletableFuture.completedFuture(first.oldestMillis);
+    long from = first.interval.end();
+    for (CountedInterval block : first.matchCount > 0 ? List.<CountedInterval>of() : blocks) {
+      if (block.start() > from || block.getDensity(filter.consumer().registration()) > 0) {
+        return replica
+            .readEvents(from, BLOCK_SIZE, BlockCounter.MAX_PAGE_BYTES)
+            .thenApply(page -> FirstPage.summarize(page, filter).oldestMillis);
+      }
+      from = block.end();
     }
-    return replica
-        .readEvents(block.start(), (int) (block.end() - block.start()), BlockCounter.MAX_PAGE_BYTES)
-        .thenApply(page -> FirstPage.summarize(page, filter).oldestMillis);
+    return CompletableFuture.completedFuture(first.oldestMillis);
   }
 
   private ShardLag computeLag(

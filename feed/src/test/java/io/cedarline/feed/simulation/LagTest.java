@@ -123,4 +123,15 @@ class LagTest {
 
     assertThat(measureLag(RangePositions.EMPTY).millis()).isBetween(2000L, 2100L);
   }
+
+  @Test
+  void ageCoversAnEventInABlockThatIsNotSampled() {
+    commitEvents(3_500, Origin.RESHARD);
+    commitEvents(1, Origin.CLIENT);
+    commitEvents(600_000, Origin.RESHARD);
+    cluster.scheduler.runFor(Duration.ofSeconds(15));
+    commitEvents(20_000, Origin.CLIENT);
+
+    assertThat(measureLag(RangePositions.EMPTY).millis()).isGreaterThanOrEqualTo(15_000);
+  }
 }
