@@ -10,6 +10,7 @@ import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
@@ -24,13 +25,15 @@ final class KafkaClients {
       Map.of("acks", "all", "enable.idempotence", "true", "partitioner.ignore.keys", "false");
 
   private static final Map<String, String> CONSUMER_PROPERTIES =
-      Map.of(
-          "isolation.level", "read_committed",
-          "enable.auto.commit", "false",
-          "allow.auto.create.topics", "false");
+      Map.of("enable.auto.commit", "false", "allow.auto.create.topics", "false");
 
   private static final Set<String> DERIVED_PROPERTIES =
-      Set.of("transactional.id", "max.request.size", "key.serializer", "value.serializer");
+      Set.of(
+          "isolation.level",
+          "transactional.id",
+          "max.request.size",
+          "key.serializer",
+          "value.serializer");
 
   /** These name classes that can choose a record's partition. */
   private static final Set<String> PARTITIONING_PROPERTIES =
@@ -69,10 +72,16 @@ final class KafkaClients {
     return Admin.create(new HashMap<String, Object>(config.kafkaProperties()));
   }
 
-  static Consumer<byte[], byte[]> createConsumer(RelayConfig config) {
-    Map<String, Object> properties = new HashMap<>(Map.of("fetch.max.wait.ms", 50));
+  static Consumer<byte[], byte[]> createConsumer(
+      RelayConfig config, IsolationLevel isolationLevel) {
+    // A deposed leader reports no error, so only new metadata ends the fetches from it.
+    Map<String, Object> properties =
+        new HashMap<>(Map.of("fetch.max.wait.ms", 50, "metadata.max.age.ms", 5000));
     properties.putAll(config.kafkaProperties());
     properties.putAll(CONSUMER_PROPERTIES);
+    properties.put("isolation.level", isolationLevel.toString());
+    // A reset would skip or repeat records.
+    properties.put("auto.offset.reset", "none");
     return new KafkaConsumer<>(
         properties, new ByteArrayDeserializer(), new ByteArrayDeserializer());
   }
@@ -94,6 +103,7 @@ final class KafkaClients {
     properties.put("transactional.id", config.formatTransactionalId(consumerName));
     // The cursor topic has the default limit of 1 MiB.
     properties.put("max.request.size", Math.max(maxMessageBytes, 1 << 20));
-    return new KafkaProducer<>(properties, new ByteArraySerializer(), new ByteArraySerializer());
+    return new KafkaProducer<>(
+        properties, SessionProducer::serializeKey, new ByteArraySerializer());
   }
 }

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.IntConsumer;
@@ -16,6 +17,7 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
@@ -27,9 +29,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Relays one consumer into one topic, in sessions. A session starts a producer epoch, which fences
- * all earlier ones and resolves their transaction, and only then reads the cursor. Every Kafka
- * failure ends the session, so no code has to guess whether a transaction committed. The thread
- * that calls {@link #run} owns the state.
+ * all earlier ones and resolves their transaction, commits a record to the cursor topic, and only
+ * then reads the cursor. Every Kafka failure ends the session, so no code has to guess whether a
+ * transaction committed. The thread that calls {@link #run} owns the state.
  */
 public final class KafkaRelay {
   private static final Logger LOGGER = LoggerFactory.getLogger(KafkaRelay.class);
@@ -53,6 +55,9 @@ public final class KafkaRelay {
   private final String relayId = UUID.randomUUID().toString();
   private boolean hasClaimedCursor;
 
+  /** The offset of this relay's last committed session record. */
+  private long sessionOffset;
+
   /** {@code eventCountListener} receives the number of events of each committed transaction. */
   public KafkaRelay(FeedConsumer consumer, RelayConfig config, IntConsumer eventCountListener) {
     this.consumer = consumer;
@@ -68,13 +73,13 @@ public final class KafkaRelay {
     Admin admin = createAdmin();
     try {
       Topics topics = new Topics(admin, config);
-      CursorLog cursors = new CursorLog(config, topics, consumer.getName());
+      CursorLog cursors = new CursorLog(config, consumer.getName());
       LostMarkerRecovery recovery =
           new LostMarkerRecovery(admin, topics, config, consumer.getName());
       ApiException feedFailure = null;
       while (true) {
         try {
-          if (isSuperseded(cursors)) {
+          if (isSuperseded(cursors, consumerUuid)) {
             return;
           }
           if (feedFailure != null) {
@@ -123,12 +128,9 @@ public final class KafkaRelay {
   }
 
   /** Kafka reports a newer relay and an expired transaction alike; the cursor's writer differs. */
-  private boolean isSuperseded(CursorLog cursors) throws RelayException {
-    if (!hasClaimedCursor) {
-      return false;
-    }
-    CursorRecord latest = cursors.readLatestStable();
-    return latest != null && !latest.relayId().equals(relayId);
+  private boolean isSuperseded(CursorLog cursors, String consumerUuid) throws RelayException {
+    return hasClaimedCursor
+        && cursors.hasNewerOwner(CursorRecord.of(consumerUuid, relayId, null), sessionOffset);
   }
 
   /** Returns the cluster's refusal, which a newer relay can cause by releasing history. */
@@ -145,17 +147,26 @@ public final class KafkaRelay {
         KafkaClients.createProducer(
             config, consumer.getName(), maxMessageBytes, limits.getTimeout());
     try {
-      recovery.initTransactions(producer);
-      String cursor = findStartCursor(topics, cursors.readLatest(), consumerUuid);
+      Map<TopicPartition, Long> openOffsets = recovery.initTransactions(producer);
+      SessionProducer session = new SessionProducer(producer, config);
+      commitSessionRecord(session, cursors, consumerUuid);
+      String topicId = topics.fetchTopicId();
+      CommitRecovery.State state;
+      try (CommitRecovery commits = new CommitRecovery(config, topicId, openOffsets)) {
+        state = commits.recoverState(cursors, sessionOffset);
+      }
+      String cursor = findStartCursor(topics, state.cursor(), consumerUuid);
       TransactionalStore store =
           new TransactionalStore(
-              producer,
+              session,
               cursors,
+              topicId,
+              new UnstableRanges(topics),
               new EventEncoder(config, maxMessageBytes),
               CursorRecord.of(consumerUuid, relayId, cursor),
               limits,
               eventCountListener);
-      store.claimCursor();
+      store.claimCursor(state);
       hasClaimedCursor = true;
       LOGGER.info("relaying consumer [{}] to topic [{}]", consumer.getName(), config.topic());
       new FeedProcessor(
@@ -169,6 +180,16 @@ public final class KafkaRelay {
     } finally {
       producer.close(CLOSE_TIMEOUT);
     }
+  }
+
+  private void commitSessionRecord(SessionProducer session, CursorLog cursors, String consumerUuid)
+      throws InterruptedException {
+    CursorRecord owner = CursorRecord.of(consumerUuid, relayId, null);
+    session.beginTransaction();
+    long offset =
+        session.writeRecords(List.of(cursors.createSessionRecord(owner))).getFirst().offset();
+    session.commitTransaction();
+    sessionOffset = offset;
   }
 
   private @Nullable String findStartCursor(

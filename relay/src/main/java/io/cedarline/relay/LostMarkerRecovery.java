@@ -3,7 +3,9 @@ package io.cedarline.relay;
 import static io.cedarline.relay.Topics.await;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.apache.kafka.clients.admin.AbortTransactionSpec;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.FinalizedVersionRange;
@@ -49,13 +51,17 @@ final class LostMarkerRecovery {
     transactionalId = config.formatTransactionalId(consumerName);
   }
 
-  /** Starts the epoch of {@code producer}, whose commits then cannot include aborted records. */
-  void initTransactions(Producer<?, ?> producer) throws RelayException, InterruptedException {
+  /**
+   * Starts the epoch of {@code producer}, whose commits then cannot include aborted records.
+   * Returns the first offset of each committed transaction that is still open.
+   */
+  Map<TopicPartition, Long> initTransactions(Producer<?, ?> producer)
+      throws RelayException, InterruptedException {
     // A new epoch erases the last outcome from the coordinator, so the repair comes first.
     TransactionDescription previous = fetchCoordinatorState();
     if (previous == null) {
       producer.initTransactions();
-      return;
+      return Map.of();
     }
     // In every state, this waits until each partition has a leader to receive a marker.
     for (OpenTransaction transaction : fetchOpenTransactions(previous.producerId())) {
@@ -65,12 +71,17 @@ final class LostMarkerRecovery {
       }
     }
     producer.initTransactions();
+    Map<TopicPartition, Long> openOffsets = new HashMap<>();
     for (OpenTransaction transaction : fetchOpenTransactions(previous.producerId())) {
       // A higher epoch can belong to a newer relay.
       if (transaction.producer.producerEpoch() <= previous.producerEpoch()) {
         checkCommittable(transaction, fetchOutcome(transaction, previous));
+        openOffsets.put(
+            transaction.partition,
+            transaction.producer.currentTransactionStartOffset().orElseThrow());
       }
     }
+    return openOffsets;
   }
 
   /** Returns null before the first session, and for a broker older than 3.0. */
@@ -145,7 +156,7 @@ final class LostMarkerRecovery {
 
   /**
    * Kafka has no API to write a commit marker, but the next commit in the partition has its effect.
-   * In the cursor topic there can be none, because a session first has to read the cursor.
+   * The cursor topic is left to the operator, because an abort there could discard the cursor.
    */
   private void checkCommittable(OpenTransaction transaction, TransactionOutcome outcome)
       throws RelayException {
@@ -158,8 +169,7 @@ final class LostMarkerRecovery {
               .formatted(transaction, outcome));
     }
     LOGGER.warn(
-        "Kafka lost the commit marker of {}; its events are lost if the partition's next"
-            + " transaction aborts",
+        "Kafka lost the commit marker of {}; readers wait for the partition's next commit",
         transaction);
   }
 }

@@ -5,14 +5,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.CreateTopicsOptions;
 import org.apache.kafka.clients.admin.CreateTopicsResult;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
@@ -104,7 +108,9 @@ final class Topics {
 
   /** Returns whether the event topic has ever been written. */
   boolean hasRecords() throws InterruptedException {
-    return fetchHighWatermarks(listPartitions(config.topic())).stream()
+    return await(requestEndOffsets(listPartitions(config.topic()), IsolationLevel.READ_UNCOMMITTED))
+        .values()
+        .stream()
         .anyMatch(offset -> offset > 0);
   }
 
@@ -114,17 +120,30 @@ final class Topics {
         .toList();
   }
 
-  /**
-   * Unlike the end offsets that a {@code read_committed} consumer sees, these pass open
-   * transactions.
-   */
-  List<Long> fetchHighWatermarks(List<TopicPartition> partitions) throws InterruptedException {
+  /** Requests the last stable offsets of {@code partitions} of the event topic. */
+  KafkaFuture<Map<Integer, Long>> requestStableOffsets(List<Integer> partitions) {
+    return requestEndOffsets(
+        partitions.stream()
+            .map(partition -> new TopicPartition(config.topic(), partition))
+            .toList(),
+        IsolationLevel.READ_COMMITTED);
+  }
+
+  private KafkaFuture<Map<Integer, Long>> requestEndOffsets(
+      List<TopicPartition> partitions, IsolationLevel isolationLevel) {
     Map<TopicPartition, OffsetSpec> request =
         partitions.stream()
             .collect(Collectors.toMap(Function.identity(), _ -> OffsetSpec.latest()));
-    return await(admin.listOffsets(request).all()).values().stream()
-        .map(result -> result.offset())
-        .toList();
+    return admin
+        .listOffsets(request, new ListOffsetsOptions(isolationLevel))
+        .all()
+        .thenApply(
+            results ->
+                results.entrySet().stream()
+                    .collect(
+                        Collectors.toMap(
+                            result -> result.getKey().partition(),
+                            result -> result.getValue().offset())));
   }
 
   private boolean exists(String topic) throws InterruptedException {
@@ -187,11 +206,15 @@ final class Topics {
   }
 
   private List<TopicPartitionInfo> fetchPartitions(String topic) throws InterruptedException {
-    return await(admin.describeTopics(List.of(topic)).allTopicNames())
-        .values()
-        .iterator()
-        .next()
-        .partitions();
+    return describeTopic(topic).partitions();
+  }
+
+  String fetchTopicId() throws InterruptedException {
+    return describeTopic(config.topic()).topicId().toString();
+  }
+
+  private TopicDescription describeTopic(String topic) throws InterruptedException {
+    return await(admin.describeTopics(List.of(topic)).allTopicNames()).values().iterator().next();
   }
 
   private String fetchSetting(String topic, String name) throws InterruptedException {
@@ -200,7 +223,7 @@ final class Topics {
     return settings.values().iterator().next().get(name).value();
   }
 
-  static <T> T await(KafkaFuture<T> future) throws InterruptedException {
+  static <T> T await(Future<T> future) throws InterruptedException {
     try {
       return future.get();
     } catch (ExecutionException e) {

@@ -3,11 +3,13 @@ package io.cedarline.relay;
 import io.cedarline.client.feed.FeedPage;
 import io.cedarline.client.feed.FeedStore;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
-import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.InterruptException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,31 +18,40 @@ import org.jspecify.annotations.Nullable;
  * started. The relay's thread owns it, and discards it after any failure.
  */
 final class TransactionalStore implements FeedStore<RelayException> {
-  private final Producer<byte[], byte[]> producer;
+  private final SessionProducer producer;
   private final CursorLog cursors;
+  private final String topicId;
+  private final UnstableRanges unstableRanges;
   private final EventEncoder encoder;
   private final CursorRecord start;
   private final TransactionLimits limits;
   private final IntConsumer eventCountListener;
+  private long cursorOffset;
 
   TransactionalStore(
-      Producer<byte[], byte[]> producer,
+      SessionProducer producer,
       CursorLog cursors,
+      String topicId,
+      UnstableRanges unstableRanges,
       EventEncoder encoder,
       CursorRecord start,
       TransactionLimits limits,
       IntConsumer eventCountListener) {
     this.producer = producer;
     this.cursors = cursors;
+    this.topicId = topicId;
+    this.unstableRanges = unstableRanges;
     this.encoder = encoder;
     this.start = start;
     this.limits = limits;
     this.eventCountListener = eventCountListener;
   }
 
-  /** Rewrites the cursor under this relay's id, which tells an earlier relay to exit. */
-  void claimCursor() {
-    commitTransaction(List.of(), start);
+  /** Rewrites the cursor under this relay's id, together with the events that Kafka discarded. */
+  void claimCursor(CommitRecovery.State state) {
+    cursorOffset = state.cursorOffset();
+    unstableRanges.setRanges(state.openRanges());
+    commitTransaction(state.discardedEvents(), start);
   }
 
   @Override
@@ -62,11 +73,22 @@ final class TransactionalStore implements FeedStore<RelayException> {
     eventCountListener.accept(eventCount);
   }
 
-  /** The commit throws if any send has failed. */
   private void commitTransaction(List<ProducerRecord<byte[], byte[]>> events, CursorRecord cursor) {
-    producer.beginTransaction();
-    producer.send(cursors.createRecord(cursor));
-    events.forEach(producer::send);
-    producer.commitTransaction();
+    List<ProducerRecord<byte[], byte[]>> records = new ArrayList<>(events.size() + 1);
+    records.add(cursors.createCursorRecord(cursor, cursorOffset));
+    records.addAll(events);
+    try {
+      List<EventOffsets.Range> earlierRanges = unstableRanges.pruneRanges();
+      producer.beginTransaction();
+      List<RecordMetadata> written = producer.writeRecords(records);
+      EventOffsets offsets =
+          EventOffsets.of(topicId, earlierRanges, written.subList(1, written.size()));
+      producer.writeRecords(List.of(cursors.createOffsetsRecord(offsets)));
+      producer.commitTransaction();
+      cursorOffset = written.getFirst().offset();
+      unstableRanges.setRanges(offsets.listRanges());
+    } catch (InterruptedException e) {
+      throw new InterruptException(e);
+    }
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cedarline.acceptance.fixture.CommandProcess;
 import io.cedarline.acceptance.fixture.Polling;
 import io.cedarline.acceptance.fixture.PortBlock;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -17,6 +18,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.serialization.StringDeserializer;
@@ -37,6 +39,17 @@ final class KafkaBroker implements BeforeAllCallback, AfterAllCallback {
   private PortBlock ports;
   private CommandProcess process;
   private Admin admin;
+  private boolean hasProxy;
+  private List<String> formatOptions = List.of();
+  private KafkaProxy proxy;
+
+  /** The first broker advertises a proxy. {@code formatOptions} are for {@code kafka-storage}. */
+  static KafkaBroker createWithProxy(String... formatOptions) {
+    KafkaBroker broker = new KafkaBroker();
+    broker.hasProxy = true;
+    broker.formatOptions = List.of(formatOptions);
+    return broker;
+  }
 
   @Override
   public void beforeAll(ExtensionContext context) throws Exception {
@@ -44,6 +57,9 @@ final class KafkaBroker implements BeforeAllCallback, AfterAllCallback {
     IOUtils.rm(directory);
     Files.createDirectories(directory);
     ports = PortBlock.reserve();
+    if (hasProxy) {
+      proxy = new KafkaProxy(ports.getBasePort(), getListenerPort());
+    }
     formatStorage(CONTROLLER_ID);
     admin = Admin.create(createProperties(Map.of()));
     start();
@@ -53,6 +69,7 @@ final class KafkaBroker implements BeforeAllCallback, AfterAllCallback {
   public void afterAll(ExtensionContext context) throws Exception {
     admin.close(Duration.ZERO);
     startedNodes.forEach(CommandProcess::kill);
+    IOUtils.close(proxy);
     ports.close();
     IOUtils.rm(directory.resolve("data"));
   }
@@ -60,7 +77,8 @@ final class KafkaBroker implements BeforeAllCallback, AfterAllCallback {
   private void formatStorage(int nodeId) throws Exception {
     Path configFile = Files.writeString(getConfigFile(nodeId), formatConfig(nodeId));
     List<String> arguments =
-        List.of("format", "--cluster-id=" + clusterId, "--config=" + configFile);
+        new ArrayList<>(List.of("format", "--cluster-id=" + clusterId, "--config=" + configFile));
+    arguments.addAll(formatOptions);
     CommandProcess.Result format =
         CommandProcess.start(directory, "kafka.tools.StorageTool", arguments).awaitExit();
     assertThat(format.exitCode()).as(format.output()).isZero();
@@ -71,12 +89,16 @@ final class KafkaBroker implements BeforeAllCallback, AfterAllCallback {
     boolean isController = nodeId == CONTROLLER_ID;
     String listeners =
         isController
-            ? "PLAINTEXT://" + getAddress() + ",CONTROLLER://127.0.0.1:" + controllerPort
+            ? "PLAINTEXT://127.0.0.1:"
+                + getListenerPort()
+                + ",CONTROLLER://127.0.0.1:"
+                + controllerPort
             : "PLAINTEXT://127.0.0.1:" + (ports.getBasePort() + nodeId);
     return """
     process.roles=%s
     node.id=%d
     listeners=%s
+    advertised.listeners=%s
     controller.listener.names=CONTROLLER
     controller.quorum.voters=1@127.0.0.1:%d
     log.dirs=%s
@@ -91,8 +113,13 @@ final class KafkaBroker implements BeforeAllCallback, AfterAllCallback {
             isController ? "broker,controller" : "broker",
             nodeId,
             listeners,
+            isController ? "PLAINTEXT://" + getAddress() : listeners,
             controllerPort,
             directory.resolve("data/" + nodeId));
+  }
+
+  private int getListenerPort() {
+    return ports.getBasePort() + (hasProxy ? PortBlock.PORT_COUNT - 1 : 0);
   }
 
   private Path getConfigFile(int nodeId) {
@@ -129,6 +156,34 @@ final class KafkaBroker implements BeforeAllCallback, AfterAllCallback {
 
   String getAddress() {
     return "127.0.0.1:" + ports.getBasePort();
+  }
+
+  KafkaProxy getProxy() {
+    return proxy;
+  }
+
+  String readLog() throws IOException {
+    return Files.readString(process.outputFile());
+  }
+
+  /** Before other brokers are added, this makes the first the coordinator of all transactions. */
+  void createTransactionLog() {
+    try (KafkaProducer<String, String> producer = createProducer("setup")) {
+      producer.initTransactions();
+    }
+  }
+
+  boolean hasLeader(String topic) throws ExecutionException, InterruptedException {
+    Node leader =
+        admin
+            .describeTopics(List.of(topic))
+            .allTopicNames()
+            .get()
+            .get(topic)
+            .partitions()
+            .getFirst()
+            .leader();
+    return leader != null && !leader.isEmpty();
   }
 
   Admin getAdmin() {

@@ -10,8 +10,6 @@ import io.cedarline.acceptance.fixture.Polling;
 import io.cedarline.acceptance.fixture.TestCluster;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
-import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.producer.Producer;
 import org.junit.jupiter.api.Test;
@@ -31,8 +29,7 @@ class KafkaLostMarkerIT {
   /** The three cases share one broker outage, which has to outlast the transaction timeout. */
   @Test
   void writesLostAbortMarkersAndStopsIfTheOutcomeIsUnknown() throws Exception {
-    // Creates the transaction log while there is only one broker.
-    startProducerEpoch("setup");
+    broker.createTransactionLog();
     CommandProcess failingBroker = broker.addBroker(FAILING_BROKER_ID);
     try (RelayFixture both = createFixture("both", FAILING_BROKER_ID);
         RelayFixture events = createFixture("events", COORDINATOR_ID);
@@ -77,12 +74,9 @@ class KafkaLostMarkerIT {
   }
 
   private RelayFixture createFixture(String name, int cursorBrokerId) throws Exception {
-    NewTopic eventTopic = new NewTopic(name, Map.of(0, List.of(FAILING_BROKER_ID)));
-    NewTopic cursorTopic =
-        new NewTopic(name + ".cursors", Map.of(0, List.of(cursorBrokerId)))
-            .configs(Map.of("cleanup.policy", "compact"));
-    broker.getAdmin().createTopics(List.of(eventTopic, cursorTopic)).all().get();
-    return new RelayFixture(cluster, broker, directory, name);
+    RelayFixture fixture = new RelayFixture(cluster, broker, directory, name);
+    fixture.createTopics(FAILING_BROKER_ID, cursorBrokerId);
+    return fixture;
   }
 
   private static void startProducerEpoch(String name) {

@@ -8,12 +8,16 @@ import io.cedarline.acceptance.fixture.CommandProcess;
 import io.cedarline.acceptance.fixture.Polling;
 import io.cedarline.acceptance.fixture.TestCluster;
 import io.cedarline.client.CedarlineClient;
+import io.cedarline.client.Write;
+import io.cedarline.client.WriteResult;
 import io.cedarline.client.http.ClientJson;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /** An index, a pull consumer and a topic that share one name, and the relays between them. */
@@ -36,6 +40,22 @@ final class RelayFixture implements AutoCloseable {
 
   CedarlineClient getClient() {
     return client;
+  }
+
+  /** Creates both topics with one partition and one replica. */
+  void createTopics(int eventBrokerId, int cursorBrokerId) throws Exception {
+    NewTopic eventTopic = new NewTopic(name, Map.of(0, List.of(eventBrokerId)));
+    NewTopic cursorTopic =
+        new NewTopic(name + ".cursors", Map.of(0, List.of(cursorBrokerId)))
+            .configs(Map.of("cleanup.policy", "compact"));
+    broker.getAdmin().createTopics(List.of(eventTopic, cursorTopic)).all().get();
+  }
+
+  /** Sets the price of one and the same listing. */
+  Edit writeEdit(long price) throws Exception {
+    Write write = Write.upsert(name, "L", "{\"price\":" + price + "}");
+    WriteResult.Saved saved = (WriteResult.Saved) client.writeBulk(List.of(write)).getFirst();
+    return new Edit(saved.id(), saved.eventId(), saved.seqNo(), price);
   }
 
   CommandProcess startRelay(String... options) throws Exception {

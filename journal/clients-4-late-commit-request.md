@@ -1,0 +1,19 @@
+# clients-4: a late commit request lost a page of events
+
+- **Found by** a model tester of the clients. With `transaction.version` 0, a delayed EndTxn arrived when the next transaction had its
+  cursor but not its events; 36 of 400 events were missing.
+- **Cause.** That protocol identifies a transaction only by producer id and epoch, and a commit keeps the epoch.
+- **Fix.** `SessionProducer` increments the epoch after each commit. The Java client has no method for that, but sends a conditional
+  InitProducerId when it aborts after a failed send. The relay therefore sends a record that its serializer refuses, and aborts.
+  Public copies of `TransactionManager.maybeTransitionToErrorState` and `TransactionMetadata.prepareIncrementProducerEpoch` confirmed
+  both halves: the client asks for the increment, and the coordinator refuses a fenced epoch.
+- **Test.** `KafkaStaleRequestIT.aLateCommitRequestDoesNotCommitTheNextCursorWithoutItsEvents`. It also guards against a client
+  version that behaves differently.
+- **Cost.** Below version 2, one more request and coordinator write for each page; not measured. From version 2 on, no request.
+  Brokers before 2.5 cannot increment conditionally, and stay exposed. Only Kafka 4.4.0 with version 0 was run.
+
+| Rejected on paper | Why |
+|---|---|
+| Refuse such brokers | Excludes all of Kafka 3. |
+| Write the cursor after the events | The late request then commits events without their cursor, which repeats them. |
+| A new producer for each page | A fenced relay would fence its successor, so each page would have to read the cursor again. |
