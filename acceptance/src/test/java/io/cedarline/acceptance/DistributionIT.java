@@ -2,8 +2,13 @@ package io.cedarline.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.Headers;
+import com.sun.net.httpserver.HttpHandlers;
+import com.sun.net.httpserver.HttpServer;
 import io.cedarline.acceptance.fixture.PortBlock;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -65,6 +70,29 @@ class DistributionIT {
               runScript(
                   "./link demo --listings 2000 --data data --base-port " + ports.getBasePort()))
           .contains("\nMATCH");
+    }
+  }
+
+  @Test
+  void aLoadThatRunsOutOfMemoryDoesNotExitWithTheCodeOfRejectedRows() throws Exception {
+    HttpServer node =
+        HttpServer.create(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            0,
+            "/",
+            HttpHandlers.of(200, Headers.of(), "{}"));
+    node.start();
+    try {
+      String script =
+"""
+head -c 100M /dev/zero | gzip >one-line.csv.gz
+CEDARLINE_JAVA_OPTS=-Xmx48m cedarline/bin/cedarline load one-line.csv.gz --index items \\
+  --url http://127.0.0.1:%d || echo "exit code $?"
+"""
+              .formatted(node.getAddress().getPort());
+      assertThat(runScript(script)).contains("OutOfMemoryError", "exit code 137");
+    } finally {
+      node.stop(0);
     }
   }
 

@@ -7,7 +7,11 @@ import static java.util.stream.Collectors.toList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpHandlers;
 import com.sun.net.httpserver.HttpServer;
 import io.cedarline.acceptance.fixture.CommandProcess;
 import io.cedarline.acceptance.fixture.CommandProcess.Result;
@@ -15,6 +19,9 @@ import io.cedarline.acceptance.fixture.FeedReader;
 import io.cedarline.acceptance.fixture.Polling;
 import io.cedarline.acceptance.fixture.TestCluster;
 import io.cedarline.client.http.ApiResponse;
+import io.cedarline.common.codec.Codec;
+import io.cedarline.storage.disk.AtomicFile;
+import io.cedarline.storage.disk.FileSystemDisk;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -23,10 +30,12 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -41,6 +50,7 @@ class LoadIT {
   @TempDir Path directory;
 
   private final String index = "load" + indexCount.incrementAndGet();
+  private String target = index;
   private Path file;
   private FeedReader feed;
 
@@ -62,7 +72,7 @@ class LoadIT {
 
   private List<String> createArguments(String url, String... options) {
     List<String> arguments =
-        new ArrayList<>(List.of("load", file.toString(), "--index=" + index, "--url=" + url));
+        new ArrayList<>(List.of("load", file.toString(), "--index=" + target, "--url=" + url));
     arguments.add("--state-directory=" + directory.resolve("state"));
     arguments.addAll(List.of(options));
     return arguments;
@@ -75,34 +85,72 @@ class LoadIT {
 
   /** Kills a load with SIGKILL while its sixth bulk is unanswered, whether applied or not. */
   private void killLoad(boolean appliesBulk, String... options) throws Exception {
-    AtomicInteger bulkCount = new AtomicInteger();
     AtomicInteger unansweredCount = new AtomicInteger();
     HttpServer proxy =
-        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    proxy.createContext(
-        "/",
-        exchange -> {
-          if (exchange.getRequestURI().getPath().endsWith("_bulk")
-              && bulkCount.incrementAndGet() > 5) {
-            if (appliesBulk) {
-              forwardRequest(exchange);
-            }
-            unansweredCount.incrementAndGet();
-            return;
-          }
-          ApiResponse response = forwardRequest(exchange);
-          exchange.sendResponseHeaders(response.status(), response.body().length);
-          exchange.getResponseBody().write(response.body());
-          exchange.close();
-        });
-    proxy.start();
-    String url = "http://127.0.0.1:" + proxy.getAddress().getPort();
-    try (CommandProcess load = CommandProcess.start(directory, createArguments(url, options))) {
+        startProxy(
+            "_bulk",
+            5,
+            exchange -> {
+              if (appliesBulk) {
+                forwardRequest(exchange);
+              }
+              unansweredCount.incrementAndGet();
+            });
+    try (CommandProcess load =
+        CommandProcess.start(directory, createArguments(getUrl(proxy), options))) {
       Polling.waitUntil("a bulk is unanswered", () -> unansweredCount.get() > 0);
       load.process().destroyForcibly();
     } finally {
       proxy.stop(0);
     }
+  }
+
+  /** Of the requests to {@code endpoint}, {@code handler} gets all after {@code forwardedCount}. */
+  private static HttpServer startProxy(String endpoint, int forwardedCount, HttpHandler handler)
+      throws IOException {
+    AtomicInteger requestCount = new AtomicInteger();
+    HttpServer proxy =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    proxy.createContext(
+        "/",
+        exchange -> {
+          if (exchange.getRequestURI().getPath().endsWith(endpoint)
+              && requestCount.incrementAndGet() > forwardedCount) {
+            handler.handle(exchange);
+          } else {
+            forwardExchange(exchange);
+          }
+        });
+    proxy.start();
+    return proxy;
+  }
+
+  private static String getUrl(HttpServer proxy) {
+    return "http://127.0.0.1:" + proxy.getAddress().getPort();
+  }
+
+  private Result runLoadThrough(HttpServer proxy, String... options) throws Exception {
+    try {
+      return CommandProcess.runToExit(directory, createArguments(getUrl(proxy), options));
+    } finally {
+      proxy.stop(0);
+    }
+  }
+
+  private static void forwardExchange(HttpExchange exchange) throws IOException {
+    ApiResponse response = forwardRequest(exchange);
+    exchange.sendResponseHeaders(response.status(), response.body().length);
+    exchange.getResponseBody().write(response.body());
+    exchange.close();
+  }
+
+  private static JsonNode sendRequest(String method, String path, String body) throws IOException {
+    return cluster.getClient().send(method, path, body).requireSuccess();
+  }
+
+  private static int countDocuments(String indexName) throws IOException {
+    sendRequest("POST", "/" + indexName + "/_refresh", null);
+    return sendRequest("GET", "/" + indexName + "/_count", null).get("count").asInt();
   }
 
   private static ApiResponse forwardRequest(HttpExchange exchange) throws IOException {
@@ -152,6 +200,148 @@ class LoadIT {
     assertThat(
             cluster.getClient().get("/" + index + "/_count").requireSuccess().get("count").asInt())
         .isEqualTo(ROW_COUNT + 1);
+  }
+
+  @Test
+  void aTypeFromADynamicTemplateChangesNoDerivedId() throws Exception {
+    sendRequest(
+        "PUT",
+        "/" + index + "/_mapping",
+"""
+{"dynamic_templates": [{"n": {"match": "n", "mapping": {"type": "keyword"}}}]}
+""");
+    writeFile(ROW_COUNT);
+    killLoad(true, "--bulk-size=20", "--concurrency=3");
+    assertExit(runLoad(), 0, "1,000 written");
+    Files.writeString(file, "s1,many\n", StandardOpenOption.APPEND);
+    assertExit(runLoad("--restart"), 0, "1 written, 1,000 unchanged");
+    assertThat(feed.readAvailableEvents()).hasSize(ROW_COUNT + 1);
+  }
+
+  @Test
+  void resumesFromACheckpointOfFormatVersion1() throws Exception {
+    writeFile(ROW_COUNT);
+    killLoad(true, "--id-field=sku", "--bulk-size=20");
+    try (Stream<Path> files = Files.walk(directory.resolve("state"))) {
+      Path path = files.filter(each -> each.toString().endsWith(".checkpoint")).toList().getFirst();
+      Codec<ObjectNode> codec = Codec.ofJson(ObjectNode.class);
+      ObjectNode checkpoint = new AtomicFile<>(new FileSystemDisk(), path, 2, codec).read();
+      new AtomicFile<>(new FileSystemDisk(), path, 1, codec).write(checkpoint.without("state"));
+    }
+    assertExit(runLoad("--id-field=sku"), 0, "Resuming", "1,000 written");
+    assertThat(feed.readAvailableEvents()).hasSize(ROW_COUNT);
+  }
+
+  @Test
+  void rowsThatTheIndexRefusesAreSentAgainByTheNextRun() throws Exception {
+    writeFile(ROW_COUNT);
+    String item =
+"""
+{"create": {"status": 409, "error": {"type": "index_restoring_exception", "reason": "restoring"}}}
+""";
+    String response = "{\"items\":" + Collections.nCopies(100, item) + "}";
+    HttpServer proxy = startProxy("_bulk", 2, HttpHandlers.of(200, Headers.of(), response));
+    assertExit(
+        runLoadThrough(proxy, "--bulk-size=100", "--concurrency=1"), 1, "line 202: restoring");
+    assertExit(runLoad(), 0, "1,000 written");
+    assertThat(countDocuments(index)).isEqualTo(ROW_COUNT);
+  }
+
+  @Test
+  void aLaterLoadFromThePathSupersedesACheckpoint() throws Exception {
+    writeFile(ROW_COUNT);
+    killLoad(false, "--id-field=sku", "--bulk-size=100", "--concurrency=1");
+    writeFile(10);
+    assertExit(runLoad("--id-field=sku", "--restart"), 0, "1,000 written");
+    writeFile(ROW_COUNT);
+    assertExit(runLoad("--id-field=sku"), 1, "has changed");
+    assertExit(runLoad("--id-field=sku", "--restart"), 0, "1,000 written");
+    assertThat(feed.readAvailableEvents()).hasSize(500 + 2 * ROW_COUNT);
+  }
+
+  @Test
+  void aRestartAfterAFailedRefreshWritesNothingAgain() throws Exception {
+    writeFile(ROW_COUNT);
+    HttpServer proxy = startProxy("_refresh", 0, HttpHandlers.of(403, Headers.of(), "{}"));
+    assertExit(runLoadThrough(proxy, "--id-field=sku", "--restart"), 1, "403");
+    assertExit(runLoad("--id-field=sku", "--restart"), 0, "nothing is sent");
+    assertThat(feed.readAvailableEvents()).hasSize(ROW_COUNT);
+  }
+
+  @Test
+  void failsIfTheIndexIsDeleted() throws Exception {
+    writeFile(ROW_COUNT);
+    sendRequest("DELETE", "/_feed/" + index, null);
+    HttpServer proxy =
+        startProxy(
+            "_bulk",
+            1,
+            exchange -> {
+              sendRequest("DELETE", "/" + index, null);
+              forwardExchange(exchange);
+            });
+    assertExit(runLoadThrough(proxy, "--bulk-size=500", "--concurrency=1"), 1, "was deleted");
+    // The new index has replicas, with which one node cannot be green.
+    sendRequest("DELETE", "/" + index, null);
+  }
+
+  @Test
+  void doesNotFollowAnAliasThatMoves() throws Exception {
+    writeFile(ROW_COUNT);
+    target = "alias";
+    cluster.createIndex("next", "{\"settings\": {\"number_of_replicas\": 0}}");
+    sendRequest("PUT", "/" + index + "/_alias/alias", null);
+    String actions =
+"""
+{"actions": [{"remove": {"index": "%s", "alias": "alias"}},
+             {"add": {"index": "next", "alias": "alias"}}]}
+"""
+            .formatted(index);
+    HttpServer proxy =
+        startProxy(
+            "_bulk",
+            1,
+            exchange -> {
+              sendRequest("POST", "/_aliases", actions);
+              forwardExchange(exchange);
+            });
+    assertExit(runLoadThrough(proxy, "--bulk-size=500", "--concurrency=1"), 1, "--index " + index);
+    assertThat(countDocuments("next")).isZero();
+  }
+
+  @Test
+  void changedContentBehindASymbolicLinkIsAChangedFile() throws Exception {
+    writeFile(ROW_COUNT);
+    Path nextExport =
+        Files.writeString(directory.resolve("next.csv"), Files.readString(file) + "s0,0\n");
+    file = Files.createSymbolicLink(directory.resolve("latest.csv"), file);
+    HttpServer proxy =
+        startProxy(
+            "_mapping",
+            0,
+            exchange -> {
+              Files.delete(file);
+              Files.createSymbolicLink(file, nextExport);
+              forwardExchange(exchange);
+            });
+    assertExit(runLoadThrough(proxy), 0, "1,000 written");
+    assertExit(runLoad(), 1, "has changed");
+    assertExit(runLoad("--restart"), 0, "1 written, 1,000 unchanged");
+  }
+
+  @Test
+  void appliesMoreUpdatesOfOneDocumentThanOneRequestMayHave() throws Exception {
+    String action = "{\"update\":{\"_id\":\"auction\"}}\n";
+    sendRequest("PUT", "/" + index + "/_doc/auction", "{\"text\":\"" + " ".repeat(200_000) + "\"}");
+    String updates =
+        IntStream.range(0, 200)
+            .mapToObj(i -> action + "{\"doc\":{\"bid\":" + i + "}}\n")
+            .collect(joining());
+    file = Files.writeString(directory.resolve("bids.ndjson"), updates);
+    assertExit(runLoad(), 0, "200 written");
+    JsonNode document = sendRequest("GET", "/" + index + "/_doc/auction", null);
+    assertThat(document.get("_version").asInt()).isEqualTo(201);
+    assertThat(document.at("/_source/bid").asInt()).isEqualTo(199);
   }
 
   @Test

@@ -15,17 +15,21 @@ final class Column {
       Set.of("double", "float", "half_float", "scaled_float");
 
   /** A shorter number is more likely a spreadsheet's day count, or seconds. */
-  private static final Pattern EPOCH_MILLIS = Pattern.compile("\\d{12,14}");
+  private static final Pattern EPOCH_MILLIS = Pattern.compile("\\d{12,13}");
+
+  /** {@code yyyyMMddHHmm}, which as epoch milliseconds would be in 1976. */
+  private static final Pattern COMPACT_TIMESTAMP =
+      Pattern.compile("(19|20)\\d\\d(0[1-9]|1[0-2])[0-3]\\d[0-2]\\d[0-5]\\d");
 
   private final String field;
   private final @Nullable String geoPoint;
   private final @Nullable ValueParser parser;
   private final String expectation;
 
-  /** {@code geoPoint} is the field of which this column is one coordinate, if any. */
-  Column(String field, String type, @Nullable String geoPoint, ColumnProfile profile) {
-    this.field = field;
-    this.geoPoint = geoPoint;
+  Column(ColumnTypes.Field target, ColumnProfile profile) {
+    field = target.name();
+    geoPoint = target.geoPoint();
+    String type = target.type();
     if (INTEGER_TYPES.contains(type)) {
       parser = restrictToIntegers(profile.selectNumberSpelling());
       expectation = "a whole number, without a unit";
@@ -54,7 +58,9 @@ final class Column {
   }
 
   private static @Nullable JsonNode parseEpochMillis(String text) {
-    return EPOCH_MILLIS.matcher(text).matches() ? LongNode.valueOf(Long.parseLong(text)) : null;
+    return EPOCH_MILLIS.matcher(text).matches() && !COMPACT_TIMESTAMP.matcher(text).matches()
+        ? LongNode.valueOf(Long.parseLong(text))
+        : null;
   }
 
   /** Adds the cell to {@code document} unless it is empty. Returns why it is invalid, or null. */

@@ -15,6 +15,13 @@ final class ColumnProfile {
   private static final int MAX_TYPED_LENGTH = 48;
 
   private static final Set<String> NULL_MARKERS = Set.of("null", "nan", "n/a", "#n/a", "na", "\\n");
+
+  /** The one null marker that is also a common value, as for North America or Namibia. */
+  private static final String AMBIGUOUS_MARKER = "na";
+
+  /** Superscripts, fractions and circled numbers, which NFKC would turn into digits. */
+  private static final Pattern NUMERIC_SYMBOL = Pattern.compile("\\p{No}");
+
   private static final Pattern DIGIT = Pattern.compile("\\d");
   private static final Pattern WHOLE_NUMBER = Pattern.compile("-?\\d+([ ']\\d{3})*");
 
@@ -35,6 +42,7 @@ final class ColumnProfile {
   private boolean hasComma;
   private boolean hasOnlyDigits = true;
   private @Nullable Example firstValue;
+  private @Nullable Example firstAmbiguousMarker;
 
   /** {@code defaultsToPoint} reads 1.234 with a decimal point unless another value disproves it. */
   ColumnProfile(String name, InputOptions options, boolean defaultsToPoint) {
@@ -56,15 +64,27 @@ final class ColumnProfile {
    * Folds full-width digits and no-break spaces. Returns null if the text marks a missing value.
    */
   static @Nullable String normalizeTypedValue(String text) {
+    if (NUMERIC_SYMBOL.matcher(text).find()) {
+      return text;
+    }
     String normalized = Normalizer.normalize(text, Normalizer.Form.NFKC).strip();
     return normalized.isEmpty() || NULL_MARKERS.contains(normalized.toLowerCase(Locale.ROOT))
         ? null
         : normalized;
   }
 
+  /** Returns whether {@code text} can only stand for a missing value. */
+  static boolean isNullMarker(String text) {
+    return NULL_MARKERS.contains(text.toLowerCase(Locale.ROOT))
+        && !text.equalsIgnoreCase(AMBIGUOUS_MARKER);
+  }
+
   void addValue(long line, String rawText) {
     String text = rawText.length() > MAX_TYPED_LENGTH ? rawText : normalizeTypedValue(rawText);
     if (text == null) {
+      if (firstAmbiguousMarker == null && rawText.equalsIgnoreCase(AMBIGUOUS_MARKER)) {
+        firstAmbiguousMarker = new Example(line, rawText);
+      }
       return;
     }
     Example value = new Example(line, text);
@@ -92,7 +112,13 @@ final class ColumnProfile {
 
   /** Returns the type for a column that is not mapped, or null if it has no values. */
   @Nullable String inferType(Consumer<String> warnings) {
-    if (firstValue == null) {
+    if (firstValue == null && firstAmbiguousMarker != null) {
+      warnings.accept(
+          describeValue(firstAmbiguousMarker)
+              + " and no other value, so it is loaded as text; if that marks a missing value, give"
+              + " the column's type with --mappings");
+      return "text";
+    } else if (firstValue == null) {
       return null;
     } else if (hasType(booleans, "booleans", warnings)) {
       return "boolean";
@@ -110,12 +136,16 @@ final class ColumnProfile {
   }
 
   /** One value, or one in a hundred, may have another type. Its row is then rejected. */
+  static boolean toleratesMisfits(long misfitCount, long valueCount) {
+    return misfitCount <= Math.max(1, valueCount / 100);
+  }
+
   private boolean hasType(SpellingTally tally, String typeName, Consumer<String> warnings) {
     long fitCount = tally.getAcceptedCount();
     Example misfit = tally.getFirstMisfit();
     if (fitCount <= valueCount / 2) {
       return false;
-    } else if (misfit == null || valueCount - fitCount <= Math.max(1, valueCount / 100)) {
+    } else if (misfit == null || toleratesMisfits(valueCount - fitCount, valueCount)) {
       return true;
     }
     warnings.accept(

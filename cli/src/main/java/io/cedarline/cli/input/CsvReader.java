@@ -33,6 +33,7 @@ final class CsvReader implements Closeable {
   private final CSVParser parser;
   private final Iterator<CSVRecord> records;
   private final long skippedLineCount;
+  private int headerCellCount;
 
   CsvReader(InputOptions options) throws IOException {
     String firstLine;
@@ -56,6 +57,7 @@ final class CsvReader implements Closeable {
     skippedLineCount = options.skippedLineCount;
     if (isDeclared) {
       readCells();
+      headerCellCount = 0;
     }
   }
 
@@ -88,9 +90,30 @@ final class CsvReader implements Closeable {
         }
         throw Objects.requireNonNull(e.getCause());
       }
-      List<String> values = records.next().stream().map(CsvReader::normalizeCell).toList();
+      CSVRecord record = records.next();
+      checkQuotedRows(line, record);
+      List<String> values = record.stream().map(CsvReader::normalizeCell).toList();
       if (!values.stream().allMatch(String::isEmpty)) {
+        if (headerCellCount == 0) {
+          headerCellCount = values.size();
+        }
         return new Cells(line, values);
+      }
+    }
+  }
+
+  /** Many programs write TSV without quoting, so that two literal quotes can enclose whole rows. */
+  private void checkQuotedRows(long line, CSVRecord record) {
+    if (delimiter != '\t' || headerCellCount < 2) {
+      return;
+    }
+    for (String cell : record) {
+      if (cell.lines().count() > 1
+          && cell.chars().filter(c -> c == delimiter).count() >= headerCellCount - 1) {
+        throw Messages.createFileError(
+            line,
+            "the quoted value %s has the tabs and line breaks of whole rows; put each value with a literal quote in quotes, and write that quote as \"\", or save the file with commas"
+                .formatted(Messages.quoteValue(cell)));
       }
     }
   }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.cli.input.CsvReader.Cells;
 import io.cedarline.common.json.Json;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,11 +24,19 @@ final class CsvSource implements RowSource {
           + " pass --delimiter";
   private static final Pattern TOTAL_LABEL = Pattern.compile("(?i)((grand )?totals?|sum):?");
 
+  /** How a spreadsheet saves a long number, without its last digits. */
+  private static final Pattern ROUNDED_NUMBER = Pattern.compile("\\d([.,]\\d+)?[eE]\\+\\d+");
+
   private final InputOptions options;
   private final Cells header;
   private final int idColumn;
   private final List<ColumnProfile> profiles;
   private final Map<Integer, Column> columns = new LinkedHashMap<>();
+
+  /** Empty if ids are derived from the document itself. */
+  private final Map<Integer, Column> idColumns = new LinkedHashMap<>();
+
+  private ColumnTypes columnTypes = ColumnTypes.NONE;
   private Cells lastRecord;
 
   /** Scans the file. */
@@ -122,7 +131,11 @@ final class CsvSource implements RowSource {
   }
 
   @Override
-  public Map<String, String> resolveFields(FieldMappings mappings, Consumer<String> warnings) {
+  public Map<String, String> resolveFields(
+      FieldMappings mappings, @Nullable ColumnTypes fixedTypes, Consumer<String> warnings) {
+    ColumnTypes fixed = Objects.requireNonNullElse(fixedTypes, ColumnTypes.NONE);
+    Map<String, ColumnTypes.Field> documentFields = new LinkedHashMap<>();
+    Map<String, ColumnTypes.Field> idFields = new HashMap<>(fixed.forIds());
     Map<String, String> newFields = new LinkedHashMap<>();
     for (int i = 0; i < profiles.size(); i++) {
       String name = header.values().get(i);
@@ -131,27 +144,85 @@ final class CsvSource implements RowSource {
           || (name.isEmpty() && profile.getFirstValue() == null)) {
         continue;
       }
-      // Data frames are saved with their row labels in a first column that has no name.
-      String field = mappings.resolveName(name.isEmpty() ? "column_1" : name);
-      if (header.values().contains(field) && !name.isEmpty()) {
-        field = name;
-      }
-      String type = mappings.findType(field);
+      String path = resolvePath(name, mappings);
+      String mappedType = mappings.findType(path);
+      String type = mappedType;
       if (type == null) {
         type = i == idColumn ? "keyword" : profile.inferType(warnings);
-        if (type != null) {
-          newFields.put(field, type);
+        if (type != null && mappings.acceptsNewField(path, type)) {
+          newFields.put(path, type);
         }
       }
       // A column without values has only markers such as n/a, which any typed column omits.
-      columns.put(
-          i,
-          new Column(
-              field,
-              Objects.requireNonNullElse(type, "double"),
-              mappings.findGeoPoint(field),
-              profile));
+      ColumnTypes.Field omitted =
+          new ColumnTypes.Field(path, "double", mappings.findGeoPoint(path));
+      ColumnTypes.Field field =
+          type == null ? omitted : new ColumnTypes.Field(path, type, omitted.geoPoint());
+      // Loads that recorded no types also omitted a column of NA, and their ids must stay valid.
+      ColumnTypes.Field idField =
+          mappedType == null && profile.getFirstValue() == null && type != null && i != idColumn
+              ? omitted
+              : field;
+      documentFields.put(
+          name, fixed.forDocuments().getOrDefault(name, fixedTypes == null ? idField : field));
+      if (profile.getFirstValue() != null || type != null) {
+        idFields.putIfAbsent(name, idField);
+      }
+      columns.put(i, createColumn(i, documentFields));
     }
+    checkDistinctFields(documentFields);
+    columnTypes = new ColumnTypes(documentFields, idFields);
+    createIdColumns();
+    if (options.datePattern != null
+        && documentFields.values().stream().noneMatch(field -> field.type().equals("date"))) {
+      warnings.accept(
+          "no column matches --date-format '%s', so dates are loaded as text; hh needs the AM/PM marker a, unlike HH, and a time zone must be unambiguous"
+              .formatted(options.datePattern));
+    }
+    checkLastRow(warnings);
+    return newFields;
+  }
+
+  @Override
+  public ColumnTypes getColumnTypes() {
+    return columnTypes;
+  }
+
+  private String resolvePath(String columnName, FieldMappings mappings) {
+    // Data frames are saved with their row labels in a first column that has no name.
+    String path = mappings.resolveName(columnName.isEmpty() ? "column_1" : columnName);
+    return header.values().contains(path) && !columnName.isEmpty() ? columnName : path;
+  }
+
+  private Column createColumn(int index, Map<String, ColumnTypes.Field> fields) {
+    return new Column(
+        Objects.requireNonNull(fields.get(header.values().get(index))), profiles.get(index));
+  }
+
+  private void createIdColumns() {
+    Map<String, ColumnTypes.Field> fields = new HashMap<>(columnTypes.forDocuments());
+    fields.putAll(columnTypes.forIds());
+    if (idColumn == NO_COLUMN && !fields.equals(columnTypes.forDocuments())) {
+      columns.keySet().forEach(index -> idColumns.put(index, createColumn(index, fields)));
+    }
+  }
+
+  private void checkDistinctFields(Map<String, ColumnTypes.Field> fields) {
+    Map<String, String> columnNamesByField = new HashMap<>();
+    fields.forEach(
+        (name, field) -> {
+          String otherName = columnNamesByField.put(field.name(), name);
+          if (otherName != null) {
+            throw Messages.createFileError(
+                header.line(),
+                "columns %s and %s both fill field [%s]; rename one"
+                    .formatted(
+                        Messages.quoteValue(otherName), Messages.quoteValue(name), field.name()));
+          }
+        });
+  }
+
+  private void checkLastRow(Consumer<String> warnings) {
     String lastLabel =
         lastRecord.values().stream().filter(cell -> !cell.isEmpty()).findFirst().orElseThrow();
     if (TOTAL_LABEL.matcher(lastLabel).matches() && lastRecord.line() > header.line()) {
@@ -159,7 +230,6 @@ final class CsvSource implements RowSource {
           "line %d: the last row starts with %s; if it holds totals, remove it"
               .formatted(lastRecord.line(), Messages.quoteValue(lastLabel)));
     }
-    return newFields;
   }
 
   @Override
@@ -185,6 +255,12 @@ final class CsvSource implements RowSource {
       return new Row.Rejected(
           cells.line(), "the id column [" + header.values().get(idColumn) + "] is empty");
     }
+    if (id != null && (ColumnProfile.isNullMarker(id) || ROUNDED_NUMBER.matcher(id).matches())) {
+      return new Row.Rejected(
+          cells.line(),
+          "the id column [%s] has %s, a missing or rounded value under which rows would overwrite each other; save the ids as text"
+              .formatted(header.values().get(idColumn), Messages.quoteValue(id)));
+    }
     ObjectNode document = Json.MAPPER.createObjectNode();
     for (Map.Entry<Integer, Column> column : columns.entrySet()) {
       String problem = column.getValue().putCell(values.get(column.getKey()), document);
@@ -192,6 +268,18 @@ final class CsvSource implements RowSource {
         return new Row.Rejected(cells.line(), problem);
       }
     }
-    return Row.Write.ofDocument(cells.line(), id, document.toString());
+    Row.Write write = Row.Write.ofDocument(cells.line(), id, document.toString());
+    return idColumns.isEmpty() ? write : write.withIdentity(formatIdentity(values));
+  }
+
+  private String formatIdentity(List<String> values) {
+    ObjectNode identity = Json.MAPPER.createObjectNode();
+    idColumns.forEach(
+        (index, column) -> {
+          if (column.putCell(values.get(index), identity) != null) {
+            identity.put(header.values().get(index), values.get(index));
+          }
+        });
+    return identity.toString();
   }
 }

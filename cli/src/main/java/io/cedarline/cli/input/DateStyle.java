@@ -9,15 +9,21 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import java.text.Format;
 import java.text.ParsePosition;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.time.LocalTime;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
+import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.ResolverStyle;
 import java.time.temporal.ChronoField;
 import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalQueries;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +47,15 @@ final class DateStyle implements Spelling {
               "MMMM d, yyyy")
           .map(DateStyle::new)
           .toList();
+
+  private static final DateTimeFormatter ZONE_ABBREVIATION =
+      DateTimeFormatter.ofPattern("z", Locale.ENGLISH);
+  private static final DateTimeFormatter ZONE_NAME =
+      DateTimeFormatter.ofPattern("zzzz", Locale.ENGLISH);
+
+  /** Others, such as CST, IST and BST, stand for several zones. */
+  private static final Pattern UNAMBIGUOUS_ABBREVIATION =
+      Pattern.compile("UTC|GMT|(P|M|E|AK|AE|AC|AW|NZ)[SD]T|[WCE]ES?T|MSK|JST|KST|HKT|SGT|HST");
 
   private final String pattern;
   private final Format format;
@@ -72,14 +87,46 @@ final class DateStyle implements Spelling {
       return null;
     }
     LocalTime time = parsed.query(TemporalQueries.localTime());
-    ZoneOffset offset = parsed.query(TemporalQueries.offset());
     if (time == null) {
-      return TextNode.valueOf(ISO_LOCAL_DATE.format(date));
+      return hasTimeField(parsed) ? null : TextNode.valueOf(ISO_LOCAL_DATE.format(date));
     }
-    return TextNode.valueOf(
-        offset == null
-            ? ISO_LOCAL_DATE_TIME.format(date.atTime(time))
-            : ISO_OFFSET_DATE_TIME.format(date.atTime(time).atOffset(offset)));
+    ZoneId zone = parsed.query(TemporalQueries.zone());
+    if (zone == null) {
+      return TextNode.valueOf(ISO_LOCAL_DATE_TIME.format(date.atTime(time)));
+    }
+    ZoneOffset offset = parsed.query(TemporalQueries.offset());
+    if (offset == null) {
+      offset = findOffset(date.atTime(time), zone, text.toUpperCase(Locale.ROOT));
+    }
+    return offset == null
+        ? null
+        : TextNode.valueOf(ISO_OFFSET_DATE_TIME.format(date.atTime(time).atOffset(offset)));
+  }
+
+  /** A pattern such as {@code hh:mm} without {@code a} has such fields, but resolves no time. */
+  private static boolean hasTimeField(TemporalAccessor parsed) {
+    return Arrays.stream(ChronoField.values())
+        .anyMatch(field -> field.isTimeBased() && parsed.isSupported(field));
+  }
+
+  /** Returns null unless the zone has exactly one offset at that time that fits the text. */
+  private static @Nullable ZoneOffset findOffset(
+      LocalDateTime dateTime, ZoneId zone, String upperCaseText) {
+    List<ZoneOffset> offsets =
+        zone.getRules().getValidOffsets(dateTime).stream()
+            .filter(
+                offset ->
+                    hasZoneName(upperCaseText, ZonedDateTime.ofStrict(dateTime, offset, zone)))
+            .toList();
+    return offsets.size() == 1 ? offsets.getFirst() : null;
+  }
+
+  private static boolean hasZoneName(String upperCaseText, ZonedDateTime dateTime) {
+    String abbreviation = ZONE_ABBREVIATION.format(dateTime);
+    return (UNAMBIGUOUS_ABBREVIATION.matcher(abbreviation).matches()
+            && upperCaseText.contains(abbreviation))
+        || Stream.of(dateTime.getZone().getId(), ZONE_NAME.format(dateTime))
+            .anyMatch(name -> upperCaseText.contains(name.toUpperCase(Locale.ROOT)));
   }
 
   @Override

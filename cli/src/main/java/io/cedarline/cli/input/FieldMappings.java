@@ -1,20 +1,27 @@
 package io.cedarline.cli.input;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.cedarline.search.mapping.DynamicTemplate;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The fields that an index maps, by their dotted paths. Immutable. */
 public final class FieldMappings {
   private final Map<String, JsonNode> fields = new LinkedHashMap<>();
-  private final boolean hasOwnDynamicRules;
+  private final List<DynamicTemplate> templates = new ArrayList<>();
+  private final String rootDynamicRule;
 
   public FieldMappings(JsonNode mappings) {
     addFields("", mappings);
-    hasOwnDynamicRules =
-        !mappings.path("dynamic").asText("true").equals("true")
-            || mappings.has("dynamic_templates");
+    rootDynamicRule = mappings.path("dynamic").asText("true");
+    for (JsonNode entry : mappings.path("dynamic_templates")) {
+      entry.forEachEntry(
+          (name, definition) -> templates.add(DynamicTemplate.parse(name, definition)));
+    }
   }
 
   private void addFields(String prefix, JsonNode parent) {
@@ -30,7 +37,18 @@ public final class FieldMappings {
   String resolveName(String name) {
     return fields.containsKey(name)
         ? name
-        : fields.keySet().stream().filter(name::equalsIgnoreCase).findFirst().orElse(name);
+        : fields.keySet().stream()
+            .filter(name::equalsIgnoreCase)
+            .findFirst()
+            .orElseGet(() -> resolveCoordinate(name));
+  }
+
+  private String resolveCoordinate(String name) {
+    return fields.keySet().stream()
+        .flatMap(parent -> Stream.of(parent + ".lat", parent + ".lon"))
+        .filter(path -> path.equalsIgnoreCase(name) && findGeoPoint(path) != null)
+        .findFirst()
+        .orElse(name);
   }
 
   /** Returns null for a field that is not mapped. A date with its own format counts as text. */
@@ -49,8 +67,36 @@ public final class FieldMappings {
     return parent != null && parent.path("type").asText().equals("geo_point") ? parentPath : null;
   }
 
-  /** Returns whether the index leaves the type of a new field to the load. */
-  public boolean acceptsNewFields() {
-    return !hasOwnDynamicRules;
+  /** Returns whether no rule of the index decides about a new field with values of {@code type}. */
+  boolean acceptsNewField(String path, String type) {
+    String dynamicRule = rootDynamicRule;
+    for (int end = path.indexOf('.'); end >= 0; end = path.indexOf('.', end + 1)) {
+      String parentPath = path.substring(0, end);
+      JsonNode parent = fields.get(parentPath);
+      if (parent == null ? hasTemplate(parentPath, "object") : !isEnabledObject(parent)) {
+        return false;
+      }
+      if (parent != null) {
+        dynamicRule = parent.path("dynamic").asText(dynamicRule);
+      }
+    }
+    List<String> detectedTypes =
+        switch (type) {
+          case "text", "keyword" -> List.of("string");
+          case "double" -> List.of("double", "long");
+          default -> List.of(type);
+        };
+    return dynamicRule.equals("true")
+        && detectedTypes.stream().noneMatch(detectedType -> hasTemplate(path, detectedType));
+  }
+
+  private static boolean isEnabledObject(JsonNode field) {
+    return List.of("object", "nested").contains(field.path("type").asText("object"))
+        && field.path("enabled").asBoolean(true);
+  }
+
+  private boolean hasTemplate(String path, String detectedType) {
+    String name = path.substring(path.lastIndexOf('.') + 1);
+    return templates.stream().anyMatch(template -> template.matches(path, name, detectedType));
   }
 }

@@ -5,6 +5,8 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.nio.channels.Channels;
+import java.nio.channels.SeekableByteChannel;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
@@ -12,8 +14,8 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipException;
+import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.FilenameUtils;
 import org.apache.commons.io.input.BOMInputStream;
 import org.jspecify.annotations.Nullable;
@@ -88,6 +90,13 @@ public final class InputOptions {
               + " prove.")
   @Nullable String datePattern;
 
+  private @Nullable Path realPath;
+
+  /** Makes every pass read {@code path}, even if a symbolic link to it gets another target. */
+  public void setRealPath(Path path) {
+    realPath = path;
+  }
+
   public Path getFile() {
     return file;
   }
@@ -143,25 +152,38 @@ public final class InputOptions {
     return Objects.toString(file.getFileName()).toLowerCase(Locale.ROOT);
   }
 
+  /** The decoders of UTF-16 without a named byte order, and of UTF-32, skip their own mark. */
+  private ByteOrderMark getByteOrderMark() {
+    return switch (encoding.name()) {
+      case "UTF-16LE" -> ByteOrderMark.UTF_16LE;
+      case "UTF-16BE" -> ByteOrderMark.UTF_16BE;
+      default -> ByteOrderMark.UTF_8;
+    };
+  }
+
   /** Returns a reader that is positioned after the skipped lines. */
   BufferedReader openReader() throws IOException {
-    InputStream stream = Files.newInputStream(file);
+    SeekableByteChannel channel = Files.newByteChannel(Objects.requireNonNullElse(realPath, file));
     try {
       InputStream bytes =
           getLowerCaseName().endsWith(GZIP_SUFFIX)
-              ? new GZIPInputStream(stream, BUFFER_BYTES)
-              : stream;
+              ? new StrictGzipStream(channel, BUFFER_BYTES)
+              : Channels.newInputStream(channel);
       BufferedReader reader =
           new BufferedReader(
               new InputStreamReader(
-                  BOMInputStream.builder().setInputStream(bytes).get(), encoding.newDecoder()),
+                  BOMInputStream.builder()
+                      .setInputStream(bytes)
+                      .setByteOrderMarks(getByteOrderMark())
+                      .get(),
+                  encoding.newDecoder()),
               BUFFER_BYTES);
       for (int i = 0; i < skippedLineCount; i++) {
         reader.readLine();
       }
       return reader;
     } catch (IOException e) {
-      stream.close();
+      channel.close();
       throw e;
     }
   }

@@ -2,6 +2,7 @@ package io.cedarline.cli.input;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.cli.input.SpellingTally.Example;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -22,10 +23,15 @@ final class JsonProfile {
   private static final Pattern DYNAMIC_DATE =
       Pattern.compile("\\d{4}(-\\d\\d-\\d\\d(T.*)?|/\\d\\d/\\d\\d.*)");
 
+  /** The strings that a numeric field accepts. */
+  private static final Pattern COERCIBLE_STRING = Pattern.compile("(-?\\d++(\\.\\d++)?)?");
+
   private final InputOptions options;
   private final Set<String> integerFields = new HashSet<>();
   private final Set<String> decimalFields = new LinkedHashSet<>();
   private final Map<String, ColumnProfile> stringFields = new LinkedHashMap<>();
+  private final Map<String, Long> textCounts = new HashMap<>();
+  private final Map<String, Long> numberCounts = new HashMap<>();
   private long documentCount;
 
   JsonProfile(InputOptions options) {
@@ -47,12 +53,26 @@ final class JsonProfile {
       if (fields.size() < MAX_FIELD_COUNT) {
         fields.add(path);
       }
-    } else if (value.isTextual()
-        && documentCount <= SAMPLED_DOCUMENT_COUNT
-        && stringFields.size() < MAX_FIELD_COUNT) {
+      countValue(numberCounts, path);
+    } else if (value.isTextual()) {
+      addString(path, value.asText(), line);
+    }
+  }
+
+  private void addString(String path, String text, long line) {
+    if (!COERCIBLE_STRING.matcher(text).matches()) {
+      countValue(textCounts, path);
+    }
+    if (documentCount <= SAMPLED_DOCUMENT_COUNT && stringFields.size() < MAX_FIELD_COUNT) {
       stringFields
           .computeIfAbsent(path, _ -> new ColumnProfile(path, options, true))
-          .addValue(line, value.asText());
+          .addValue(line, text);
+    }
+  }
+
+  private static void countValue(Map<String, Long> counts, String path) {
+    if (counts.size() < MAX_FIELD_COUNT || counts.containsKey(path)) {
+      counts.merge(path, 1L, Long::sum);
     }
   }
 
@@ -71,8 +91,24 @@ final class JsonProfile {
         });
     Map<String, String> newFields = new LinkedHashMap<>();
     for (String path : decimalFields) {
-      if (integerFields.contains(path) && mappings.findType(path) == null) {
+      if (!integerFields.contains(path)
+          || mappings.findType(path) != null
+          || !mappings.acceptsNewField(path, "double")) {
+        continue;
+      }
+      long textCount = textCounts.getOrDefault(path, 0L);
+      if (ColumnProfile.toleratesMisfits(
+          textCount, textCount + numberCounts.getOrDefault(path, 0L))) {
         newFields.put(path, "double");
+      } else if (mappings.acceptsNewField(path, "text")) {
+        newFields.put(path, "text");
+        warnings.accept(
+            "field [%s] has numbers and %d strings, so it is loaded as text; to reject the strings instead, give its type with --mappings"
+                .formatted(path, textCount));
+      } else {
+        warnings.accept(
+            "field [%s] has numbers and %d strings, so its first value decides its type; give the type with --mappings"
+                .formatted(path, textCount));
       }
     }
     return newFields;

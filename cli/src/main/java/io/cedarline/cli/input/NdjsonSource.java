@@ -1,5 +1,7 @@
 package io.cedarline.cli.input;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.cli.input.NdjsonReader.Line;
@@ -26,8 +28,14 @@ final class NdjsonSource implements RowSource {
   }
 
   @Override
-  public Map<String, String> resolveFields(FieldMappings mappings, Consumer<String> warnings) {
+  public Map<String, String> resolveFields(
+      FieldMappings mappings, @Nullable ColumnTypes fixedTypes, Consumer<String> warnings) {
     return profile.resolveFields(mappings, warnings);
+  }
+
+  @Override
+  public ColumnTypes getColumnTypes() {
+    return ColumnTypes.NONE;
   }
 
   @Override
@@ -46,18 +54,51 @@ final class NdjsonSource implements RowSource {
             first.number(),
             "the file is one JSON array; write one object on each line, as jq -c '.[]' does");
       }
+      boolean hasInvalidStart = first.object() == null;
       for (; first != null && first.object() == null; first = reader.peekLine()) {
         consumer.accept(new Row.Rejected(first.number(), first.problem()));
         reader.takeLine();
       }
       boolean hasActions = first != null && first.findAction() != null;
       for (Line line = reader.takeLine(); line != null; line = reader.takeLine()) {
-        consumer.accept(
+        if (!hasActions) {
+          checkNoAction(line, hasInvalidStart);
+        }
+        Row row =
             hasActions
                 ? readAction(line, reader, documents)
-                : convertDocument(line, null, documents));
+                : convertDocument(line, null, documents);
+        consumer.accept(rejectUnpairedSurrogates(row));
       }
     }
+  }
+
+  /**
+   * A document may have a single field such as {@code update}, but not with bulk metadata in it.
+   */
+  private static void checkNoAction(Line line, boolean hasInvalidStart) {
+    String action = line.findAction();
+    if (action == null) {
+      return;
+    }
+    JsonNode metadata = Objects.requireNonNull(line.object()).path(action);
+    if (hasInvalidStart || metadata.isEmpty() || metadata.has(Row.ID) || metadata.has("_index")) {
+      throw Messages.createFileError(
+          line.number(),
+          Messages.quoteValue(line.text())
+              + " is a bulk action line, but the file does not start with one; correct its first"
+              + " line, or pass --skip-lines");
+    }
+  }
+
+  /** UTF-8 cannot encode them, so each would be sent as a question mark. */
+  private static Row rejectUnpairedSurrogates(Row row) {
+    if (row instanceof Row.Write write
+        && !UTF_8.newEncoder().canEncode(write.metadata() + Objects.toString(write.body(), ""))) {
+      return new Row.Rejected(
+          row.line(), "a string has an unpaired surrogate, which is half of a character");
+    }
+    return row;
   }
 
   /** After a bad line, reading resumes at the next action line. */
@@ -71,6 +112,9 @@ final class NdjsonSource implements RowSource {
       return new Row.Rejected(line.number(), line.object() == null ? line.problem() : problem);
     }
     ObjectNode metadata = Objects.requireNonNull(line.object()).withObjectProperty(action);
+    if (metadata.path(Row.ID).isNull()) {
+      metadata.remove(Row.ID);
+    }
     JsonNode index = metadata.remove("_index");
     if (index != null && !index.asText().equals(options.getIndex())) {
       throw Messages.createFileError(
@@ -101,6 +145,9 @@ final class NdjsonSource implements RowSource {
         action == null ? Row.Write.ofDocument(line.number(), null, line.text()) : action;
     JsonNode document = write.action().equals("update") ? object.path("doc") : object;
     documents.accept(document, line.number());
+    if (write.action().equals("update") && object.has("upsert")) {
+      documents.accept(object.path("upsert"), line.number());
+    }
     String idField = options.idField == null && object.has(Row.ID) ? Row.ID : options.idField;
     String body = line.text();
     if (idField != null && !write.metadata().has(Row.ID)) {

@@ -17,9 +17,23 @@ public sealed interface Row {
    *
    * @param metadata the value of its action line, which may lack an id
    * @param body one line of JSON, or null for a delete
+   * @param identity the text from which a missing id is derived
    */
-  record Write(long line, String action, ObjectNode metadata, @Nullable String body)
+  record Write(
+      long line,
+      String action,
+      ObjectNode metadata,
+      @Nullable String body,
+      @Nullable String identity)
       implements Row {
+    Write(long line, String action, ObjectNode metadata, @Nullable String body) {
+      this(line, action, metadata, body, body);
+    }
+
+    Write withIdentity(String text) {
+      return new Write(line, action, metadata, body, text);
+    }
+
     static Write ofDocument(long line, @Nullable String id, String body) {
       ObjectNode metadata = Json.MAPPER.createObjectNode();
       return new Write(line, "index", id == null ? metadata : metadata.put(ID, id), body);

@@ -3,14 +3,21 @@ package io.cedarline.cli.input;
 import java.io.IOException;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A file that has been scanned once. One thread owns it. */
 public interface RowSource {
   /**
    * Decides how values are read, and returns the types of the fields that should be mapped before
    * the load. Call it once, before {@link #readRows}.
+   *
+   * @param fixedTypes take precedence over the mappings; null continues a load that recorded none
    */
-  Map<String, String> resolveFields(FieldMappings mappings, Consumer<String> warnings);
+  Map<String, String> resolveFields(
+      FieldMappings mappings, @Nullable ColumnTypes fixedTypes, Consumer<String> warnings);
+
+  /** Returns the types that {@link #resolveFields} has decided. */
+  ColumnTypes getColumnTypes();
 
   /** Passes as many rows as the scan did, in the file's order. */
   void readRows(Consumer<Row> consumer) throws IOException;

@@ -33,8 +33,8 @@ final class BatchWriter {
     this.rejectionListener = rejectionListener;
   }
 
-  RowCounts getCounts() {
-    return checkpoint.counts();
+  Checkpoint getCheckpoint() {
+    return checkpoint;
   }
 
   /** If the checkpoint has a batch in flight, {@code batch} must have exactly its rows. */
@@ -56,6 +56,7 @@ final class BatchWriter {
                + " missing).")
               .formatted(batch.describeLines()));
     }
+    sender.checkIndex();
     finishBatch(batch, results);
   }
 

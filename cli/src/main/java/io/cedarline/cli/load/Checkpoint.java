@@ -2,7 +2,9 @@ package io.cedarline.cli.load;
 
 import io.cedarline.client.IdempotencyKeys;
 import java.time.Instant;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How far a load has come. Rows are numbered from 0.
@@ -14,6 +16,7 @@ import java.util.concurrent.ThreadLocalRandom;
  * @param keyMillis the time in the idempotency keys of the rows in between
  * @param keyNonce makes those keys differ from any others
  * @param counts the answers for the rows before {@code firstRow}
+ * @param state null in format version 1
  */
 record Checkpoint(
     String path,
@@ -22,18 +25,29 @@ record Checkpoint(
     long endRow,
     long keyMillis,
     long keyNonce,
-    RowCounts counts) {
-  static Checkpoint createInitial(String path, String options) {
-    return new Checkpoint(path, options, 0, 0, 0, 0, RowCounts.NONE);
+    RowCounts counts,
+    @Nullable LoadState state) {
+  static Checkpoint createInitial(String path, String options, LoadState state) {
+    return new Checkpoint(path, options, 0, 0, 0, 0, RowCounts.NONE, state);
+  }
+
+  LoadState resolveState() {
+    return state == null ? new LoadState(0, Set.of(path), null, false, false) : state;
+  }
+
+  Checkpoint withState(LoadState newState) {
+    return new Checkpoint(path, options, firstRow, endRow, keyMillis, keyNonce, counts, newState);
   }
 
   boolean hasBatchInFlight() {
     return endRow > firstRow;
   }
 
-  /** Returns whether this load has written anything, or may have. */
+  /** Returns whether this load, or one that it restarts, may have rows in the index. */
   boolean mayHaveWritten() {
-    return hasBatchInFlight() || counts.writtenCount() > 0;
+    return hasBatchInFlight()
+        || counts.writtenCount() + counts.unchangedCount() > 0
+        || resolveState().isRestart();
   }
 
   /** Gives the rows up to {@code newEndRow} new keys. */
@@ -45,11 +59,12 @@ record Checkpoint(
         newEndRow,
         System.currentTimeMillis(),
         ThreadLocalRandom.current().nextLong(),
-        counts);
+        counts,
+        state);
   }
 
   Checkpoint finishBatch(RowCounts batchCounts) {
-    return new Checkpoint(path, options, endRow, endRow, 0, 0, counts.add(batchCounts));
+    return new Checkpoint(path, options, endRow, endRow, 0, 0, counts.add(batchCounts), state);
   }
 
   /** Returns a UUIDv7, which the server refuses once it may have forgotten the key's outcome. */

@@ -1,5 +1,6 @@
 package io.cedarline.cli.load;
 
+import io.cedarline.cli.input.ColumnTypes;
 import io.cedarline.common.codec.Codec;
 import io.cedarline.storage.disk.AtomicFile;
 import io.cedarline.storage.disk.Disk;
@@ -8,6 +9,12 @@ import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The checkpoint of one file content in one index, locked against other processes. It is the {@link
@@ -15,7 +22,8 @@ import java.nio.file.Path;
  * One thread at a time uses it.
  */
 final class CheckpointStore implements AutoCloseable {
-  private static final int FORMAT_VERSION = 1;
+  private static final int OLDEST_FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final String SUFFIX = ".checkpoint";
   private static final String RESTART_ADVICE =
       "--restart loads the whole file again: each row with an id is then a new write and a new feed"
@@ -34,48 +42,73 @@ final class CheckpointStore implements AutoCloseable {
   }
 
   private AtomicFile<Checkpoint> createFile(Path path) {
-    return new AtomicFile<>(disk, path, FORMAT_VERSION, Codec.ofJson(Checkpoint.class));
+    return new AtomicFile<>(
+        disk, path, OLDEST_FORMAT_VERSION, FORMAT_VERSION, Codec.ofJson(Checkpoint.class));
   }
 
   /**
    * Returns where to begin. Without {@code restarts}, it refuses whatever could double a write.
    * With it, an unfinished load with the same options still resumes, so that repeating a command is
-   * safe.
+   * safe, unless other content has been loaded from its path since.
    */
-  Checkpoint findStart(String path, String options, long rowCount, boolean restarts)
+  Checkpoint findStart(FileSnapshot input, String options, long rowCount, boolean restarts)
       throws IOException {
+    List<Checkpoint> loads = readCheckpoints();
     Checkpoint stored = file.exists() ? file.read() : null;
-    if (stored != null && stored.mayHaveWritten()) {
-      boolean isResumable = stored.firstRow() < rowCount && stored.options().equals(options);
-      if (restarts && !isResumable) {
-        return Checkpoint.createInitial(stored.path(), options);
-      } else if (!stored.options().equals(options)) {
+    if (stored != null && !stored.mayHaveWritten()) {
+      stored = null;
+    }
+    Set<String> paths =
+        stored == null
+            ? input.getPaths()
+            : stored.resolveState().addPaths(input.getPaths()).paths();
+    Checkpoint latest =
+        loads.reversed().stream()
+            .filter(Checkpoint::mayHaveWritten)
+            .filter(load -> !Collections.disjoint(load.resolveState().paths(), paths))
+            .findFirst()
+            .orElse(null);
+    if (stored != null && stored.equals(latest)) {
+      boolean isFinished = stored.firstRow() >= rowCount && !stored.resolveState().needsRefresh();
+      if (stored.options().equals(options) && !(restarts && isFinished)) {
+        return stored.withState(stored.resolveState().addPaths(paths));
+      } else if (!restarts) {
         throw new IllegalArgumentException(
             "this file was loaded with other options; repeat them to resume. " + RESTART_ADVICE);
       }
-      return stored;
-    }
-    if (!restarts && wasOtherContentLoaded(path)) {
+    } else if (latest != null && !restarts) {
       throw new IllegalArgumentException(
           "["
-              + path
+              + input.givenPath()
               + "] has changed since it was loaded into this index. To add only corrected rows, put"
               + " them in a new file. "
               + RESTART_ADVICE);
     }
-    return Checkpoint.createInitial(path, options);
+    long sequence = loads.isEmpty() ? 1 : loads.getLast().resolveState().sequence() + 1;
+    // The ids of the earlier load must be derived again.
+    Checkpoint earlier = stored == null ? latest : stored;
+    return Checkpoint.createInitial(
+        earlier == null ? input.path().toString() : earlier.path(),
+        options,
+        new LoadState(sequence, paths, inheritTypes(earlier), earlier != null, true));
   }
 
-  private boolean wasOtherContentLoaded(String path) throws IOException {
+  private static ColumnTypes inheritTypes(@Nullable Checkpoint earlier) {
+    ColumnTypes types = earlier == null ? null : earlier.resolveState().columnTypes();
+    return types == null ? ColumnTypes.NONE : types.keepIdTypes();
+  }
+
+  /** Returns the index's checkpoints, oldest first. Format version 1 has only the file's time. */
+  private List<Checkpoint> readCheckpoints() throws IOException {
+    List<Path> paths = new ArrayList<>();
     try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "*" + SUFFIX)) {
-      for (Path other : files) {
-        Checkpoint checkpoint = createFile(other).read();
-        if (checkpoint.path().equals(path) && checkpoint.mayHaveWritten()) {
-          return true;
-        }
-      }
+      files.forEach(paths::add);
     }
-    return false;
+    return paths.stream()
+        .sorted(Comparator.comparingLong(path -> path.toFile().lastModified()))
+        .map(path -> createFile(path).read())
+        .sorted(Comparator.comparingLong(load -> load.resolveState().sequence()))
+        .toList();
   }
 
   /** The checkpoint is durable when this returns. */

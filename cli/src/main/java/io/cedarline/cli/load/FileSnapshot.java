@@ -6,21 +6,32 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.List;
+import java.util.Set;
 import org.apache.commons.codec.digest.DigestUtils;
 
-/** The content of a file at one moment. */
-record FileSnapshot(Path path, long size, FileTime modifiedTime, String contentHash) {
+/** The content of a file at one moment. {@code path} is {@code givenPath} with links resolved. */
+record FileSnapshot(
+    Path givenPath, Path path, long size, FileTime modifiedTime, String contentHash) {
   static FileSnapshot capture(Path file) throws IOException {
     if (!Files.isRegularFile(file)) {
       throw new IOException("[" + file + "] does not exist, or is not a regular file");
     }
-    try (InputStream content = Files.newInputStream(file)) {
+    Path path = file.toRealPath();
+    long size = Files.size(path);
+    FileTime modifiedTime = Files.getLastModifiedTime(path);
+    try (InputStream content = Files.newInputStream(path)) {
       return new FileSnapshot(
-          file.toRealPath(),
-          Files.size(file),
-          Files.getLastModifiedTime(file),
+          file.toAbsolutePath().normalize(),
+          path,
+          size,
+          modifiedTime,
           DigestUtils.sha256Hex(content));
     }
+  }
+
+  Set<String> getPaths() {
+    return Set.copyOf(List.of(givenPath.toString(), path.toString()));
   }
 
   void checkUnchanged() {

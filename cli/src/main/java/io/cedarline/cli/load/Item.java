@@ -16,10 +16,13 @@ record Item(long rowNumber, Row.Write write, boolean hasDerivedId) {
   }
 
   /** A key from the file takes precedence over the batch's. */
-  Write toWrite(String index, Checkpoint batch) {
+  Write toWrite(TargetIndex.Description index, Checkpoint batch) {
     ObjectNode metadata = Json.MAPPER.createObjectNode();
-    metadata.put("_index", index).put("idempotency_key", batch.createKey(rowNumber));
+    metadata.put("_index", index.name()).put("idempotency_key", batch.createKey(rowNumber));
     metadata.setAll(write.metadata());
+    if (index.isNamedByAlias()) {
+      metadata.remove("require_alias");
+    }
     return Write.ofBulkItem(hasDerivedId ? "create" : write.action(), metadata, write.body());
   }
 }

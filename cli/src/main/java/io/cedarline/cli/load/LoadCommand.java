@@ -1,13 +1,16 @@
 package io.cedarline.cli.load;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.cli.input.ColumnTypes;
 import io.cedarline.cli.input.FieldMappings;
 import io.cedarline.cli.input.InputOptions;
 import io.cedarline.cli.input.Row;
 import io.cedarline.cli.input.RowSource;
 import io.cedarline.cli.support.ConnectionOptions;
 import io.cedarline.cli.support.ProgressBar;
+import io.cedarline.client.CedarlineClient;
 import io.cedarline.client.http.ApiClient;
+import io.cedarline.client.http.RetryPolicy;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -73,33 +76,31 @@ public final class LoadCommand implements Callable<Integer> {
     client.get("/").requireSuccess();
     ObjectNode definition = TargetIndex.readDefinition(mappingsFile);
     FileSnapshot file = FileSnapshot.capture(input.getFile());
+    input.setRealPath(file.path());
     RowSource source = scanFile();
-    TargetIndex index = new TargetIndex(client, input.getIndex());
+    RetryPolicy retryPolicy = RetryPolicy.withTimeout(sendOptions.retryTimeout);
+    TargetIndex index = new TargetIndex(client, input.getIndex(), retryPolicy);
     TargetIndex.Description description = index.prepareIndex(definition, this::printWarning);
     Path indexDirectory = stateDirectory.resolve(description.uuid().toString());
     RowCounts counts;
     try (CheckpointStore store = new CheckpointStore(indexDirectory, file.contentHash())) {
-      Checkpoint start =
-          store.findStart(file.path().toString(), input.describeOptions(), rowCount, restarts);
-      counts = start.counts();
-      if (start.firstRow() > 0 && start.firstRow() == rowCount) {
+      Checkpoint checkpoint = store.findStart(file, input.describeOptions(), rowCount, restarts);
+      if (checkpoint.firstRow() > 0 && checkpoint.firstRow() == rowCount) {
         printResult("This file was loaded before, so nothing is sent; --restart loads it again.");
       } else {
-        mapNewFields(source, index, description.mappings());
-        counts =
-            loadRows(
-                source,
-                file,
-                start,
-                new BatchWriter(
-                    store,
-                    start,
-                    new BulkSender(client, input.getIndex(), sendOptions.retryTimeout),
-                    sendOptions,
-                    this::printRejection));
+        LoadState state = checkpoint.resolveState();
+        mapNewFields(source, index, description.mappings(), state.columnTypes());
+        checkpoint = checkpoint.withState(state.beginWriting(source.getColumnTypes()));
+        BulkSender sender =
+            new BulkSender(new CedarlineClient(client, retryPolicy), index, description);
+        BatchWriter writer =
+            new BatchWriter(store, checkpoint, sender, sendOptions, this::printRejection);
+        checkpoint = loadRows(source, file, checkpoint, writer);
       }
+      index.refreshIndex();
+      store.writeCheckpoint(checkpoint.withState(checkpoint.resolveState().finishRefresh()));
+      counts = checkpoint.counts();
     }
-    index.refreshIndex();
     printResult(
         String.format(
             Locale.ROOT,
@@ -122,16 +123,17 @@ public final class LoadCommand implements Callable<Integer> {
     }
   }
 
-  private void mapNewFields(RowSource source, TargetIndex index, FieldMappings mappings)
+  private void mapNewFields(
+      RowSource source, TargetIndex index, FieldMappings mappings, @Nullable ColumnTypes fixedTypes)
       throws IOException {
-    Map<String, String> newFields = source.resolveFields(mappings, this::printWarning);
-    if (!newFields.isEmpty() && mappings.acceptsNewFields()) {
+    Map<String, String> newFields = source.resolveFields(mappings, fixedTypes, this::printWarning);
+    if (!newFields.isEmpty()) {
       index.addFields(newFields);
       printResult("Mapped new fields: " + newFields);
     }
   }
 
-  private RowCounts loadRows(
+  private Checkpoint loadRows(
       RowSource source, FileSnapshot file, Checkpoint start, BatchWriter writer)
       throws IOException {
     if (start.endRow() > 0) {
@@ -142,7 +144,7 @@ public final class LoadCommand implements Callable<Integer> {
       new RowPipeline(start, writer, batchRowCount, file::checkUnchanged, progress)
           .loadRows(source);
     }
-    return writer.getCounts();
+    return writer.getCheckpoint();
   }
 
   private void printRejection(Row.Rejected rejection) {

@@ -47,6 +47,9 @@ final class RowPipeline {
       source.readRows(this::addRow);
       if (batch.getRowCount() > 0) {
         submitBatch();
+      } else {
+        // The file may have been truncated at the end of a batch.
+        fileCheck.run();
       }
       Tasks.awaitResult(previousBatch);
     }
@@ -75,11 +78,11 @@ final class RowPipeline {
   }
 
   private Item createItem(long rowNumber, Row.Write write) {
-    String body = write.body();
+    String identity = write.identity();
     boolean needsId =
-        body != null && !write.action().equals("update") && !write.metadata().has(Row.ID);
-    if (body != null && needsId) {
-      write.metadata().put(Row.ID, derivedIds.deriveId(body));
+        identity != null && !write.action().equals("update") && !write.metadata().has(Row.ID);
+    if (identity != null && needsId) {
+      write.metadata().put(Row.ID, derivedIds.deriveId(identity));
     }
     return new Item(rowNumber, write, needsId);
   }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.cli.input.FieldMappings;
 import io.cedarline.client.http.ApiClient;
+import io.cedarline.client.http.RetryPolicy;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.json.Json;
 import java.io.IOException;
@@ -21,11 +22,13 @@ final class TargetIndex {
   private final ApiClient client;
   private final String name;
   private final String path;
+  private final RetryPolicy retryPolicy;
 
-  /** The identity and the fields of an index. */
-  record Description(UUID uuid, FieldMappings mappings) {}
+  /** The identity and the fields of an index. {@code name} is never an alias. */
+  record Description(String name, boolean isNamedByAlias, UUID uuid, FieldMappings mappings) {}
 
-  TargetIndex(ApiClient client, String name) {
+  TargetIndex(ApiClient client, String name, RetryPolicy retryPolicy) {
+    this.retryPolicy = retryPolicy;
     this.client = client;
     this.name = name;
     path = "/" + ApiClient.encodeComponent(name);
@@ -67,7 +70,10 @@ final class TargetIndex {
           "--index [" + name + "] names " + indices.size() + " indices, expected 1");
     }
     JsonNode index = indices.values().next();
+    String indexName = indices.fieldNames().next();
     return new Description(
+        indexName,
+        index.path("aliases").has(name),
         UUID.fromString(index.at("/settings/index/uuid").asText()),
         new FieldMappings(index.path("mappings")));
   }
@@ -90,7 +96,27 @@ final class TargetIndex {
     client.send("PUT", path + "/_mapping", body.toString()).requireSuccess();
   }
 
+  /** Throws if the index was deleted, or the alias has other indices. A bulk would not tell. */
+  void checkIdentity(Description expected) throws IOException {
+    JsonNode indices =
+        client.sendWithRetries("GET", path + "/_settings", null, retryPolicy).requireSuccess();
+    if (indices.size() != 1 || !indices.has(expected.name())) {
+      throw new IOException(
+          "alias [%s] was changed during the load. To resume in its earlier index, pass --index %s"
+              .formatted(name, expected.name()));
+    }
+    if (!indices
+        .path(expected.name())
+        .at("/settings/index/uuid")
+        .asText()
+        .equals(expected.uuid().toString())) {
+      throw new IOException(
+          "index [%s] was deleted during the load, and the new index of that name has only the last batch. Running the same command again loads the whole file."
+              .formatted(expected.name()));
+    }
+  }
+
   void refreshIndex() throws IOException {
-    client.send("POST", path + "/_refresh", null).requireSuccess();
+    client.sendWithRetries("POST", path + "/_refresh", null, retryPolicy).requireSuccess();
   }
 }

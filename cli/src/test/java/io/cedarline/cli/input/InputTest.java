@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cedarline.common.json.Json;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -17,6 +19,7 @@ import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
@@ -43,7 +46,8 @@ class InputTest {
         .parseArgs(arguments.toArray(String[]::new));
     RowSource source = input.scanFile(() -> {});
     newFields =
-        source.resolveFields(new FieldMappings(Json.MAPPER.readTree(mappings)), warnings::add);
+        source.resolveFields(
+            new FieldMappings(Json.MAPPER.readTree(mappings)), ColumnTypes.NONE, warnings::add);
     List<String> rows = new ArrayList<>();
     source.readRows(
         row ->
@@ -160,6 +164,158 @@ class InputTest {
             row -> assertThat(row).startsWith("line 3: \"{broken\""),
             row -> assertThat(row).startsWith("line 4: the id field [k]"));
     assertThat(newFields).isEqualTo(Map.of("price", "double"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "HH:mm z, 2024-01-31 22:30 PST, 2024-01-31T22:30:00-08:00",
+    "HH:mm z, 2024-07-31 22:30 CEST, 2024-07-31T22:30:00+02:00",
+    "HH:mm z, 2024-07-31 22:30 UTC, 2024-07-31T22:30:00Z",
+    "HH:mm z, 2024-07-31 22:30 GMT, 2024-07-31T22:30:00Z",
+    "HH:mm z, 2024-11-03 01:30 EST, 2024-11-03T01:30:00-05:00",
+    "HH:mm VV, 2024-01-31 22:30 Asia/Tokyo, 2024-01-31T22:30:00+09:00",
+    "HH:mm VV, 2024-11-03 01:30 America/New_York, line 2",
+    "HH:mm z, 2024-01-31 22:30 IST, line 2",
+    "HH:mm z, 2024-07-31 22:30 PST, line 2",
+    "hh:mm, 2024-01-31 10:30, 2024-01-31T10:30:00",
+    "HH:mm, 20240131103000, line 2",
+    "HH:mm, 202401311030, line 2",
+    "HH:mm, 1706697000000, :1706697000000"
+  })
+  void aDateKeepsItsTimeAndZoneOrIsRejected(String timePattern, String value, String expected)
+      throws IOException {
+    mappings = "{\"properties\":{\"day\":{\"type\":\"date\"}}}";
+    assertThat(readText("a.csv", "day\n" + value, "--date-format", "yyyy-MM-dd " + timePattern))
+        .singleElement()
+        .asString()
+        .contains(expected);
+  }
+
+  @Test
+  void aTimeThatThePatternCannotResolveIsNotDropped() throws IOException {
+    assertThat(readText("a.csv", "day\n31/01/2024 10:30", "--date-format", "dd/MM/yyyy hh:mm"))
+        .containsExactly("index {} {'day':'31/01/2024 10:30'}");
+    assertThat(warnings).singleElement().asString().contains("--date-format", "HH");
+  }
+
+  @Test
+  void aColumnOfNaIsText() throws IOException {
+    assertThat(readText("a.csv", "region,note\nNA,NULL"))
+        .containsExactly("index {} {'region':'NA'}");
+  }
+
+  @Test
+  void aSuperscriptIsNoDigit() throws IOException {
+    assertThat(readText("a.csv", "price\n1200¹\n900\n800").getFirst()).startsWith("line 2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"UTF-16LE", "UTF-16BE", "UTF-32LE"})
+  void skipsTheByteOrderMark(String encoding) throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("a.tsv"), "\ufeff_id\tn\r\nA\t1\r\n", Charset.forName(encoding));
+    assertThat(readFile(file, "--encoding", encoding)).containsExactly("index {'_id':'A'} {'n':1}");
+  }
+
+  @Test
+  void refusesTwoColumnsForOneField() {
+    mappings = "{\"properties\":{\"price\":{\"type\":\"long\"}}}";
+    assertThatThrownBy(() -> readText("a.csv", "Price,PRICE\n1,2"))
+        .hasMessageContainingAll("line 1", "both fill field [price]");
+  }
+
+  @Test
+  void refusesADamagedHeaderOfALaterGzipMember() throws IOException {
+    ByteArrayOutputStream members = new ByteArrayOutputStream();
+    for (int i = 0; i < 2; i++) {
+      try (OutputStream output = new GZIPOutputStream(members)) {
+        output.write("{\"n\":1}\n".getBytes(UTF_8));
+      }
+    }
+    byte[] bytes = members.toByteArray();
+    Path file = directory.resolve("a.ndjson.gz");
+    assertThat(readFile(Files.write(file, bytes))).hasSize(2);
+    bytes[bytes.length / 2] = 0;
+    assertThatThrownBy(() -> readFile(Files.write(file, bytes)))
+        .hasMessageContaining("offset " + bytes.length / 2);
+  }
+
+  @Test
+  void rejectsIdsThatWouldMergeRows() throws IOException {
+    assertThat(readText("a.csv", "_id,n\nNULL,1\n#N/A,2\n4.00638E+12,3"))
+        .hasSize(3)
+        .allMatch(row -> row.contains("the id column"));
+    assertThat(readText("a.csv", "_id,n\nNA,1\n4E12,2"))
+        .hasSize(2)
+        .allMatch(row -> row.startsWith("index"));
+  }
+
+  @Test
+  void rejectsAnIdWithAnUnpairedSurrogate() throws IOException {
+    assertThat(readText("a.ndjson", "{\"_id\":\"x\\ud83d\"}").getFirst())
+        .contains("line 1", "surrogate");
+  }
+
+  @Test
+  void refusesLiteralQuotesThatEncloseRowsOfATsvFile() throws IOException {
+    assertThatThrownBy(() -> readText("a.tsv", "title\tn\n\"Retro\t1\nscreen 24\"\t2"))
+        .hasMessageContainingAll("line 2", "quote");
+    assertThat(readText("a.tsv", "title\tn\n\"two\nlines\"\t1")).hasSize(1);
+  }
+
+  @Test
+  void mapsOnlyFieldsThatNoTemplateMatches() throws IOException {
+    mappings =
+"""
+{"dynamic_templates": [
+  {"strings": {"match_mapping_type": "string", "mapping": {"type": "keyword"}}},
+  {"ids": {"match": "*_id", "mapping": {"type": "keyword"}}}]}
+""";
+    readText("a.csv", "title,seller_id,price\nlamp,7,20\nrug,8,19.99");
+    assertThat(newFields).isEqualTo(Map.of("price", "double"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\"dynamic\":false", "\"dynamic\":\"strict\"", "\"enabled\":false"})
+  void mapsNoFieldAgainstTheRuleOfItsObject(String rule) throws IOException {
+    mappings = "{\"properties\":{\"a\":{" + rule + "}}}";
+    readText("a.ndjson", "{\"a\":{\"b\":{\"size\":[42,9.5]}},\"price\":[1,1.5]}");
+    assertThat(newFields).isEqualTo(Map.of("price", "double"));
+  }
+
+  @Test
+  void aFieldWithNumbersAndManyStringsIsText() throws IOException {
+    readText("a.ndjson", "{\"size\":[42,9.5,\"XL\",\"M\"]}");
+    assertThat(newFields).isEqualTo(Map.of("size", "text"));
+  }
+
+  @Test
+  void profilesUpserts() throws IOException {
+    readText(
+        "a.ndjson", "{\"update\":{\"_id\":\"1\"}}\n{\"doc\":{\"n\":20},\"upsert\":{\"n\":19.99}}");
+    assertThat(newFields).isEqualTo(Map.of("n", "double"));
+  }
+
+  @Test
+  void aNullIdInAnActionLineIsNoId() throws IOException {
+    assertThat(readText("a.ndjson", "{\"index\":{\"_id\":null}}\n{\"k\":1}", "--id-field", "k"))
+        .containsExactly("index {'_id':'1'} {'k':1}");
+  }
+
+  @Test
+  void coordinatesMatchInAnyLetterCase() throws IOException {
+    mappings = "{\"properties\":{\"at\":{\"type\":\"geo_point\"}}}";
+    assertThat(readText("a.csv", "At.lat,AT.LON\n52.5,13.4"))
+        .containsExactly("index {} {'at':{'lat':52.5,'lon':13.4}}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{\"index\":{}", "{\"indx\":{}}", ""})
+  void refusesABulkFileWithoutItsFirstActionLine(String firstLine) {
+    assertThatThrownBy(
+            () -> readText("a.ndjson", firstLine + "\n{\"n\":1}\n{\"index\":{}}\n{\"n\":2}"))
+        .hasMessageContainingAll("line 3", "first line");
   }
 
   @Test

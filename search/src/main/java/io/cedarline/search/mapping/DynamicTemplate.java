@@ -16,7 +16,7 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /** One entry of {@code dynamic_templates}. */
-record DynamicTemplate(
+public record DynamicTemplate(
     String matchedType,
     Predicate<String> nameFilter,
     Predicate<String> pathFilter,
@@ -26,7 +26,7 @@ record DynamicTemplate(
   private static final Set<String> DETECTED_TYPES =
       Set.of(ANY_TYPE, "object", "string", "long", "double", "boolean", "date");
 
-  static DynamicTemplate parse(String name, JsonNode definition) {
+  public static DynamicTemplate parse(String name, JsonNode definition) {
     JsonOptions parameters =
         new JsonOptions("dynamic template " + name, definition, ErrorType.MAPPER_PARSING);
     String matchedType = parameters.getString("match_mapping_type", ANY_TYPE);
@@ -83,7 +83,7 @@ record DynamicTemplate(
     }
   }
 
-  boolean matches(String path, String name, String detectedType) {
+  public boolean matches(String path, String name, String detectedType) {
     return (matchedType.equals(ANY_TYPE) || matchedType.equals(detectedType))
         && nameFilter.test(name)
         && pathFilter.test(path);
