@@ -67,9 +67,15 @@ final class ModelCluster {
   private final List<Event> committedEvents = new ArrayList<>();
   private final Map<String, Integer> startIndexByConsumer = new HashMap<>();
   private long electionCount;
+  final int featureLevel;
+
+  ModelCluster(long seed, int shardCount) {
+    this(seed, shardCount, FeatureLevel.SECOND);
+  }
 
   /** All shards start with their leader on node 0. */
-  ModelCluster(long seed, int shardCount) {
+  ModelCluster(long seed, int shardCount, int featureLevel) {
+    this.featureLevel = featureLevel;
     scheduler = new SimulatedScheduler(seed);
     sink = new SimulatedSink(scheduler);
     for (int i = 0; i < NODE_COUNT; i++) {
@@ -82,7 +88,7 @@ final class ModelCluster {
 
   private Node startNode() {
     SimulatedRuntime runtime = new SimulatedRuntime(scheduler, "node");
-    runtime.getFeatureLevel().recordCommitted(FeatureLevel.SECOND);
+    runtime.getFeatureLevel().recordCommitted(featureLevel);
     EventLoop loop = runtime.createEventLoop("feed");
     FeedPublisher publisher = new FeedPublisher(runtime, loop, sink.createClient(runtime));
     publisher.setConsumers(List.copyOf(consumers.values()));
@@ -98,7 +104,9 @@ final class ModelCluster {
   }
 
   private void electLeader(ModelShard shard, Node node) {
-    shard.beginEpoch(++electionCount);
+    if (featureLevel >= FeatureLevel.SECOND) {
+      shard.beginEpoch(++electionCount);
+    }
     leaders.put(shard.id, new ModelReplica(shard, node));
   }
 

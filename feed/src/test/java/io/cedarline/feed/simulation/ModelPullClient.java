@@ -6,7 +6,6 @@ import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.json.Json;
-import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.runtime.Futures;
 import io.cedarline.common.simulation.SimulatedRuntime;
 import io.cedarline.feed.ConsumerConfig;
@@ -47,7 +46,7 @@ final class ModelPullClient implements RangeReadClient {
     this.slice = slice;
     random = cluster.scheduler.createRandom();
     SimulatedRuntime runtime = new SimulatedRuntime(cluster.scheduler, "coordinator");
-    runtime.getFeatureLevel().recordCommitted(FeatureLevel.SECOND);
+    runtime.getFeatureLevel().recordCommitted(cluster.featureLevel);
     coordinator =
         new PullCoordinator(runtime.createEventLoop("feed"), this, runtime.getFeatureLevel(), 0);
   }
