@@ -1,6 +1,6 @@
 # J2: one `Idempotency-Key` header on several bulks makes a repeated item a retry
 
-Found by a review; a model tester of recorded histories reproduced it. **Open: no server can fix it.**
+Found by a review; a model tester of recorded histories reproduced it. **Open: no server can fix all of its cases.**
 
 ## Symptom
 
@@ -25,7 +25,8 @@ same holds for a whole bulk that is sent twice.
 | Store that digest, and answer 422 if it differs | Every partial resend of a saved item gets a final error. |
 | Store the item count and a digest of the item set, and answer 422 unless the bulk is smaller | Detects full batches of a helper, but not its last, smaller one. A client that resends a failed item together with new ones, which is safe today (`AliasSwitchTest.retriedBulkKeepsItsFailuresAndWritesOnlyItsNewItems`), gets a final error for a saved write. |
 
-The information exists only in the client. The Java client, the loader and the hooks never reuse a key for another edit.
+A model tester who checked this argument noted that the reproduction's second bulk has a new item, so the last option would detect it.
+Accepting that case is a choice in favour of the documented retry of an item. In the general case, the information exists only in the client. The Java client, the loader and the hooks never reuse a key for another edit.
 
 ## Test
 

@@ -4,6 +4,7 @@ import static io.cedarline.acceptance.fixture.ApiAssertions.assertError;
 import static io.cedarline.acceptance.fixture.ApiAssertions.assertStatus;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.HttpServer;
@@ -234,18 +235,22 @@ class RestoreIT {
   void aliasSwitchDuringABackupIsNotRecordedInPart() throws Exception {
     putInSource("/sellers-1", "{'aliases':{'sellers':{}}}");
     putInSource("/sellers-2", "{}");
+    putInSource("/_feed/moved", "{'index':'sellers'}");
     HttpServer proxy =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     proxy.createContext(
         "/",
         exchange -> {
           if (exchange.getRequestURI().toString().equals("/sellers-2/_backup")) {
+            send(source, "DELETE", "/_feed/moved", null).checkSuccess();
             send(
                     source,
                     "POST",
                     "/_aliases",
                     "{'actions':[{'remove':{'index':'sellers-*','alias':'sellers'}},{'add':{'index':'sellers-2','alias':'sellers'}}]}")
                 .checkSuccess();
+            putInSource("/_feed/moved", "{'index':'sellers'}");
+            sendKeyedWrite(source, "sellers", "key").checkSuccess();
           }
           ApiResponse response = source.getClient().get(exchange.getRequestURI().toString());
           exchange.sendResponseHeaders(response.status(), response.body().length);
@@ -275,6 +280,10 @@ class RestoreIT {
     assertThat(target.getClient().get("/_alias/sellers").requireSuccess().fieldNames())
         .toIterable()
         .containsExactly("sellers-1");
+    assertThat(target.getClient().get("/_feed/moved").requireSuccess().path("index").asText())
+        .isEqualTo("sellers-1");
+    assertThat(sendKeyedWrite(target, "sellers", "key").requireSuccess())
+        .isEqualTo(sendKeyedWrite(source, "sellers", "key").requireSuccess());
   }
 
   @Test
@@ -299,5 +308,20 @@ class RestoreIT {
 
     assertStatus(target.getClient().get("/stock-1"), 404);
     assertStatus(target.getClient().get("/stock-2/_doc/a"), 200);
+  }
+
+  @Test
+  void restoreOfOneMemberLeavesTheAliasOfTheOtherInUse() throws Exception {
+    putInSource("/carts-1", "{'aliases':{'carts':{'is_write_index':true}}}");
+    putInSource("/carts-2", "{'aliases':{'carts':{}}}");
+    runCommand(source, "backup", "carts", "--index=carts");
+    send(source, "DELETE", "/carts-1", null).checkSuccess();
+
+    assertThatThrownBy(() -> runCommand(source, "restore", "carts"))
+        .hasMessageContaining("already exists");
+    assertStatus(source.getClient().get("/carts-1"), 404);
+
+    runCommand(source, "restore", "carts", "--index=carts-1");
+    assertThat(putInSource("/carts/_doc/a", "{}").path("_index").asText()).isEqualTo("carts-2");
   }
 }

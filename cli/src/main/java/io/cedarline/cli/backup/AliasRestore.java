@@ -19,7 +19,11 @@ final class AliasRestore {
   private final List<String> consumerNames;
 
   /** {@code currentAliases} is the response of {@code GET /_alias} before the restore. */
-  AliasRestore(Manifest manifest, JsonNode currentAliases, List<String> consumerNames) {
+  AliasRestore(
+      Manifest manifest,
+      List<String> restoredNames,
+      JsonNode currentAliases,
+      List<String> consumerNames) {
     this.consumerNames = consumerNames;
     ObjectNode storedAliases = Json.MAPPER.createObjectNode();
     manifest
@@ -28,7 +32,16 @@ final class AliasRestore {
     for (Map.Entry<String, JsonNode> index : currentAliases.properties()) {
       for (Map.Entry<String, JsonNode> alias : index.getValue().path("aliases").properties()) {
         JsonNode stored = storedAliases.path(index.getKey()).path(alias.getKey());
-        if (stored.isMissingNode()
+        // The only member of an alias takes its writes without a flag, until another is added.
+        boolean isImplicitWriteIndex =
+            findWriteFlag(alias.getValue()).isEmpty()
+                && currentAliases
+                        .valueStream()
+                        .filter(each -> each.path("aliases").has(alias.getKey()))
+                        .count()
+                    == 1;
+        if ((isImplicitWriteIndex && !restoredNames.contains(index.getKey()))
+            || stored.isMissingNode()
             || !findWriteFlag(stored).equals(findWriteFlag(alias.getValue()))) {
           indicesByChangedAlias.put(alias.getKey(), index.getKey());
         }

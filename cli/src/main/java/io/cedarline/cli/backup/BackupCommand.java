@@ -9,9 +9,11 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -48,6 +50,10 @@ public final class BackupCommand implements Callable<Integer> {
         "/" + ApiClient.encodeComponent(indexExpression) + "/_alias?allow_no_indices=false";
     // One response has the aliases of all indices, so that no switch is recorded in part.
     JsonNode aliasesByIndex = transfer.sendRequest("GET", path, null);
+    Map<String, List<JsonNode>> consumersByIndex = new HashMap<>();
+    for (Map.Entry<String, JsonNode> index : aliasesByIndex.properties()) {
+      consumersByIndex.put(index.getKey(), transfer.listConsumers(index.getKey()));
+    }
     BackupDirectory directory = BackupDirectory.create(outputDirectory);
     List<Manifest.Index> indices = new ArrayList<>();
     for (Map.Entry<String, JsonNode> index : aliasesByIndex.properties()) {
@@ -66,6 +72,7 @@ public final class BackupCommand implements Callable<Integer> {
               transfer,
               index.getKey(),
               index.getValue().path("aliases"),
+              Objects.requireNonNull(consumersByIndex.get(index.getKey())),
               directory,
               indices.size(),
               command.commandLine().getErr()));

@@ -42,6 +42,7 @@ final class IndexBackup {
       Transfer transfer,
       String name,
       JsonNode aliases,
+      List<JsonNode> consumers,
       BackupDirectory directory,
       int indexNumber,
       PrintWriter progressOutput)
@@ -55,7 +56,7 @@ final class IndexBackup {
           part ->
               directory.writePart(
                   indexNumber, part, backup.new PartReader(cursors.get(part).asText())));
-      return backup.createEntry(description, aliases);
+      return backup.createEntry(description, aliases, consumers);
     }
   }
 
@@ -85,14 +86,14 @@ final class IndexBackup {
     return hashCount * FULL_PERCENT / HashRange.HASH_COUNT;
   }
 
-  private synchronized Manifest.Index createEntry(JsonNode firstDescription, JsonNode aliases)
+  private synchronized Manifest.Index createEntry(
+      JsonNode firstDescription, JsonNode aliases, List<JsonNode> consumers)
       throws IOException, InterruptedException {
     String uuid = firstDescription.path("uuid").asText();
     JsonNode description =
         awaitFinalDescription(
             uuid, firstDescription.path("feature_level").asInt() >= FeatureLevel.SECOND);
     String indexName = description.path("name").asText();
-    List<JsonNode> consumers = transfer.listConsumers(indexName);
     return new Manifest.Index(
         indexName,
         uuid,

@@ -1,5 +1,7 @@
 package io.cedarline.cli.backup;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.cli.support.ProgressBar;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -19,6 +21,10 @@ record IndexRestore(
     ConsumerRestore consumers) {
 
   void importPages(BackupDirectory directory, PrintWriter progressOutput) throws IOException {
+    int periodNumber = 0;
+    for (JsonNode period : index.listPeriods()) {
+      sendStep("_mappings", period.<ObjectNode>deepCopy().put("number", ++periodNumber));
+    }
     AtomicLong pageCount = new AtomicLong();
     try (ProgressBar progress =
         new ProgressBar(progressOutput, "restore " + name, index.pageCount())) {

@@ -7,6 +7,8 @@ import com.fasterxml.jackson.databind.annotation.JsonNaming;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +37,23 @@ record Manifest(int formatVersion, String startTime, String endTime, List<Index>
         version, json.required("start_time").asText(), json.required("end_time").asText(), indices);
   }
 
+  /**
+   * Returns the consumers of {@code index}, except those that moved to a later index during the
+   * backup.
+   */
+  List<JsonNode> listConsumers(Index index) {
+    Set<JsonNode> laterNames =
+        indices.stream()
+            .dropWhile(each -> !each.name().equals(index.name()))
+            .skip(1)
+            .flatMap(later -> later.consumers().stream())
+            .map(consumer -> consumer.path("name"))
+            .collect(Collectors.toSet());
+    return index.consumers().stream()
+        .filter(consumer -> !laterNames.contains(consumer.path("name")))
+        .toList();
+  }
+
   /** Keeps the nodes of {@code json}, because a conversion would lose the spelling of numbers. */
   private static Index parseIndex(JsonNode json) {
     return new Index(
@@ -57,7 +76,7 @@ record Manifest(int formatVersion, String startTime, String endTime, List<Index>
    * @param definition its settings, mappings and aliases, as in the request that creates an index
    * @param mappingHistory the replaced definitions under which its documents are indexed
    * @param writeHistories by alias, the former write indices that may hold the outcome of a retry
-   * @param consumers the status of each consumer at the end of the index's backup
+   * @param consumers the status of each consumer at the start of the backup
    * @param nextSequence above every sequence number in the backup
    * @param keyWatermark the outcome of an idempotency key dated below this may be missing
    */
@@ -74,6 +93,10 @@ record Manifest(int formatVersion, String startTime, String endTime, List<Index>
       long pageCount,
       long nextSequence,
       long keyWatermark) {
+    List<JsonNode> listPeriods() {
+      return mappingHistory == null ? List.of() : mappingHistory.valueStream().toList();
+    }
+
     boolean hasHistory() {
       return Stream.of(mappingHistory, writeHistories)
           .anyMatch(history -> history != null && !history.isEmpty());

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -122,9 +123,11 @@ public final class RestoreCommand implements Callable<Integer> {
     }
   }
 
-  private ConsumerRestore planConsumers(Manifest.Index index) {
+  private ConsumerRestore planConsumers(Manifest manifest, Manifest.Index index) {
     return new ConsumerRestore(
-        transfer, index.name(), skipsConsumers || newName != null ? List.of() : index.consumers());
+        transfer,
+        index.name(),
+        skipsConsumers || newName != null ? List.of() : manifest.listConsumers(index));
   }
 
   /** No index opens before all have their aliases and outcomes, because an alias can span them. */
@@ -135,14 +138,23 @@ public final class RestoreCommand implements Callable<Integer> {
     boolean supportsHistories = checkFeatureLevel(indices.values());
     List<String> consumerNames = new ArrayList<>();
     for (Manifest.Index index : indices.values()) {
-      ConsumerRestore consumers = planConsumers(index);
+      ConsumerRestore consumers = planConsumers(manifest, index);
       consumers.checkNames();
       consumerNames.addAll(consumers.listNames());
     }
+    JsonNode currentAliases = transfer.sendRequest("GET", "/_alias", null);
     AliasRestore aliases =
-        new AliasRestore(manifest, transfer.sendRequest("GET", "/_alias", null), consumerNames);
+        new AliasRestore(
+            manifest,
+            indices.values().stream().map(Manifest.Index::name).toList(),
+            currentAliases,
+            consumerNames);
     List<IndexRestore> restores = new ArrayList<>();
-    for (Map.Entry<Integer, Manifest.Index> entry : indices.entrySet()) {
+    // An existing index comes first, so that its refusal leaves no new index unfinished.
+    for (Map.Entry<Integer, Manifest.Index> entry :
+        indices.entrySet().stream()
+            .sorted(Comparator.comparing(each -> !currentAliases.has(each.getValue().name())))
+            .toList()) {
       Manifest.Index index = entry.getValue();
       String name = Objects.requireNonNullElse(newName, index.name());
       ObjectNode request =
@@ -157,7 +169,7 @@ public final class RestoreCommand implements Callable<Integer> {
               index,
               name,
               response.path("uuid").asText(),
-              planConsumers(index)));
+              planConsumers(manifest, index)));
     }
     for (IndexRestore restore : restores) {
       restore.importPages(directory, command.commandLine().getErr());
@@ -198,7 +210,7 @@ public final class RestoreCommand implements Callable<Integer> {
     return supportsHistories
         ? request
             .put("request_id", UUID.randomUUID().toString())
-            .set("mapping_history", index.mappingHistory())
+            .put("period_count", index.listPeriods().size())
         : request;
   }
 

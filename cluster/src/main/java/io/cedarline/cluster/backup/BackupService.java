@@ -40,11 +40,11 @@ import io.cedarline.shard.consumer.ConsumerStart;
 import io.cedarline.shard.state.RangePeriod;
 import io.cedarline.shard.store.ScanPage.Row;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** Routes the steps of backups and restores. Each can be repeated. Thread-safe; none blocks. */
 public final class BackupService {
@@ -114,12 +114,45 @@ public final class BackupService {
    */
   public CompletableFuture<List<RangePeriod>> exportMappings(Resolved<IndexMetadata> index) {
     requireSecondLevel(index.state(), "include_histories");
-    IndexDefinition latest = index.value().definition();
+    return collectPeriods(index.value().definition(), 0, List.of());
+  }
+
+  /** Asks one shard at a time, because each answer has a copy of every definition. */
+  private CompletableFuture<List<RangePeriod>> collectPeriods(
+      IndexDefinition latest, long nextHash, List<RangePeriod> collected) {
+    if (nextHash == HashRange.HASH_COUNT) {
+      return CompletableFuture.completedFuture(collected);
+    }
     return router
-        .callLeaders(latest.uuid(), HashRange.ALL, EXPORT_MAPPINGS, _ -> latest, TIMEOUT)
-        .thenApply(
-            results ->
-                RangePeriod.mergeAll(results.stream().flatMap(result -> result.value().stream())));
+        .callLeader(latest.uuid(), nextHash, EXPORT_MAPPINGS, latest, TIMEOUT)
+        .thenComposeAsync(
+            result ->
+                collectPeriods(
+                    latest,
+                    result.shardId().range().end(),
+                    RangePeriod.mergeAll(
+                        Stream.concat(collected.stream(), result.value().stream()))),
+            runtime.getExecutor(WorkerPool.READ));
+  }
+
+  /** Logs a replaced definition in every shard. It must precede the first page. */
+  public CompletableFuture<Void> importPeriod(UUID indexUuid, RestoreSpec.Period period) {
+    return metadata
+        .resolve(
+            state -> {
+              requireSecondLevel(state, "_mappings");
+              return RestoreCommands.getIndex(state, indexUuid);
+            })
+        .thenApplyAsync(
+            index ->
+                period.definition().toIndexDefinition(index.name(), indexUuid, period.number()),
+            runtime.getExecutor(WorkerPool.READ))
+        .thenCompose(
+            definition ->
+                executeCommand(
+                    indexUuid,
+                    new ShardCommand.ImportMappings(
+                        new RangePeriod(definition, period.endSequences()))));
   }
 
   /** Creates an index that accepts only {@link #importPage}, and completes with its UUID. */
@@ -133,8 +166,8 @@ public final class BackupService {
 
   /** All attempts of a request with an id get one UUID, so that none replaces another's index. */
   private UUID selectUuid(ClusterState state, RestoreSpec spec) {
-    if (!spec.mappingHistory().isEmpty()) {
-      requireSecondLevel(state, "mapping_history");
+    if (spec.periodCount() > 0) {
+      requireSecondLevel(state, "period_count");
     }
     if (spec.requestId() == null) {
       return metadata.generateUuid();
@@ -160,18 +193,13 @@ public final class BackupService {
             spec.nextSequence() + MIN_SEQUENCE_GAP,
             runtime.getClock().getEpochMillis() * SEQUENCES_PER_MILLI);
     IndexDefinition definition = spec.createDefinition(indexUuid);
-    List<ShardCommand> commands = new ArrayList<>();
-    commands.add(new ShardCommand.UpdateDefinition(definition));
-    commands.add(new ShardCommand.BeginImport(firstSequence, spec.keyWatermark()));
-    spec.createPeriods(indexUuid).stream()
-        .map(ShardCommand.ImportMappings::new)
-        .forEach(commands::add);
-    CompletableFuture<?> steps =
-        metadata.submit(new BeginRestore(new CreateIndex(definition, spec.aliases())), TIMEOUT);
-    for (ShardCommand command : commands) {
-      steps = steps.thenCompose(_ -> executeCommand(indexUuid, command));
-    }
-    return steps;
+    return metadata
+        .submit(new BeginRestore(new CreateIndex(definition, spec.aliases())), TIMEOUT)
+        .thenCompose(_ -> executeCommand(indexUuid, new ShardCommand.UpdateDefinition(definition)))
+        .thenCompose(
+            _ ->
+                executeCommand(
+                    indexUuid, new ShardCommand.BeginImport(firstSequence, spec.keyWatermark())));
   }
 
   /**

@@ -6,7 +6,6 @@ import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.common.index.IndexSettings;
 import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.shard.state.RangePeriod;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * The first request of a restore. Its definitions were accepted and stored once, so the limits of a
  * new request do not apply to them.
  *
- * @param mappingHistory the replaced definitions, oldest first
+ * @param periodCount the number of replaced definitions, each of which has its own request
  * @param nextSequence above every sequence number that the source is known to have used
  * @param keyWatermark the highest key watermark of the backup's pages
  * @param requestId is the same in each attempt of the request, or null
@@ -24,43 +23,33 @@ public record RestoreSpec(
     String name,
     Definition definition,
     List<AliasAction> aliases,
-    List<Period> mappingHistory,
+    int periodCount,
     long nextSequence,
     long keyWatermark,
     @Nullable String requestId) {
 
   /** The content of an {@link IndexDefinition}. */
-  public record Definition(String settingsJson, String mappingsJson) {}
-
-  /** The content of a {@link RangePeriod}. */
-  public record Period(Definition definition, RangePositions endSequences) {}
-
-  /** Returns the latest definition. Its version follows those of {@link #createPeriods}. */
-  IndexDefinition createDefinition(UUID indexUuid) {
-    return convertDefinition(definition, indexUuid, mappingHistory.size() + 1);
-  }
-
-  List<RangePeriod> createPeriods(UUID indexUuid) {
-    List<RangePeriod> periods = new ArrayList<>();
-    for (Period period : mappingHistory) {
-      periods.add(
-          new RangePeriod(
-              convertDefinition(period.definition, indexUuid, periods.size() + 1),
-              period.endSequences));
+  public record Definition(String settingsJson, String mappingsJson) {
+    /** Throws a 400 unless a shard can open the result. */
+    IndexDefinition toIndexDefinition(String name, UUID indexUuid, long version) {
+      return IndexSchema.of(
+              new IndexDefinition(
+                  name,
+                  indexUuid,
+                  version,
+                  1,
+                  IndexSettings.fromJson(settingsJson).toJson(),
+                  mappingsJson))
+          .requireUsable()
+          .getDefinition();
     }
-    return periods;
   }
 
-  /** Throws a 400 unless a shard can open the result. */
-  private IndexDefinition convertDefinition(Definition content, UUID indexUuid, int version) {
-    IndexDefinition converted =
-        new IndexDefinition(
-            name,
-            indexUuid,
-            version,
-            1,
-            IndexSettings.fromJson(content.settingsJson).toJson(),
-            content.mappingsJson);
-    return IndexSchema.of(converted).requireUsable().getDefinition();
+  /** The content of a {@link RangePeriod}. The oldest has the {@code number} 1. */
+  public record Period(int number, Definition definition, RangePositions endSequences) {}
+
+  /** Returns the latest definition. Its version follows the numbers of the periods. */
+  IndexDefinition createDefinition(UUID indexUuid) {
+    return definition.toIndexDefinition(name, indexUuid, periodCount + 1L);
   }
 }

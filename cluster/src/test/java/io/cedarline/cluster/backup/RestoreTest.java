@@ -7,12 +7,14 @@ import io.cedarline.cluster.ClusterNode;
 import io.cedarline.cluster.feed.ConsumerSpec;
 import io.cedarline.cluster.index.AliasAction;
 import io.cedarline.cluster.index.CreateIndex;
+import io.cedarline.cluster.metadata.Resolved;
 import io.cedarline.cluster.simulation.SimulatedCluster;
 import io.cedarline.shard.consumer.ConsumerStart;
 import io.cedarline.shard.event.Origin;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 /** Requests that overlap an unfinished restore. */
@@ -27,7 +29,7 @@ class RestoreTest {
         "listings",
         new RestoreSpec.Definition("{\"index.repair.interval\":\"1s\"}", "{}"),
         List.of(new AliasAction(AliasAction.Type.ADD, "listings", "live", null, false)),
-        List.of(),
+        0,
         0,
         0,
         requestId);
@@ -92,5 +94,25 @@ class RestoreTest {
 
     cluster.await(node.getBackups().finishRestore(second));
     checkNewConsumer(ConsumerStart.SNAPSHOT);
+  }
+
+  @Test
+  void mappingHistoriesAreRequestedFromOneShardAtATime() {
+    cluster.createIndex("wide", 12);
+    AtomicLong requestCount = new AtomicLong();
+    cluster
+        .getNetwork()
+        .setDropFilter(
+            packet ->
+                packet.rpcName().equals("backup.export_mappings")
+                    && requestCount.incrementAndGet() > 0);
+    var periods =
+        node.getBackups()
+            .exportMappings(Resolved.of(cluster.getState(), state -> state.indices().get("wide")));
+    cluster.runFor(Duration.ofMillis(100));
+    assertThat(requestCount).hasValue(1);
+
+    cluster.getNetwork().heal();
+    assertThat(cluster.await(periods)).isEmpty();
   }
 }

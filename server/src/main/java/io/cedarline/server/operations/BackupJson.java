@@ -22,6 +22,7 @@ import io.cedarline.common.json.Json;
 import io.cedarline.search.parse.JsonOptions;
 import io.cedarline.server.feed.FeedRequestParser;
 import io.cedarline.shard.state.RangePeriod;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -54,7 +55,8 @@ final class BackupJson {
   }
 
   /** Renders the history of each name whose writes go, or went, to {@code index}. */
-  static ObjectNode renderWriteHistories(ClusterState state, IndexMetadata index) {
+  static ObjectNode renderWriteHistories(
+      ClusterState state, IndexMetadata index, long epochMillis) {
     ObjectNode rendered = Json.MAPPER.createObjectNode();
     state
         .writeHistories()
@@ -65,7 +67,17 @@ final class BackupJson {
                   || (alias != null && alias.getIndexNames().contains(index.name()))
                   || history.formerIndices().stream()
                       .anyMatch(former -> former.uuid().equals(index.uuid()))) {
-                rendered.set(name, renderWriteHistory(history));
+                List<WriteHistory.FormerIndex> writeIndices =
+                    new ArrayList<>(history.formerIndices());
+                // The backup has the aliases of its start, under which this index can be a former
+                // one.
+                if (alias != null && alias.getWriteIndexNames().contains(index.name())) {
+                  writeIndices.addFirst(
+                      new WriteHistory.FormerIndex(index.uuid(), index.name(), epochMillis, 0, 0));
+                }
+                rendered.set(
+                    name,
+                    renderWriteHistory(new WriteHistory(writeIndices, history.keyTimeFloor())));
               }
             });
     return rendered;
@@ -95,7 +107,7 @@ final class BackupJson {
             definition.getEntries("aliases").stream()
                 .map(alias -> AliasParser.parseAddition(name, alias.getKey(), alias.getValue()))
                 .toList(),
-            options.getList("mapping_history", BackupJson::parsePeriod),
+            options.getInt("period_count", 0, 0),
             readPosition(options, "next_sequence"),
             readPosition(options, "key_watermark"),
             options.findString("request_id"));
@@ -113,14 +125,17 @@ final class BackupJson {
     return Objects.requireNonNullElse(options.find(key), Json.MAPPER.createObjectNode()).toString();
   }
 
-  private static RestoreSpec.Period parsePeriod(JsonNode body) {
+  static RestoreSpec.Period parsePeriod(JsonNode body) {
     JsonOptions options = new JsonOptions("mapping_history", body);
     JsonNode endSequences = options.require("end_sequences");
     JsonOptions positions = new JsonOptions("end_sequences", endSequences);
     RestoreSpec.Definition definition = readDefinition(options);
+    options.require("number");
+    int number = options.getInt("number", 1, 1);
     options.rejectUnreadKeys();
     try {
       return new RestoreSpec.Period(
+          number,
           definition,
           new RangePositions(
               endSequences

@@ -59,6 +59,11 @@ public record BackupRoutes(BackupService backups, Fences fences) {
             .handledBy(this::importPage));
     router.add(
         Route.of(Role.ADMIN, POST)
+            .at("/_restore/{uuid}/_mappings")
+            .withBody()
+            .handledBy(this::importPeriod));
+    router.add(
+        Route.of(Role.ADMIN, POST)
             .at("/_restore/{uuid}/_references")
             .withBody()
             .handledBy(this::restoreReferences));
@@ -83,7 +88,9 @@ public record BackupRoutes(BackupService backups, Fences fences) {
 
   private CompletableFuture<ObjectNode> addHistories(
       ObjectNode body, Resolved<IndexMetadata> index) {
-    body.set("write_histories", BackupJson.renderWriteHistories(index.state(), index.value()));
+    body.set(
+        "write_histories",
+        BackupJson.renderWriteHistories(index.state(), index.value(), System.currentTimeMillis()));
     return backups
         .exportMappings(index)
         .thenApply(
@@ -155,9 +162,19 @@ public record BackupRoutes(BackupService backups, Fences fences) {
     return RestResponse.ofJson(200, body);
   }
 
-  private CompletableFuture<RestResponse> beginRestore(RestRequest request) {
+  private static ObjectNode parseEnvelope(RestRequest request) {
     request.reserveForBody(JsonMemory.estimateTreeBytes(request.getBody()));
-    ObjectNode body = Json.parseEnvelope(request.getBody(), ErrorType.PARSING, "request body");
+    return Json.parseEnvelope(request.getBody(), ErrorType.PARSING, "request body");
+  }
+
+  private CompletableFuture<RestResponse> importPeriod(RestRequest request) {
+    return backups
+        .importPeriod(parseUuid(request), BackupJson.parsePeriod(parseEnvelope(request)))
+        .thenApply(_ -> RestResponse.ofAcknowledged());
+  }
+
+  private CompletableFuture<RestResponse> beginRestore(RestRequest request) {
+    ObjectNode body = parseEnvelope(request);
     return backups
         .beginRestore(BackupJson.parseRestore(request.getPathParameter("index"), body))
         .thenApply(uuid -> RestResponse.ofJson(200, Map.of("uuid", uuid)));
