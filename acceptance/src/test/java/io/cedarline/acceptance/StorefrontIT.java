@@ -291,6 +291,31 @@ class StorefrontIT {
   }
 
   @Test
+  void searchAfterIsRoundedOverIndicesWithOneNumberType() throws Exception {
+    for (String index : List.of("scaled-a", "scaled-b")) {
+      send(
+              "PUT",
+              "/" + index,
+              "{'mappings':{'properties':{'price':{'type':'scaled_float','scaling_factor':10}}}}")
+          .requireSuccess();
+      for (String price : List.of("2.49", "3")) {
+        post("/%s/_doc/%s?refresh=true".formatted(index, price), "{'price':%s}".formatted(price));
+      }
+    }
+    String search = "{'sort':'price','search_after':[2.49]%s}";
+    JsonNode id =
+        send("POST", "/scaled-*/_search/point_in_time?keep_alive=1m", "")
+            .requireSuccess()
+            .get("pit_id");
+    JsonNode pinnedPage = post("/_search", search.formatted(",'pit':{'id':" + id + "}"));
+    send("DELETE", "/_search/point_in_time", "{'pit_id':[" + id + "]}").requireSuccess();
+
+    assertThat(pinnedPage.findValuesAsText("_id")).containsExactly("3", "3");
+    assertThat(post("/scaled-*/_search", search.formatted("")).findValuesAsText("_id"))
+        .containsExactly("3", "3");
+  }
+
+  @Test
   void pagesThroughALongAndAFloatFieldReturnEachDocumentOnce() throws Exception {
     List<String> prices = List.of("3", "2.9", "2.5", "2", "1.5", "1");
     for (String price : prices) {

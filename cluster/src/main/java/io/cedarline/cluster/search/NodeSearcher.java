@@ -178,10 +178,11 @@ final class NodeSearcher {
   }
 
   /** The id of a point in time names its indices, so it needs no flag from the coordinator. */
-  private static SearchRequest createLocalSearch(QueryRequest request) {
+  private SearchRequest createLocalSearch(QueryRequest request) {
     SearchRequest search = request.search().withTopHitCount(request.hitPlan().hitCount());
     PointInTimeReference pointInTime = search.pointInTime();
-    return pointInTime != null && PointInTimeId.decode(pointInTime.id()).getIndexUuids().size() > 1
+    return pointInTime != null
+            && schemas.mayRoundDifferently(search, PointInTimeId.decode(pointInTime.id()))
         ? search.withExactSearchAfter()
         : search;
   }

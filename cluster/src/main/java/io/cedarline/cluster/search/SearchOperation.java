@@ -31,7 +31,9 @@ final class SearchOperation {
 
   SearchOperation(SearchContext context, List<IndexDefinition> indices) {
     boolean isExact =
-        indices.size() > 1 && context.metadata().getState().featureLevel() >= FeatureLevel.SECOND;
+        context.request().pointInTime() == null
+            && SortFieldTypes.haveDifferentRounding(context.request(), indices)
+            && context.metadata().getState().featureLevel() >= FeatureLevel.SECOND;
     this.context = isExact ? context.withExactSearchAfter() : context;
     this.request = context.request();
     this.indices = indices;
