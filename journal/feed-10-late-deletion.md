@@ -44,6 +44,6 @@ succeed. The case with a restarted leader also fails if a new leader assumes no 
 No format changes. Concurrent commands for one object take further commits, and a delayed one can get a 503. The check needs a metadata
 leader of this release. A coordinator of 0.2.0 does not resubmit, so during an upgrade it passes the 503 on.
 
-The check starts when the coordinator submits. An HTTP request that waits in the socket of a paused node counts as new. A change of
-settings or mappings and the start of a task read the latest state first, so they can take effect until their own `timeout`, also if their
-client has stopped waiting.
+The check starts when the coordinator submits. An HTTP request that waits in the socket of a paused node counts as new.
+[metadata-1](metadata-1-delayed-setting.md) extends the check to commands that read the latest state first, and
+[metadata-2](metadata-2-identical-requests.md) exempts those that change nothing.

@@ -97,10 +97,12 @@ public final class FeedService {
    * this node fails first, the shard leaders finish by themselves from the cluster state.
    */
   public CompletableFuture<Boolean> createConsumer(ConsumerSpec spec, Duration timeout) {
-    return startTimeValidator
-        .validateStart(spec, timeout)
-        .thenCompose(
-            _ -> metadata.submit(new CreateConsumer(spec, createUuid(), createUuid()), timeout))
+    return metadata
+        .submitPrepared(
+            startTimeValidator
+                .validateStart(spec, timeout)
+                .thenApply(_ -> new CreateConsumer(spec, createUuid(), createUuid())),
+            timeout)
         .thenCompose(state -> logConsumerSet(state, spec.name(), timeout))
         .thenCompose(
             _ ->

@@ -13,19 +13,26 @@ import java.util.function.Function;
 
 /**
  * Derives a command from the latest state on a worker thread and submits it, again and again while
- * it is rejected as {@link ReplaceDefinitions#OUTDATED}.
+ * it is rejected as {@link ReplaceDefinitions#OUTDATED} within {@link
+ * MetadataClient#MAX_RESUBMISSION_DELAY}.
  */
 public record DefinitionEditor(MetadataClient metadata, Executor executor) {
   public CompletableFuture<ClusterState> submitDerived(
       Function<ClusterState, MetadataCommand> derivation, Deadline deadline) {
+    Deadline resubmissionDeadline =
+        Deadline.after(deadline.clock(), MetadataClient.MAX_RESUBMISSION_DELAY);
     return metadata
-        .readLatestState(deadline.getRemaining())
-        .thenApplyAsync(derivation, executor)
-        .thenCompose(command -> metadata.submit(command, deadline.getRemaining()))
+        .submitPrepared(
+            metadata.readLatestState(deadline.getRemaining()).thenApplyAsync(derivation, executor),
+            deadline.getRemaining())
         .exceptionallyCompose(
-            failure ->
-                Failures.hasType(failure, ReplaceDefinitions.OUTDATED) && !deadline.hasPassed()
-                    ? submitDerived(derivation, deadline)
-                    : failedFuture(failure));
+            failure -> {
+              if (!Failures.hasType(failure, ReplaceDefinitions.OUTDATED) || deadline.hasPassed()) {
+                return failedFuture(failure);
+              }
+              return resubmissionDeadline.hasPassed()
+                  ? failedFuture(MetadataClient.createSupersededError())
+                  : submitDerived(derivation, deadline);
+            });
   }
 }

@@ -22,6 +22,19 @@ public interface MetadataClient {
   /** How long {@link #resolve} waits for the metadata leader. */
   Duration RESOLVE_TIMEOUT = Duration.ofSeconds(3);
 
+  /**
+   * An attempt that is overtaken within this time met a concurrent command, or had a lagging state.
+   * After a longer delay, its client may have abandoned it and continued on another node.
+   */
+  Duration MAX_RESUBMISSION_DELAY = Duration.ofSeconds(5);
+
+  static CedarlineException createSupersededError() {
+    return new CedarlineException(
+        SUPERSEDED,
+        "the request was delayed and changed nothing, because a later request may concern the"
+            + " same object; repeat it if it still applies");
+  }
+
   static CedarlineException createNotFormedError() {
     return new CedarlineException(
         NO_LEADER,
@@ -50,7 +63,16 @@ public interface MetadataClient {
    * exception, with {@link #NO_LEADER}, with {@link #SUPERSEDED}, or with {@code OUTCOME_UNKNOWN}.
    * After the last, the command cannot follow a later command with a conflicting target.
    */
-  CompletableFuture<ClusterState> submit(MetadataCommand command, Duration timeout);
+  default CompletableFuture<ClusterState> submit(MetadataCommand command, Duration timeout) {
+    return submitPrepared(CompletableFuture.completedFuture(command), timeout);
+  }
+
+  /**
+   * As {@link #submit}, for the result of a {@code preparation} that has just started. Its duration
+   * counts towards {@code timeout} and {@link #MAX_RESUBMISSION_DELAY}.
+   */
+  CompletableFuture<ClusterState> submitPrepared(
+      CompletableFuture<MetadataCommand> preparation, Duration timeout);
 
   /**
    * Completes with a state that includes everything committed before the call, or fails with {@link

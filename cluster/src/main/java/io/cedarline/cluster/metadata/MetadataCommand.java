@@ -19,8 +19,8 @@ public interface MetadataCommand {
 
   /**
    * Returns the objects that this command names. The leader rejects the command as {@link
-   * MetadataClient#SUPERSEDED} if its sender had not seen the result of a command with a
-   * conflicting target, even of one that changed nothing.
+   * MetadataClient#SUPERSEDED} if it changes the state and its sender had not seen the result of a
+   * command with a conflicting target, even of one that changed nothing.
    */
   List<CommandTarget> listTargets(ClusterState state);
 }

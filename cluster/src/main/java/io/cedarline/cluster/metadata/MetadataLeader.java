@@ -1,5 +1,6 @@
 package io.cedarline.cluster.metadata;
 
+import io.cedarline.cluster.index.ReplaceDefinitions;
 import io.cedarline.cluster.metadata.MetadataImage.Change;
 import io.cedarline.cluster.metadata.MetadataImage.Receipt;
 import io.cedarline.cluster.metadata.MetadataProtocol.Heartbeat;
@@ -216,14 +217,15 @@ final class MetadataLeader {
       next = applyCommand(request, state);
     } catch (CedarlineException e) {
       // A delayed command must not contradict a rejection either, such as the 404 of a deletion.
-      targetVersions.recordCommand(targets, version);
+      // OUTDATED tells no client about the targets: its sender derives the command again.
+      if (!e.getType().equals(ReplaceDefinitions.OUTDATED)) {
+        targetVersions.recordCommand(targets, version);
+      }
       throw e;
     }
-    if (targetVersions.hasConflict(targets, knownVersion)) {
-      throw new CedarlineException(
-          MetadataClient.SUPERSEDED,
-          "the request was delayed and changed nothing, because a later request may concern the"
-              + " same object; repeat it if it still applies");
+    // A command that leaves the state unchanged cannot undo a later one.
+    if (targetVersions.hasConflict(targets, knownVersion) && !next.equals(state)) {
+      throw MetadataClient.createSupersededError();
     }
     targetVersions.recordCommand(targets, version);
     return next;

@@ -28,12 +28,6 @@ import java.util.random.RandomGenerator;
 
 /** Sends requests to the metadata leader, and stores the updates in its answers. Thread-safe. */
 public final class RoutedMetadataClient implements MetadataClient {
-  /**
-   * A command that is superseded within this time met a concurrent one, or had a lagging state.
-   * After a longer delay, its client may have abandoned it and continued on another node.
-   */
-  private static final Duration MAX_RESUBMISSION_DELAY = Duration.ofSeconds(5);
-
   private final NodeId localNode;
   private final Clock clock;
   private final LocalState localState;
@@ -81,17 +75,26 @@ public final class RoutedMetadataClient implements MetadataClient {
   }
 
   @Override
-  public CompletableFuture<ClusterState> submit(MetadataCommand command, Duration timeout) {
-    return submitBeforeDeadline(command, Deadline.after(clock, timeout));
+  public CompletableFuture<ClusterState> submitPrepared(
+      CompletableFuture<MetadataCommand> preparation, Duration timeout) {
+    return submitBeforeDeadline(preparation, Deadline.after(clock, timeout));
   }
 
   private CompletableFuture<ClusterState> submitBeforeDeadline(
-      MetadataCommand command, Deadline deadline) {
+      CompletableFuture<MetadataCommand> preparation, Deadline deadline) {
     // No attempt starts after the deadline, so each carries a version that was read before it.
-    Submission submission =
-        commandTypes.encode(generateUuid(), StateVersion.of(getState()), command);
+    StateVersion initial = StateVersion.of(getState());
     Deadline resubmissionDeadline = Deadline.after(clock, deadline.limit(MAX_RESUBMISSION_DELAY));
-    return callLeader(MetadataProtocol.SUBMIT, submission, deadline.getRemaining(), true)
+    return preparation
+        .thenCompose(
+            command -> {
+              StateVersion current = StateVersion.of(getState());
+              // After a slow preparation, the current version may include later requests of the
+              // client.
+              StateVersion known = resubmissionDeadline.hasPassed() ? initial : current;
+              Submission submission = commandTypes.encode(generateUuid(), known, command);
+              return callLeader(MetadataProtocol.SUBMIT, submission, deadline.getRemaining(), true);
+            })
         .thenCompose(
             result -> {
               Rejection rejection = result.rejection();
@@ -101,7 +104,7 @@ public final class RoutedMetadataClient implements MetadataClient {
                   : stored.thenCompose(
                       _ ->
                           Rejection.isSuperseded(rejection) && !resubmissionDeadline.hasPassed()
-                              ? submitBeforeDeadline(command, deadline)
+                              ? submitBeforeDeadline(preparation, deadline)
                               : failedFuture(rejection.toException()));
             });
   }

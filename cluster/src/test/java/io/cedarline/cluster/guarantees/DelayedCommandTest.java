@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cedarline.cluster.feed.ConsumerCommands.DeleteConsumer;
 import io.cedarline.cluster.feed.ConsumerCommands.SetConsumerPaused;
+import io.cedarline.cluster.feed.ConsumerSpec;
 import io.cedarline.cluster.index.AliasAction;
 import io.cedarline.cluster.index.DeleteIndices;
+import io.cedarline.cluster.index.ReplaceDefinitions;
 import io.cedarline.cluster.index.UpdateAliases;
 import io.cedarline.cluster.metadata.MetadataClient;
 import io.cedarline.cluster.metadata.MetadataCommand;
@@ -23,6 +25,9 @@ import io.cedarline.cluster.state.Credential;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.id.ShardId;
+import io.cedarline.common.index.IndexDefinition;
+import io.cedarline.shard.consumer.ConsumerStart;
+import io.cedarline.shard.event.Origin;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +35,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Metadata commands that reach the leader after later commands of another node. */
 class DelayedCommandTest {
@@ -37,13 +43,16 @@ class DelayedCommandTest {
   private final GuaranteeFixture fixture = new GuaranteeFixture(cluster, "{}");
   private final SimulatedNode delayedNode = cluster.getNode(4);
 
-  private CompletableFuture<ClusterState> submitDelayed(MetadataCommand command, Duration timeout) {
+  private void delayRpc(String rpcName) {
     cluster
         .getNetwork()
         .setDelayFilter(
             packet ->
-                packet.sender().equals(delayedNode.getId())
-                    && packet.rpcName().equals("metadata.submit"));
+                packet.sender().equals(delayedNode.getId()) && packet.rpcName().equals(rpcName));
+  }
+
+  private CompletableFuture<ClusterState> submitDelayed(MetadataCommand command, Duration timeout) {
+    delayRpc("metadata.submit");
     return delayedNode.getProcess().getMetadata().submit(command, timeout);
   }
 
@@ -168,6 +177,75 @@ class DelayedCommandTest {
     fixture.createConsumer("shop");
     cluster.getNetwork().heal();
     assertThat(cluster.await(addition).aliases()).containsOnlyKeys("shop", "other");
+  }
+
+  private static CompletableFuture<?> putConsumer(SimulatedNode node, ConsumerStart start) {
+    ConsumerSpec spec =
+        new ConsumerSpec("pricing", INDEX, List.of(Origin.CLIENT), start, false, null);
+    return node.getProcess().getFeed().createConsumer(spec, TIMEOUT);
+  }
+
+  private static CompletableFuture<?> setExpiryAfter(SimulatedNode node, String value) {
+    return node.getProcess()
+        .getIndices()
+        .updateSettings(
+            INDEX, SimulatedCluster.parseJson("{}").put("expiry.after", value), TIMEOUT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"metadata.read", "metadata.submit"})
+  void longDelayedSettingDoesNotUndoALaterOne(String delayedRpcName) {
+    delayRpc(delayedRpcName);
+    CompletableFuture<?> change = setExpiryAfter(delayedNode, "1d");
+    cluster.runFor(Duration.ofSeconds(10));
+    cluster.await(setExpiryAfter(cluster.getNode(3), "365d"));
+    assertThat(deliverDelayedCommands().indices().get(INDEX).parseSettings().getExpiryAfter())
+        .hasDays(365);
+    assertFailure(change, MetadataClient.SUPERSEDED);
+  }
+
+  @Test
+  void longDelayedSettingSucceedsWithoutALaterOne() {
+    delayRpc("metadata.read");
+    CompletableFuture<?> change = setExpiryAfter(delayedNode, "1d");
+    cluster.runFor(Duration.ofSeconds(10));
+    assertThat(deliverDelayedCommands().indices().get(INDEX).parseSettings().getExpiryAfter())
+        .hasDays(1);
+    cluster.await(change);
+  }
+
+  @Test
+  void consumerWithADelayedStartValidationDoesNotFollowItsDeletion() {
+    delayRpc("feed.find_sequence");
+    CompletableFuture<?> creation = putConsumer(delayedNode, ConsumerStart.ofTime(0));
+    cluster.runFor(Duration.ofSeconds(10));
+    assertThat(creation).isNotDone();
+    fixture.createConsumer("pricing");
+    cluster.await(submitCommand(new DeleteConsumer("pricing")));
+    assertThat(deliverDelayedCommands().consumers()).isEmpty();
+    assertFailure(creation, MetadataClient.SUPERSEDED);
+  }
+
+  @Test
+  void identicalConcurrentCreationsOfAConsumerShareCommits() {
+    long initialVersion = cluster.getState().version();
+    IntStream.range(0, 100)
+        .mapToObj(i -> putConsumer(cluster.getNode(i % 5), ConsumerStart.NOW))
+        .toList()
+        .forEach(cluster::await);
+    assertThat(cluster.getState().version() - initialVersion).isLessThan(20);
+  }
+
+  @Test
+  void outdatedDefinitionSupersedesNoCommand() {
+    CompletableFuture<ClusterState> addition =
+        submitDelayed(createAliasCommand(AliasAction.Type.ADD, "shop"), TIMEOUT);
+    cluster.runFor(Duration.ofSeconds(10));
+    IndexDefinition stored = cluster.getState().indices().get(INDEX).definition();
+    assertFailure(
+        submitCommand(new ReplaceDefinitions(List.of(stored), true)), ReplaceDefinitions.OUTDATED);
+    cluster.getNetwork().heal();
+    assertThat(cluster.await(addition).aliases()).containsKey("shop");
   }
 
   @Test

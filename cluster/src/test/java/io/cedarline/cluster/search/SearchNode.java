@@ -194,8 +194,9 @@ final class SearchNode {
     }
 
     @Override
-    public CompletableFuture<ClusterState> submit(MetadataCommand command, Duration timeout) {
-      throw new UnsupportedOperationException("submit");
+    public CompletableFuture<ClusterState> submitPrepared(
+        CompletableFuture<MetadataCommand> preparation, Duration timeout) {
+      throw new UnsupportedOperationException("submitPrepared");
     }
   }
 }
