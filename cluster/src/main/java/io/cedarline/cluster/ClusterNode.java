@@ -276,7 +276,7 @@ public final class ClusterNode {
     reconciler.reconcilePeriodically();
     heartbeats.runStep();
     progress.samplePeriodically();
-    membershipCheck.startContactPeriod(controlLoop);
+    membershipCheck.startContactPeriod(controlLoop, ports.transport()::listKnownNodes);
     startup.start(warmer);
   }
 

@@ -95,15 +95,16 @@ public final class ClusterFormation {
   }
 
   /**
-   * Asks the seeds and the last known metadata members for a newer state. Without a state it asks
-   * the nodes that have connected to it instead of the members, because it may be the only seed.
+   * Asks the seeds and the last known metadata members for a newer state. A node with neither a
+   * state nor another seed asks the nodes that have connected to it. Any other node must not,
+   * because they may belong to another cluster than its seeds.
    */
   void discoverState() {
     NavigableSet<NodeId> peers = new TreeSet<>(seeds.keySet());
     ShardRoute route = localState.get().routes().get(ShardId.METADATA);
     if (route != null) {
       peers.addAll(route.getNodes());
-    } else {
+    } else if (peers.stream().allMatch(transport.getLocalNode()::equals)) {
       peers.addAll(transport.listKnownNodes());
     }
     fetchState(peers);

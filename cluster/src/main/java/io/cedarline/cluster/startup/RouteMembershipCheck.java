@@ -6,6 +6,7 @@ import io.cedarline.common.id.ShardId;
 import io.cedarline.common.runtime.EventLoop;
 import io.cedarline.replication.MembershipCheck;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Supplier;
 
 /**
@@ -16,6 +17,11 @@ public final class RouteMembershipCheck implements MembershipCheck {
   /** Exceeds the timeout of a connection attempt that a peer began while this machine was down. */
   private static final Duration CONTACT_PERIOD = Duration.ofSeconds(3);
 
+  /**
+   * Each end of a connection may probe a former address of the other for 3 s before admitting it.
+   */
+  private static final Duration ADMISSION_PERIOD = Duration.ofSeconds(6);
+
   private final NodeId localNode;
   private final Supplier<ClusterState> stateSupplier;
   private volatile boolean awaitingContact = true;
@@ -25,9 +31,20 @@ public final class RouteMembershipCheck implements MembershipCheck {
     this.stateSupplier = stateSupplier;
   }
 
-  /** Call when the node starts to listen and to look for its cluster. */
-  public void startContactPeriod(EventLoop timers) {
-    timers.schedule(CONTACT_PERIOD, () -> awaitingContact = false);
+  /**
+   * Call when the node starts to listen and to look for its cluster. The period is extended if
+   * {@code knownNodesSupplier} yields a peer at its end.
+   */
+  public void startContactPeriod(EventLoop timers, Supplier<List<NodeId>> knownNodesSupplier) {
+    timers.schedule(
+        CONTACT_PERIOD,
+        () -> {
+          if (knownNodesSupplier.get().stream().allMatch(localNode::equals)) {
+            awaitingContact = false;
+          } else {
+            timers.schedule(ADMISSION_PERIOD, () -> awaitingContact = false);
+          }
+        });
   }
 
   @Override
