@@ -23,3 +23,5 @@ The handshake carries the sender's address, and a node without a state also asks
 An empty node joins any running cluster that knows its name and address, even if none of its seeds belongs to that cluster. Stop every
 node of an old cluster before forming a new one at its addresses. A seed that held no replica is found only when a node contacts
 it, such as for a health request.
+
+Since [identity-4](identity-4-foreign-join.md), only a node without another seed asks the nodes that have connected to it.

@@ -31,7 +31,7 @@ Asking the known nodes instead of waiting was rejected on paper: a disk from a c
 reaches cannot be told from a single node that has rebooted, which must lead. In a larger cluster the replica could wait for a metadata leader, but existing
 shards are promised to work without one, also after a restart.
 
-Cost: a group of one voter is unavailable for 3 s longer after a reboot.
+Cost: a group of one voter is unavailable for 3 s longer after a reboot. That wait proved too short: see [identity-2](identity-2-admission-outlasts-wait.md).
 
 ## `trust-disk` on an old disk
 
