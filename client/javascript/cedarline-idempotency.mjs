@@ -10,8 +10,8 @@ export function generateKey() {
   return `${time.slice(0, 8)}-${time.slice(8)}-7${randomUUID().slice(15)}`;
 }
 
-function addKey(options) {
-  const names = Object.keys(options?.headers ?? {});
+function addKey(options, clientHeaders) {
+  const names = Object.keys({ ...clientHeaders, ...options?.headers });
   return names.some((name) => name.toLowerCase() === KEY_HEADER)
     ? options
     : { ...options, headers: { ...options?.headers, [KEY_HEADER]: generateKey() } };
@@ -52,8 +52,8 @@ export function createIdempotentTransport(Transport) {
 
     request(params, options, callback) {
       return typeof options === 'function'
-        ? super.request(params, addKey({}), options)
-        : super.request(params, addKey(options), callback);
+        ? super.request(params, addKey({}, this.headers), options)
+        : super.request(params, addKey(options, this.headers), callback);
     }
   };
 }

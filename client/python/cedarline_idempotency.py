@@ -45,7 +45,8 @@ class IdempotentTransport(Transport):
         self, *args: Any, headers: Mapping[str, str] | None = None, **kwargs: Any
     ) -> Any:
         keyed_headers = dict(headers or {})
-        if _KEY_HEADER not in map(str.lower, keyed_headers):
+        client_headers = self.kwargs.get("headers") or {}
+        if _KEY_HEADER not in map(str.lower, [*client_headers, *keyed_headers]):
             keyed_headers[_KEY_HEADER] = generate_key()
         kwargs["headers"] = keyed_headers
         _is_resent.set(False)

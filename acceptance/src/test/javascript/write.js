@@ -23,6 +23,8 @@ if (operation === 'BULK') {
   });
 } else if (operation === 'INDEX_WITH_KEY') {
   await client.index({ index, body }, { headers: { 'Idempotency-Key': 'own' } });
+} else if (operation === 'INDEX_WITH_CLIENT_KEY') {
+  await client.child({ headers: { 'Idempotency-Key': 'own' } }).index({ index, body });
 } else {
   await client.index({ index, body });
 }

@@ -30,7 +30,9 @@ def run_operation(client: OpenSearch, index: str, operation: str) -> None:
 def main() -> None:
     url, index, operation, uses_hook = sys.argv[1:]
     transport_class = IdempotentTransport if uses_hook == "true" else Transport
-    with contextlib.closing(OpenSearch(url, transport_class=transport_class)) as client:
+    headers = {"Idempotency-Key": "own"} if operation == "INDEX_WITH_CLIENT_KEY" else {}
+    client = OpenSearch(url, transport_class=transport_class, headers=headers)
+    with contextlib.closing(client):
         run_operation(client, index, operation)
 
 

@@ -11,9 +11,14 @@ import org.jspecify.annotations.Nullable;
 final class PendingWrite {
   private static final String KEY_EXPIRED = "idempotency_key_expired_exception";
 
-  /** Like a 400, these say that every attempt with this key and content had the same answer. */
+  /**
+   * A shard reports these after it has looked up the key, so they hold for every attempt. Other
+   * errors, such as {@code illegal_argument_exception}, can precede the lookup.
+   */
   private static final Set<String> CONCLUSIVE_ERROR_TYPES =
       Set.of(
+          "mapper_parsing_exception",
+          "strict_dynamic_mapping_exception",
           "version_conflict_engine_exception",
           "document_missing_exception",
           "idempotency_key_reused_exception");
@@ -53,7 +58,7 @@ final class PendingWrite {
     // An expired key may have been used by an earlier call or process.
     recordFailure(
         details, RetryPolicy.isRetryable(status), mayCommit(details) || type.equals(KEY_EXPIRED));
-    if (!retryable && (!maybeApplied || status == 400 || CONCLUSIVE_ERROR_TYPES.contains(type))) {
+    if (!retryable && (!maybeApplied || CONCLUSIVE_ERROR_TYPES.contains(type))) {
       result = new WriteResult.Rejected(write, details);
     }
   }

@@ -2,6 +2,7 @@ package io.cedarline.client;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.client.http.ClientJson;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,6 +102,20 @@ public final class Write {
     if (body != null) {
       output.append(body).append('\n');
     }
+  }
+
+  /** Writes are equal if they have the same key, target, preconditions and content. */
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Write write
+        && action.equals(write.action)
+        && metadata.equals(write.metadata)
+        && Objects.equals(body, write.body);
+  }
+
+  @Override
+  public int hashCode() {
+    return Objects.hash(action, metadata, body);
   }
 
   @Override

@@ -54,6 +54,9 @@ class WriteRetryTest {
     "item 504 outcome_unknown_exception, item 400 mapper_parsing_exception, Rejected",
     "item 504 outcome_unknown_exception, item 404 index_not_found_exception, Unknown",
     "item 504 outcome_unknown_exception, item 403 security_exception, Unknown",
+    "disconnect, item 400 illegal_argument_exception, Unknown",
+    "disconnect, item 400 strict_dynamic_mapping_exception, Rejected",
+    "item 503 no_quorum_exception, item 400 illegal_argument_exception, Rejected",
     "disconnect, request 401 security_exception, Unknown",
     "proxy 503, request 401 security_exception, Unknown",
     "request 429 rejected_execution_exception, item 422 idempotency_key_expired_exception, Unknown",
@@ -93,6 +96,21 @@ class WriteRetryTest {
           .containsExactly(
               new WriteResult.Saved(WRITE, "L1", 2, 7, "e7"), new WriteResult.Unchanged(shed));
       assertThat(node.bodies.get(1)).contains(shed.getKey()).doesNotContain(WRITE.getKey());
+    }
+  }
+
+  @Test
+  void sendsWritesWithEqualKeyAndContentOnce() throws IOException {
+    Write original = Write.create("listings", "{}").withKey("edit-1");
+    Write redelivery = Write.create("listings", "{}").withKey("edit-1");
+    try (ScriptedNode node = new ScriptedNode(createBulkResponse(SAVED))) {
+      assertThat(
+              CedarlineClient.create(List.of(node.getUrl()))
+                  .writeBulk(List.of(original, redelivery)))
+          .containsExactly(
+              new WriteResult.Saved(original, "L1", 2, 7, "e7"),
+              new WriteResult.Saved(redelivery, "L1", 2, 7, "e7"));
+      assertThat(node.bodies.get(0)).containsOnlyOnce("edit-1");
     }
   }
 

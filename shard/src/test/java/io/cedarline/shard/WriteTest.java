@@ -147,6 +147,48 @@ class WriteTest {
   }
 
   @Test
+  void storedOutcomePrecedesTheWorkLimitOfOneDocument() {
+    ClientMutation saved = index("a", "load", "{" + " ".repeat(1_000_000) + "}");
+    WriteOutcome original = cluster.write(saved);
+    Operation noop = new Operation.Update(Mutations.toBytes("{}"), null, true, false);
+    List<ClientMutation> mutations =
+        IntStream.rangeClosed(0, 20)
+            .mapToObj(i -> i == 20 ? saved : Mutations.createMutation("a", "k" + i, noop, ""))
+            .toList();
+
+    List<WriteOutcome> outcomes = cluster.writeAll(ROOT, mutations);
+
+    assertThat(describe(outcomes.get(19))).startsWith("refused 413");
+    assertThat(outcomes.getLast()).isEqualTo(original);
+  }
+
+  @Test
+  void storedOutcomeBeyondTheSourceLimitOmitsItsSource() {
+    cluster.write(index("a", "load", "{" + " ".repeat(1_000_000) + "}"));
+    Operation noop = new Operation.Update(Mutations.toBytes("{}"), null, true, true);
+    List<ClientMutation> updates =
+        IntStream.range(0, 11)
+            .mapToObj(i -> Mutations.createMutation("a", "k" + i, noop, ""))
+            .toList();
+    updates.subList(0, 10).forEach(cluster::write);
+
+    List<WriteOutcome> retries = cluster.writeAll(ROOT, updates);
+    var lookups =
+        cluster
+            .getLeader(ROOT)
+            .findOutcomes(updates.stream().map(ClientMutation::toOutcomeQuery).toList());
+    cluster.nodes.runUntil(lookups::isDone);
+
+    assertThat(((WriteOutcome.Noop) retries.getFirst()).source()).isNotNull();
+    assertThat(retries.get(9))
+        .isInstanceOfSatisfying(
+            WriteOutcome.Noop.class, outcome -> assertThat(outcome.source()).isNull());
+    assertThat(describe(retries.getLast())).startsWith("refused 413");
+    assertThat(lookups.join().get(9)).contains(retries.get(9));
+    assertThat(lookups.join().getLast()).isEmpty();
+  }
+
+  @Test
   void followerRedirectsWrites() {
     ShardReplica follower = cluster.getFollowerNode(ROOT).getFactory().getReplicas().getFirst();
     CompletableFuture<?> result = follower.write(List.of(index("a", "1", "{}")));

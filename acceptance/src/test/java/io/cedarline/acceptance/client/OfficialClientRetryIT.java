@@ -62,6 +62,8 @@ class OfficialClientRetryIT {
     INDEX,
     /** The same, with the caller's key {@code own}. */
     INDEX_WITH_KEY,
+    /** The same, with that key among the default headers of the client. */
+    INDEX_WITH_CLIENT_KEY,
     /** Four identical documents, in two requests of a bulk helper that retries status 429. */
     BULK
   }
@@ -108,6 +110,13 @@ class OfficialClientRetryIT {
   @EnumSource
   void theCallersKeyTakesPrecedence(Language language) throws Exception {
     assertThat(runClient(language, Operation.INDEX_WITH_KEY, true).keys()).containsExactly("own");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"JAVASCRIPT", "PYTHON"})
+  void theKeyOfAClientTakesPrecedence(Language language) throws Exception {
+    assertThat(runClient(language, Operation.INDEX_WITH_CLIENT_KEY, true).keys())
+        .containsExactly("own");
   }
 
   @ParameterizedTest

@@ -67,7 +67,7 @@ final class PendingWrite implements ShardBatches.Part<ClientMutation, WriteOutco
 
   /** Returns whether a prepared write was not applied because its resolution is out of date. */
   boolean isFenced() {
-    return isRefusedWith(Fences::isStaleResolution);
+    return isPrepared() && isRefusedWith(Fences::isStaleResolution);
   }
 
   boolean isSaved() {
@@ -79,7 +79,7 @@ final class PendingWrite implements ShardBatches.Part<ClientMutation, WriteOutco
     target = resolved;
     indexName = resolved.index().name();
     outcome = null;
-    if (resolved.keyRequired()) {
+    if (resolved.keyRequired() && resolved.refusal() == null) {
       factory.requireClientKey(item);
     }
     NameResolution resolution = new NameResolution(stateVersion, resolved.history().keyTimeFloor());
@@ -108,6 +108,24 @@ final class PendingWrite implements ShardBatches.Part<ClientMutation, WriteOutco
     mutation = createFormerMutation(formerIndexName);
     indexName = formerIndexName;
     complete(response, false);
+  }
+
+  /** Fails this write, which has no stored outcome, if its name has no write index. */
+  void applyTargetRefusal() {
+    WriteTarget.Refusal refusal = Objects.requireNonNull(target).refusal();
+    if (refusal != null) {
+      CedarlineException error = refusal.error();
+      if (refusal.isFencePending() && !getRequest().key().generated()) {
+        error =
+            new CedarlineException(
+                ErrorType.NO_QUORUM,
+                "a change of [%s] is pending: %s".formatted(item.index(), error.getReason()));
+      }
+      target = null;
+      mutation = null;
+      indexName = item.index();
+      fail(error, false);
+    }
   }
 
   void raiseKeyTimeFloor(long keyTimeFloor) {

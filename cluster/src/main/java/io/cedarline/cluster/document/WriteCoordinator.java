@@ -179,10 +179,11 @@ final class WriteCoordinator {
   }
 
   private CompletableFuture<Void> sendWrites(List<PendingWrite> writes, Request request) {
+    writes.forEach(PendingWrite::applyTargetRefusal);
     ReturnedSources sources = request.sources;
     var batches = new ShardBatches<>(directory, DocumentProtocol.WRITE, request.deadline);
     return batches.admitAll(
-        writes,
+        writes.stream().filter(write -> !write.isAnswered()).toList(),
         budget,
         write -> write.getRequest().estimateByteCount(),
         (shard, parts) ->

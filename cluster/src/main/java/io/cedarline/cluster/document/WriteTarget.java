@@ -2,20 +2,28 @@ package io.cedarline.cluster.document;
 
 import io.cedarline.cluster.state.IndexMetadata;
 import io.cedarline.cluster.state.WriteHistory;
+import io.cedarline.common.error.CedarlineException;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The write index of a name, with what each of its items needs.
  *
  * @param stateVersion the version of the cluster state that resolved the name
+ * @param refusal if not null, the name has no write index: {@code index} is the latest former one,
+ *     and a write without a stored outcome gets this error
  */
 record WriteTarget(
     IndexMetadata index,
     long stateVersion,
     WriteHistory history,
     boolean keyRequired,
-    int copyCount) {
+    int copyCount,
+    @Nullable Refusal refusal) {
+  /** While {@code isFencePending}, an earlier attempt can commit after the lookup of its key. */
+  record Refusal(CedarlineException error, boolean isFencePending) {}
+
   /** Returns the names of the current write index and of the former ones. */
   List<String> listIndexNames() {
     return Stream.concat(

@@ -6,12 +6,18 @@ import io.cedarline.cluster.fence.Fences;
 import io.cedarline.cluster.index.IndexAdministration;
 import io.cedarline.cluster.metadata.MetadataClient;
 import io.cedarline.cluster.routing.Deadline;
+import io.cedarline.cluster.routing.Failures;
 import io.cedarline.cluster.state.ClusterState;
 import io.cedarline.cluster.state.IndexMetadata;
 import io.cedarline.cluster.state.IndexNames;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.index.IndexSettings;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the write index of a name, and creates a missing index. Thread-safe. */
 final class WriteTargetResolver {
@@ -42,18 +48,55 @@ final class WriteTargetResolver {
   /** Completes once the former write indices of the name accept no more writes to it. */
   CompletableFuture<WriteTarget> resolveTarget(
       TargetName target, boolean creates, Runnable credentialCheck, Deadline deadline) {
-    return findState(target, creates, credentialCheck, deadline)
+    AtomicReference<ClusterState> lookupState = new AtomicReference<>();
+    return findState(target, creates, credentialCheck, deadline, lookupState::set)
         .thenCompose(
             state ->
                 fences
                     .awaitWriteHandover(state, target.name, deadline)
-                    .thenApply(_ -> createTarget(state, target.name)));
+                    .thenApply(
+                        _ ->
+                            createTarget(
+                                state,
+                                target.name,
+                                IndexNames.resolveForWrite(state, target.name),
+                                null)))
+        .exceptionally(
+            failure ->
+                createRefusingTarget(
+                    lookupState.get(), target.name, Failures.toCedarlineException(failure)));
+  }
+
+  /**
+   * Returns a target that only answers retries. Throws {@code error} if it is transient, or if
+   * {@code name} has no former write index.
+   */
+  private WriteTarget createRefusingTarget(
+      @Nullable ClusterState state, String name, CedarlineException error) {
+    if (state == null || error.getType().status() >= ErrorType.REJECTED.status()) {
+      throw error;
+    }
+    IndexMetadata formerIndex =
+        state.getWriteHistory(name).formerIndices().stream()
+            .findFirst()
+            .flatMap(former -> state.findIndex(former.uuid()))
+            .orElseThrow(() -> error);
+    boolean isFencePending = state.hasPendingChange(change -> change.redirectsWrites(name));
+    return createTarget(state, name, formerIndex, new WriteTarget.Refusal(error, isFencePending));
   }
 
   private CompletableFuture<ClusterState> findState(
-      TargetName target, boolean creates, Runnable credentialCheck, Deadline deadline) {
+      TargetName target,
+      boolean creates,
+      Runnable credentialCheck,
+      Deadline deadline,
+      Consumer<ClusterState> lookupListener) {
     return metadata
-        .resolveWithState(state -> findIndex(state, target, creates))
+        .resolveWithState(
+            state -> {
+              lookupListener.accept(state);
+              return findIndex(state, target, creates);
+            })
         .thenCompose(
             resolved ->
                 resolved.value().isPresent()
@@ -80,14 +123,15 @@ final class WriteTargetResolver {
         : Optional.of(IndexNames.resolveForWrite(state, target.name));
   }
 
-  private WriteTarget createTarget(ClusterState state, String name) {
-    IndexMetadata index = IndexNames.resolveForWrite(state, name);
+  private WriteTarget createTarget(
+      ClusterState state, String name, IndexMetadata index, WriteTarget.@Nullable Refusal refusal) {
     IndexSettings settings = settingsByJson.get(index.definition().settingsJson());
     return new WriteTarget(
         index,
         state.version(),
         state.getWriteHistory(name),
         settings.isIdempotencyRequired(),
-        settings.getReplicaCount() + 1);
+        settings.getReplicaCount() + 1,
+        refusal);
   }
 }

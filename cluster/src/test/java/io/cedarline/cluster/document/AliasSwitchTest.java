@@ -107,6 +107,37 @@ class AliasSwitchTest {
     assertThat(countWrites("a")).isEqualTo(4);
   }
 
+  @ParameterizedTest
+  @CsvSource({"ADD, second, 400", "REMOVE, first, 404"})
+  void retriesGetTheirOriginalResultsWhileTheAliasHasNoWriteIndex(
+      AliasAction.Type type, String index, int refusalStatus) {
+    Operation operation = createIndexItem(ALIAS, "a", "{}", null).operation();
+    List<WriteItem> items = new ArrayList<>();
+    for (String id : new String[] {"a", "a", null}) {
+      items.add(new WriteItem(ALIAS, id, operation, null, null, true));
+    }
+    List<WriteResult> originals = cluster.await(writeBulk(node, items, "key"));
+    cluster.await(
+        node.getIndices()
+            .updateAliases(List.of(new AliasAction(type, index, ALIAS, null, false)), TIMEOUT));
+    items.add(new WriteItem(ALIAS, "b", operation, null, null, true));
+
+    CompletableFuture<List<WriteResult>> pending = writeBulk(node, items, "key");
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(pending).isDone();
+    assertThat(pending.join().subList(0, 3)).isEqualTo(originals);
+    assertThat(pending.join())
+        .map(TestDocuments::getStatus)
+        .containsExactly(200, 200, 200, refusalStatus);
+    assertThat(pending.join().getLast().indexName()).isEqualTo(ALIAS);
+    assertThat(cluster.await(writeBulk(node, items, null)))
+        .map(TestDocuments::getStatus)
+        .containsOnly(refusalStatus);
+    assertThat(countWrites("a")).isEqualTo(2);
+    assertThat(countWrites("b")).isZero();
+  }
+
   @Test
   void retriedBulkKeepsItsFailuresAndWritesOnlyItsNewItems() {
     List<WriteItem> items =

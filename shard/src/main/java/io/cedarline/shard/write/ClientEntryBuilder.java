@@ -140,7 +140,7 @@ final class ClientEntryBuilder {
       if (refusal == null && returnedSourceBytes > StoredOutcomes.MAX_RETURNED_SOURCE_BYTES) {
         refusal = StoredOutcomes.refuseExcessSources();
       }
-      WriteOutcome outcome = refusal != null ? refusal : answer(documentKey, mutation, answers);
+      WriteOutcome outcome = answer(documentKey, mutation, answers, refusal);
       if (outcome.equals(newFieldRefusal)) {
         // A retry would apply this item after the later ones, so those are refused too.
         refusal = newFieldRefusal;
@@ -163,18 +163,32 @@ final class ClientEntryBuilder {
             .formatted(mutation.documentId(), MAX_MUTATIONS_PER_DOCUMENT, MAX_BYTES_PER_DOCUMENT));
   }
 
+  /** A {@code requestRefusal} applies only if the key of {@code mutation} has no outcome. */
   private WriteOutcome answer(
-      TableKey documentKey, ClientMutation mutation, Map<TableKey, Answer> answers) {
+      TableKey documentKey,
+      ClientMutation mutation,
+      Map<TableKey, Answer> answers,
+      WriteOutcome.@Nullable Refused requestRefusal) {
     RequestKey request = new RequestKey(mutation.key(), mutation.fingerprint());
     TableKey outcomeKey = documentKey.toOutcomeKey(mutation.key());
     Answer known = answers.get(outcomeKey);
     if (known == null
         && log.readValue(outcomeKey, prefetched) instanceof StoredValue.Outcome stored) {
-      known = new Answer(new RequestKey(mutation.key(), stored.fingerprint()), stored.outcome());
+      known =
+          new Answer(
+              new RequestKey(mutation.key(), stored.fingerprint()),
+              StoredOutcomes.limitSource(stored.outcome(), returnedSourceBytes));
+      // A repeated key must not read a large source again.
+      answers.put(outcomeKey, known);
     }
     if (known != null) {
-      return StoredOutcomes.answerRetry(
-          mutation.toOutcomeQuery(), known.request.fingerprint(), known.outcome);
+      return StoredOutcomes.limitSource(
+          StoredOutcomes.answerRetry(
+              mutation.toOutcomeQuery(), known.request.fingerprint(), known.outcome),
+          returnedSourceBytes);
+    }
+    if (requestRefusal != null) {
+      return requestRefusal;
     }
     Optional<WriteOutcome> refusal =
         checkResolution(mutation).or(() -> checkKeyTime(mutation.key()));

@@ -10,7 +10,9 @@ import io.cedarline.shard.store.StoredValue;
 import io.cedarline.shard.store.TableKey;
 import io.cedarline.storage.document.StoreReader;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** Answers retries from stored outcomes. Stateless, so any thread may call it. */
@@ -33,12 +35,16 @@ public final class StoredOutcomes {
   public static List<Optional<WriteOutcome>> findAll(
       StoreReader store, ShardState state, List<OutcomeQuery> queries) {
     List<Optional<WriteOutcome>> outcomes = new ArrayList<>(queries.size());
+    // A repeated query must not read a large source again.
+    Map<OutcomeQuery, Optional<WriteOutcome>> answers = new HashMap<>();
     long sourceBytes = 0;
     for (OutcomeQuery query : queries) {
+      long earlierBytes = sourceBytes;
       Optional<WriteOutcome> outcome =
-          sourceBytes > MAX_RETURNED_SOURCE_BYTES
-              ? Optional.of(refuseExcessSources())
-              : findOutcome(store, state, query);
+          answers
+              .computeIfAbsent(query, _ -> findOutcome(store, state, query))
+              .map(stored -> limitSource(stored, earlierBytes));
+      answers.put(query, outcome);
       sourceBytes += outcome.map(StoredOutcomes::getSourceLength).orElse(0);
       outcomes.add(outcome);
     }
@@ -81,6 +87,23 @@ public final class StoredOutcomes {
         ErrorType.CONTENT_TOO_LONG,
         "the [_source] of earlier updates in this request exceeds %d bytes on one shard"
             .formatted(MAX_RETURNED_SOURCE_BYTES));
+  }
+
+  /**
+   * Omits the source of {@code stored} if the {@code returnedSourceBytes} of earlier items exceed
+   * the limit.
+   */
+  static WriteOutcome limitSource(WriteOutcome stored, long returnedSourceBytes) {
+    if (returnedSourceBytes <= MAX_RETURNED_SOURCE_BYTES) {
+      return stored;
+    }
+    return switch (stored) {
+      case WriteOutcome.Saved saved ->
+          new WriteOutcome.Saved(
+              saved.type(), saved.eventId(), saved.version(), null, saved.replicaCounts());
+      case WriteOutcome.Noop noop -> new WriteOutcome.Noop(noop.sequence(), noop.version(), null);
+      default -> stored;
+    };
   }
 
   static int getSourceLength(WriteOutcome outcome) {
