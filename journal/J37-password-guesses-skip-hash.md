@@ -32,3 +32,5 @@ guess, so serving one serves the other. Every request with a password now takes 
 
 - Remembering logins by connection fails behind a proxy that shares connections between clients.
 - Wrong passwords for several users can still fill an address's slots, and delay first logins from it. API keys are unaffected.
+
+`j37_wrong_passwords_refuse_first_login.py` shows the remaining case, and is an expected failure.

@@ -11,3 +11,5 @@
 **Cost.** A replica reads its whole search index once before it serves searches. This was not timed.
 
 **Still open.** A bit that changes while the index is open is found only by a merge, a failed search, a repair round or the next start. Lucene has one checksum for each file, so no single read can be checked. No fix was tried.
+
+`open_search_file_bit_flip.py` shows the remaining case, and is an expected failure.

@@ -24,3 +24,5 @@ content. It runs before the log is opened. A later check would leave a new empty
 
 Deleting `log/` alone no longer wipes a node. If `log/` alone is replaced by an older copy, the stores of replicas that were created
 after that copy are still deleted: the disk then looks as it does after an interrupted deletion.
+
+`older_log_deletes_later_store.py` shows the remaining case, and is an expected failure.

@@ -23,3 +23,5 @@ those that [`PeerConnector` tries](operations-8-stale-seed-address.md).
 
 None beyond the admission. Two moved nodes learn each other's address from the metadata leader. If all metadata voters move at once,
 their `seeds` must name their new addresses.
+
+`all_voters_move_without_seeds.py` shows the remaining case, and is an expected failure.

@@ -6,3 +6,5 @@ Found by a model tester of operator's tools.
 It has accepted no write. `RestoreIT.backupOfAPatternOmitsAnUnfinishedRestore` shows it. It costs one request for each index.
 
 **Remains:** health is green during an unfinished restore.
+
+`green_during_unfinished_restore.py` shows the remaining case, and is an expected failure.

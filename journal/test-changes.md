@@ -390,3 +390,21 @@ A reader who wrote neither change checked these.
 |---|---|
 | `SearchForwardingTest` first sends each body once, because a row now forwards only repeated searches. | As strict. No assertion changed, and a new case covers the first search. |
 | `ExhaustiveComparisonTest` has 768 KiB of scarce memory, not 1 MiB, for general and ranked searches. | As strict. Resident data shrank, and the test still requires a shortage, a fallback and equal answers. |
+
+## Changes with the fixes after release 0.2.0
+
+Each verdict is from a model that had not written the change.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `AliasApiIT.aliasLeavesItsConsumersBehindOnlyIfTheRequestNamesThem` | It asserted [J4](J4-alias-round-trip.md). It expects `left_behind` and `last_error` after the switch back, recreates the consumer, and keeps its last two assertions. | The old test was wrong, and no assertion is weaker. |
+| The feed's model: `ModelCluster`, `ModelShard`, `ModelReplica`, `ModelPullClient` | It handles the new commands, and ran at feature level 2 only. | No assertion is weaker, but level 1 lost its coverage. `FeedSimulationTest` now runs both. |
+| `PasswordCheckerTest.servesKnownLoginsWhileTheQueueIsFull` | Its flood omits the known login's own address. | Weaker, and justified: the old assertion required [J37](J37-password-guesses-skip-hash.md). |
+| `BackupIT` | Its unknown format version is 3, because 2 now exists. | As strict. |
+| `StorefrontIT.scrollEndsOnlyIfItsLastPageWasDelivered` | [A 400 in place of an empty page](#the-retry-of-a-scrolls-last-page). The delivered page is followed up on the same connection, no longer on another node. | No verdict. |
+| `LuceneSearchIndexStoreTest.reportsDamageToAnyFileAsCorruption` | Opening alone must fail. | Stricter. |
+| `UpgradeIT` | It has a subclass for each release, and also raises the feature level. | Stricter: the earlier assertions are unchanged. |
+| `HealthTest`, `SearchOverloadTest`, `LoadIT`, `KafkaLostMarkerIT` | Set-up moved to methods with parameters. | As strict: the earlier cases pass their former values. |
+| `SearchIndexStoreContract`, `MappedFileFaultTest`, `MetadataGroupTest`, `InputTest`, the simulator's `Clients` | They follow changed signatures. | As strict. |
+| `TestNodes`, `conformance.yml` | Documents get an id, and one label changed. | As strict. |
+| `SimulatedNetwork`, `KafkaBroker` | They gained an optional delay filter and an optional proxy. | No verdict. |

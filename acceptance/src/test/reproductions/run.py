@@ -21,6 +21,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 ROOT = Path(__file__).resolve().parent
+MODULE_DIRECTORIES = [ROOT, ROOT / "core", ROOT / "operations"]
 PORTS_PER_JOB = 100
 TIMEOUT_SECONDS = 1200
 PASSING_CI_SCRIPTS = ["operations/rollback_to_previous_release.py"]
@@ -82,7 +83,7 @@ def execute_script(arguments, base_port, log_path):
     environment = {
         **os.environ,
         "BASE_PORT": str(base_port),
-        "PYTHONPATH": str(ROOT),
+        "PYTHONPATH": os.pathsep.join(map(str, MODULE_DIRECTORIES)),
         "TMPDIR": temporary_directory,
         "PYTHONDONTWRITEBYTECODE": "1",
         "PYTHONUNBUFFERED": "1",

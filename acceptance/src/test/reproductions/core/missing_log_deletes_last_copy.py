@@ -6,10 +6,9 @@ log/manifest is moved aside, and the node refuses to start.
 """
 
 import os
-import signal
 from pathlib import Path
 
-from core_support import is_running, load_documents, try_request
+from core_support import is_running, load_documents, stop_node, try_request
 
 from cluster import CONTROL, Cluster, run_reproduction, send_checked, wait_until
 
@@ -22,8 +21,7 @@ def main():
         load_documents(
             url, "listings", [(f"L{number}", {"price": number}) for number in range(1000)]
         )
-        os.kill(node["pid"], signal.SIGTERM)
-        wait_until(lambda: not is_running(node), 60, "end of the node's process")
+        stop_node(node)
         if not list(data_directory.glob("stores/*/*.sst")):
             raise RuntimeError("the shutdown did not flush the store")
         (data_directory / ("log/manifest" if CONTROL else "log")).rename(

@@ -4,14 +4,12 @@ A node is stopped, one bit of a term in its search index is changed, and the nod
 With --control, the file is left intact.
 """
 
-import os
-import signal
 import time
 from pathlib import Path
 
-from core_support import get_health, is_running, load_documents, try_request
+from core_support import get_health, load_documents, stop_node, try_request
 
-from cluster import CONTROL, Cluster, run_reproduction, send_checked, wait_until
+from cluster import CONTROL, Cluster, run_reproduction, send_checked
 
 CATEGORIES = ["bicycles", "furniture", "phones", "toys"]
 DOCUMENT_COUNT = 2000
@@ -33,8 +31,7 @@ def main():
             ],
         )
         send_checked(url, "POST", "/listings/_refresh")
-        os.kill(node["pid"], signal.SIGTERM)
-        wait_until(lambda: not is_running(node), 60, "end of the node's process")
+        stop_node(node)
         path = max(
             Path(node["data_directory"]).glob("search/*/*.cfs"),
             key=lambda each: each.stat().st_size,

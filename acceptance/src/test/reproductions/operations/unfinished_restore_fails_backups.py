@@ -3,14 +3,12 @@
 The control lets the restore finish.
 """
 
-import time
-
 from operations_support import (
     Deployment,
-    call_api,
     call_checked,
     finish_command,
     get_health,
+    interrupt_restore,
     run_checked,
     run_command,
     start_command,
@@ -39,11 +37,7 @@ def main():
             1,
         )
         if not CONTROL:
-            while call_api(node.url, "GET", "/scratch/_doc/L1")[0] != 409:
-                if restore.poll() is not None:
-                    raise RuntimeError("restore ended before it could be interrupted")
-                time.sleep(0.005)
-            restore.kill()
+            interrupt_restore(restore, node.url, "scratch")
         finish_command(restore)
         exit_code, output = run_command(
             "backup", deployment.directory / "second", "--url", node.url
