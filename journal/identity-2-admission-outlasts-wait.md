@@ -5,7 +5,7 @@ Found by a model tester of the fixes for node identity.
 ## Symptom
 
 An index grows from one replica to three. Its first node stops answering, and is restored from an old snapshot at another address. Both peers
-are reachable, yet a get of a saved document gives 404 there.
+are reachable, yet a get of a saved document gives 404 there, in 3 of 4 runs. In one, 10 acknowledged writes were lost.
 
 ## Cause
 

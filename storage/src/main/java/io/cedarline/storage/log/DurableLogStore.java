@@ -6,7 +6,6 @@ import io.cedarline.common.id.ShardId;
 import io.cedarline.common.runtime.NodeRuntime;
 import io.cedarline.raft.HardState;
 import io.cedarline.raft.Membership;
-import io.cedarline.storage.disk.AtomicFile;
 import io.cedarline.storage.disk.Disk;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -85,20 +84,26 @@ public final class DurableLogStore implements LogStore {
   }
 
   /**
-   * Throws {@link CorruptDataException} if {@code directory} holds no log although one of {@code
-   * stateDirectories} has content. Call it before {@link #open}, which would create an empty log,
-   * beside which all state is deleted as garbage. Changes no file.
+   * Throws {@link CorruptDataException} if {@code directory} lacks its manifest or write-ahead log
+   * although one of {@code stateDirectories} has content. Call it before {@link #open}, which would
+   * create an empty file, after which the original no longer restores the data. Changes no file.
    */
   public static void requireLogForState(Disk disk, Path directory, List<Path> stateDirectories) {
-    AtomicFile<Manifest> manifestFile = new LogDirectory(disk, directory).getManifestFile();
-    for (Path stateDirectory : stateDirectories) {
-      if (!manifestFile.exists()
-          && disk.exists(stateDirectory)
-          && !disk.list(stateDirectory).isEmpty()) {
-        throw new CorruptDataException(
-            "[%s] is missing, but [%s] holds data".formatted(manifestFile.path(), stateDirectory));
+    LogDirectory logDirectory = new LogDirectory(disk, directory);
+    for (Path file : List.of(logDirectory.getManifestFile().path(), logDirectory.getWalPath())) {
+      for (Path stateDirectory : stateDirectories) {
+        if (!disk.exists(file) && hasContent(disk, stateDirectory)) {
+          throw new CorruptDataException(
+              "[%s] is missing, but [%s] holds data".formatted(file, stateDirectory));
+        }
       }
     }
+  }
+
+  /** The root of a new file system holds only {@code lost+found}. */
+  private static boolean hasContent(Disk disk, Path directory) {
+    return disk.exists(directory)
+        && disk.list(directory).stream().anyMatch(path -> !path.endsWith("lost+found"));
   }
 
   private void checkSpace() {
