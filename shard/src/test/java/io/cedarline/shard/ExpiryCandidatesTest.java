@@ -7,9 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cedarline.search.index.LuceneOptions;
 import io.cedarline.search.index.LuceneSearchIndexStore;
 import io.cedarline.shard.command.ShardCommand;
+import io.cedarline.shard.mutation.ClientMutation;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -40,7 +42,9 @@ class ExpiryCandidatesTest {
   private void enableExpiry() {
     String settings = "{\"index.expiry.field\":\"offer.ends\"}";
     cluster.execute(
-        ROOT, new ShardCommand.UpdateDefinition(cluster.getDefinition(1).withSettings(settings)));
+        ROOT,
+        new ShardCommand.UpdateDefinition(
+            cluster.compareAndSet(cluster.getDefinition(1).withSettings(settings)).join()));
   }
 
   private boolean isStored(String id) {
@@ -78,6 +82,41 @@ class ExpiryCandidatesTest {
     cluster.nodes.runFor(Duration.ofSeconds(20));
 
     assertThat(isStored("a")).isFalse();
+  }
+
+  @Test
+  void copyToThatFollowsACompletedPassStartsAnother() {
+    cluster.write(index("a", "k", "{'expires':'1960-01-01'}"));
+    cluster.putMappings(DATE_MAPPING);
+    enableExpiry();
+    cluster.nodes.runFor(Duration.ofSeconds(20));
+    assertThat(isStored("a")).isTrue();
+
+    cluster.putMappings("{'properties':{'expires':{'type':'date','copy_to':'offer.ends'}}}");
+    cluster.nodes.runFor(Duration.ofSeconds(20));
+
+    assertThat(isStored("a")).isFalse();
+  }
+
+  @Test
+  void documentsThatKeepBecomingDueDoNotStallThePass() {
+    List<String> overdueIds = cluster.loadDocuments(100, "{'offer.ends':'1960-01-01'}");
+    long firstDueMillis = cluster.getEpochMillis() + 120_000;
+    for (int offset = 0; offset < 20_000; offset += 100) {
+      cluster.writeAll(
+          ROOT,
+          IntStream.range(offset, offset + 100)
+              .<ClientMutation>mapToObj(
+                  i -> index("dense" + i, "k", "{'offer.ends':" + (firstDueMillis + i) + "}"))
+              .toList());
+    }
+    cluster.nodes.runFor(Duration.ofMillis(firstDueMillis - cluster.getEpochMillis()));
+    cluster.putMappings(DATE_MAPPING);
+    enableExpiry();
+
+    cluster.nodes.runFor(Duration.ofSeconds(10));
+
+    assertThat(overdueIds).noneMatch(this::isStored);
   }
 
   @Test

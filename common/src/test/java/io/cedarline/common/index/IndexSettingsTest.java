@@ -118,7 +118,10 @@ class IndexSettingsTest {
 
     assertThat(stored.findEnabledExpiryField()).isEmpty();
     assertThat(stored.getIdempotencyRetention()).hasMinutes(30);
-    assertThat(stored.describeAmbiguousDurations())
+    assertThat(stored.describeAmbiguousDurations(true))
+        .anyMatch(text -> text.contains("count it as minutes and delete documents"))
+        .noneMatch(text -> text.contains("no document expires"));
+    assertThat(stored.describeAmbiguousDurations(false))
         .hasSize(2)
         .anyMatch(
             text ->

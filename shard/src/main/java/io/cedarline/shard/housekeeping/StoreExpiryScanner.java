@@ -34,7 +34,7 @@ final class StoreExpiryScanner implements ExpiryScanner {
   private static final int LOOKUPS_PER_SCAN = 256;
 
   /** What determines the entries of a pass. */
-  private record Selection(String field, MappingHistory history) {}
+  private record Selection(String field, String mappingsJson, MappingHistory history) {}
 
   private record Entry(long dateMillis, String documentId) {}
 
@@ -43,7 +43,7 @@ final class StoreExpiryScanner implements ExpiryScanner {
   private final NavigableSet<Entry> entries =
       new TreeSet<>(Comparator.comparingLong(Entry::dateMillis).thenComparing(Entry::documentId));
 
-  private Selection selection = new Selection("", MappingHistory.EMPTY);
+  private Selection selection = new Selection("", "", MappingHistory.EMPTY);
   private @Nullable StoreKey lastKey;
   private boolean passComplete;
   private long firstEvictedMillis = Long.MAX_VALUE;
@@ -79,14 +79,17 @@ final class StoreExpiryScanner implements ExpiryScanner {
   private Candidates scanStore(
       Generations generations, String field, long cutoffMillis, int keptCount) {
     IndexSchema schema = IndexSchema.of(requireNonNull(generations.active()));
-    Selection current = new Selection(field, generations.history());
+    Selection current =
+        new Selection(field, schema.getDefinition().mappingsJson(), generations.history());
     List<Entry> dueEntries =
         entries.stream()
             .takeWhile(entry -> entry.dateMillis <= cutoffMillis)
             .limit(LOOKUPS_PER_SCAN)
             .toList();
     if (current.equals(selection) && !dueEntries.isEmpty()) {
-      return new Candidates(retainUnchanged(schema, dueEntries), keptCount == 0);
+      List<String> ids = retainUnchanged(schema, dueEntries);
+      // With dense dates, every scan has due entries, so the pass must advance here too.
+      return new Candidates(ids, advancePass(schema) || keptCount == 0);
     }
     if (!current.equals(selection) || (passComplete && firstEvictedMillis <= cutoffMillis)) {
       selection = current;
@@ -95,11 +98,16 @@ final class StoreExpiryScanner implements ExpiryScanner {
       passComplete = false;
       firstEvictedMillis = Long.MAX_VALUE;
     }
+    return new Candidates(List.of(), advancePass(schema));
+  }
+
+  /** Reads the next pages, and returns false if the pass was already complete. */
+  private boolean advancePass(IndexSchema schema) {
     boolean hasMore = !passComplete;
     for (int i = 0; i < PAGES_PER_SCAN && !passComplete; i++) {
       readPage(schema);
     }
-    return new Candidates(List.of(), hasMore);
+    return hasMore;
   }
 
   /** Drops the entries whose documents were deleted or written again, and returns the other ids. */
@@ -121,7 +129,10 @@ final class StoreExpiryScanner implements ExpiryScanner {
     passComplete = page.isEnd();
     for (ScanPage.Row row : page.rows()) {
       lastKey = row.key().key();
-      findEntry(schema, row.key(), row.value()).ifPresent(entries::add);
+      // An entry after an evicted date would delay the next pass, which finds both.
+      findEntry(schema, row.key(), row.value())
+          .filter(entry -> entry.dateMillis <= firstEvictedMillis)
+          .ifPresent(entries::add);
       if (entries.size() > MAX_CANDIDATE_COUNT) {
         firstEvictedMillis = Math.min(firstEvictedMillis, entries.removeLast().dateMillis);
       }
