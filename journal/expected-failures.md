@@ -18,5 +18,17 @@ Release 0.2.0 had about 140 [known bugs](findings). Each open one needs a test t
 | J8, J12, J17, J18 | Shown in the simulator only: `MembershipChangeLossTest` (the second of the three cases), `WrongValueTest`, `StaleCoordinatorRefreshTest`, `HealthTest` (several indices). |
 | J35 | A script shows only the mappings: 78 indices with 900 KB of `_meta` each exhaust a heap of 332 MiB. |
 | J32 | The eased draft with a stall of 800 ms every 2 s now passes with varied queries, and is an ordinary test. With one repeated query, 93 of 7,500 searches are shed. The case of expensive searches has no test. |
-| J24 | Shown only through core-8. |
-| J15, J25, J31, J33, J34, J36 | No reproduction was attempted. J15 needs OpenSearch and its benchmark data; J31, J33 and J34 need a machine of their own to saturate; J25 and J36 have no known trigger. |
+| J15 | [Shown](J15-expansions-differ.md) beside a real OpenSearch. |
+| J24 | No test. core-8 was its only known trigger, and is fixed. |
+| J25 | No test. No node exited in 20 alias switches with pauses of up to 6 s (`j25_alias_switches_with_pauses.py`). A [SIGHUP](untried-leads.md) was not tried. |
+| J34 | A script shows only the closed connections, with 3,539 clients that each sent one search. |
+| J31, J33, J36 | No test. One run had three nodes, 50,000 documents, eight search clients and two writers, each below 50 requests a second. No request failed or took over 0.6 s during a rollover and a failover, or once all ports were open after a full restart. Saturation needs a machine of its own. |
+
+## Remainders of fixed bugs
+
+| Id | Result |
+|---|---|
+| core-1, core-10, feed-10, clients-2, operations-19, operations-25, J37 | The first script showed each. |
+| writes-2 | Eight concurrent retries on a node of 2 GB passed. One retry of 6,000 items over 64 shards exhausts a node of 1 GB. |
+| limits-2 | Four documents of 3.5 million underscores passed with the default analyzer, and `max_token_length` 16,384 got a refusal. With 4,096, searches got 503 for 30 s. |
+| J7, clients-1, clients-4, leads-4, identity-3, metadata-2 | No script was attempted. |

@@ -47,3 +47,5 @@ leader of this release. A coordinator of 0.2.0 does not resubmit, so during an u
 The check starts when the coordinator submits. An HTTP request that waits in the socket of a paused node counts as new.
 [metadata-1](metadata-1-delayed-setting.md) extends the check to commands that read the latest state first, and
 [metadata-2](metadata-2-identical-requests.md) exempts those that change nothing.
+
+`paused_node_applies_abandoned_change.py` shows the paused node, and is an expected failure.

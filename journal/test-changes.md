@@ -401,10 +401,11 @@ Each verdict is from a model that had not written the change.
 | The feed's model: `ModelCluster`, `ModelShard`, `ModelReplica`, `ModelPullClient` | It handles the new commands, and ran at feature level 2 only. | No assertion is weaker, but level 1 lost its coverage. `FeedSimulationTest` now runs both. |
 | `PasswordCheckerTest.servesKnownLoginsWhileTheQueueIsFull` | Its flood omits the known login's own address. | Weaker, and justified: the old assertion required [J37](J37-password-guesses-skip-hash.md). |
 | `BackupIT` | Its unknown format version is 3, because 2 now exists. | As strict. |
-| `StorefrontIT.scrollEndsOnlyIfItsLastPageWasDelivered` | [A 400 in place of an empty page](#the-retry-of-a-scrolls-last-page). The delivered page is followed up on the same connection, no longer on another node. | No verdict. |
+| `StorefrontIT.scrollEndsOnlyIfItsLastPageWasDelivered` | [A 400 in place of an empty page](#the-retry-of-a-scrolls-last-page). The delivered page is followed up on the same connection, no longer on another node. | Stricter for a retry, but weaker for the loop with the first id, which now [fails across connections](search-10-first-id-loop-fails-on-two-pages.md). |
 | `LuceneSearchIndexStoreTest.reportsDamageToAnyFileAsCorruption` | Opening alone must fail. | Stricter. |
 | `UpgradeIT` | It has a subclass for each release, and also raises the feature level. | Stricter: the earlier assertions are unchanged. |
 | `HealthTest`, `SearchOverloadTest`, `LoadIT`, `KafkaLostMarkerIT` | Set-up moved to methods with parameters. | As strict: the earlier cases pass their former values. |
 | `SearchIndexStoreContract`, `MappedFileFaultTest`, `MetadataGroupTest`, `InputTest`, the simulator's `Clients` | They follow changed signatures. | As strict. |
-| `TestNodes`, `conformance.yml` | Documents get an id, and one label changed. | As strict. |
-| `SimulatedNetwork`, `KafkaBroker` | They gained an optional delay filter and an optional proxy. | No verdict. |
+| `TestNodes`, `conformance.yml` | Documents get an id, and one label changed. | As strict. The label's "exact" holds only for integer fields. |
+| `SimulatedNetwork` | It gained an optional delay filter. | As strict. |
+| `KafkaBroker` | It gained an optional proxy. | No verdict. |

@@ -26,3 +26,15 @@ Each was seen once or read in the code. Each "Same mistake" line in the findings
 - The official clients on a secured cluster.
 - `_reshard` accepts 3,072 replicas on one node, whose limit at creation is 1,100. Seen once.
 - J25 may be a SIGHUP to an orphaned process group with a paused member: one paused node exited with 129 when its shell ended.
+
+## From the testers of the fixes
+
+- A single node starts without `log/segments`; after the former directory replaces the new one, the shard is red. Seen once.
+- A refused process deletes its marker, so its next start has no rollback record, and `trust-disk` accepts a disk that was proved old.
+- A node that is cut off from one peer and its duplicate can both exit.
+- A frozen process at a seed's former address is never skipped.
+- A scroll over `long` and `float` read 181 of 200 documents while two nodes ran 0.2.0.
+- `collapse` with `inner_hits` refuses 1,022 to 1,024 clauses, as in 0.2.0.
+- In search-9's data, `sum_other_doc_count` changed from 19,970 to 0. It was not compared with OpenSearch.
+- `PinnedViews.open` checks no state version, so nodes might pin different mappings during an update.
+- The start time of a large index with the new checksum pass was not measured.

@@ -41,9 +41,9 @@ def run_java_source(file_name, *arguments, timeout=170):
     ).stdout
 
 
-def start_load(cluster, url, file, index, *options):
+def start_load(cluster, url, file, index, *options, executable="bin/cedarline"):
     command = [
-        "bin/cedarline",
+        executable,
         "load",
         str(file),
         "--index",
@@ -63,9 +63,9 @@ def start_load(cluster, url, file, index, *options):
     )
 
 
-def run_load(cluster, url, file, index, *options):
+def run_load(cluster, url, file, index, *options, executable="bin/cedarline"):
     """Returns (exit code, output)."""
-    process = start_load(cluster, url, file, index, *options)
+    process = start_load(cluster, url, file, index, *options, executable=executable)
     output = process.communicate(timeout=170)[0]
     return process.returncode, output
 
