@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.cedarline.common.codec.CorruptDataException;
+import io.cedarline.common.codec.UnreadableDataException;
 import io.cedarline.common.codec.UnsupportedVersionException;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.id.ReplicaId;
@@ -240,6 +241,22 @@ class DiskRecoveryTest extends ListClusterFixture {
     n1.getFactory().getMachine(SHARD).getGroup().reportCorruption(failure);
     appendValues(SHARD, 3);
     assertThat(getStatus(n1, SHARD).state()).isEqualTo(ReplicaState.OPENING);
+    awaitAllValues(n1);
+  }
+
+  @Test
+  void majorityThatFailedOnReadErrorsReopens() {
+    appendValues(SHARD, 5);
+    for (TestNode<ListStore> node : List.of(n0, n1)) {
+      Throwable failure = new UnreadableDataException("injected", new IOException("EIO"));
+      node.getFactory().getMachine(SHARD).getGroup().reportCorruption(failure);
+      cluster.runUntil(() -> getStatus(node, SHARD).state() == ReplicaState.FAILED);
+    }
+
+    cluster.runFor(Duration.ofSeconds(35));
+
+    appendValues(SHARD, 1);
+    awaitAllValues(n0);
     awaitAllValues(n1);
   }
 

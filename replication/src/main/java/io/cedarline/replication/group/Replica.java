@@ -1,6 +1,7 @@
 package io.cedarline.replication.group;
 
 import io.cedarline.common.codec.CorruptDataException;
+import io.cedarline.common.codec.UnreadableDataException;
 import io.cedarline.common.codec.UnsupportedVersionException;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
@@ -187,6 +188,8 @@ public final class Replica {
     status.publishInactive(isDiskFull ? ReplicaState.OPENING : ReplicaState.FAILED);
     if (isDiskFull) {
       listener.onDiskFull(this);
+    } else if (Futures.unwrap(cause) instanceof UnreadableDataException) {
+      listener.onUnreadableData(this);
     }
   }
 

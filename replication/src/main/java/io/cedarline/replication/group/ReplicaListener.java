@@ -16,6 +16,9 @@ public interface ReplicaListener {
   /** {@code replica} has stopped for lack of disk space. Its data is intact. */
   void onDiskFull(Replica replica);
 
+  /** {@code replica} has failed on a read error, which may be transient. */
+  void onUnreadableData(Replica replica);
+
   /** {@code follower} lacks entries that {@code leader} has trimmed. */
   void offerCopy(Replica leader, ReplicaId follower);
 

@@ -45,6 +45,11 @@ final class ReplicaLifecycle implements ReplicaListener {
   private static final Duration CLAIM_RETRY_DELAY = Duration.ofMillis(50);
   private static final Duration REOPEN_DELAY = Duration.ofSeconds(5);
 
+  /**
+   * Leaves time to replace the failed replica, which is possible only if its shard has a leader.
+   */
+  private static final Duration UNREADABLE_REOPEN_DELAY = Duration.ofSeconds(30);
+
   private final NodeContext context;
   private final EventLoop controlLoop;
   private final ReplicaTable table;
@@ -314,8 +319,17 @@ final class ReplicaLifecycle implements ReplicaListener {
 
   @Override
   public void onDiskFull(Replica replica) {
+    scheduleReopening(replica, REOPEN_DELAY);
+  }
+
+  @Override
+  public void onUnreadableData(Replica replica) {
+    scheduleReopening(replica, UNREADABLE_REOPEN_DELAY);
+  }
+
+  private void scheduleReopening(Replica replica, Duration delay) {
     controlLoop.schedule(
-        REOPEN_DELAY,
+        delay,
         () ->
             findUnclaimedSlot(replica)
                 .ifPresent(

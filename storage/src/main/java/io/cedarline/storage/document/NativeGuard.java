@@ -1,11 +1,13 @@
 package io.cedarline.storage.document;
 
 import io.cedarline.common.codec.CorruptDataException;
+import io.cedarline.common.codec.UnreadableDataException;
 import io.cedarline.storage.disk.DiskFullException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
@@ -23,6 +25,11 @@ final class NativeGuard {
   interface Action {
     void run() throws RocksDBException;
   }
+
+  private static final int MAX_READ_ATTEMPTS = 4;
+
+  /** Short, because the reader may be an event loop. */
+  private static final long READ_RETRY_DELAY_NANOS = 20_000_000;
 
   private final String name;
   private final Runnable destructor;
@@ -63,10 +70,23 @@ final class NativeGuard {
         : new UncheckedIOException(message, new IOException(failure));
   }
 
-  /** A block that cannot be read is as lost as one with a wrong checksum. */
+  /** Returns whether to repeat a read that has failed {@code failureCount} times, after a delay. */
+  static boolean awaitReadRetry(RocksDBException failure, int failureCount) {
+    if (!hasCode(failure, Status.Code.IOError) || failureCount >= MAX_READ_ATTEMPTS) {
+      return false;
+    }
+    LockSupport.parkNanos(READ_RETRY_DELAY_NANOS);
+    return true;
+  }
+
+  /**
+   * A block that no attempt can read is as lost as one with a wrong checksum. A lack of file
+   * descriptors says nothing about the data.
+   */
   static RuntimeException translateReadException(RocksDBException failure) {
     return hasCode(failure, Status.Code.IOError)
-        ? new CorruptDataException(
+            && !String.valueOf(failure.getMessage()).contains("Too many open files")
+        ? new UnreadableDataException(
             "cannot read the document store: " + failure.getMessage(), failure)
         : translateException(failure);
   }
@@ -87,9 +107,21 @@ final class NativeGuard {
     }
   }
 
-  /** Calls {@code query}, which only reads. */
+  /** Calls {@code query}, which only reads, and repeats it after an I/O error. */
   <T> @Nullable T callRead(Query<T> query) {
-    return call(query, NativeGuard::translateReadException);
+    return call(() -> readWithRetries(query), NativeGuard::translateReadException);
+  }
+
+  private static <T> @Nullable T readWithRetries(Query<T> query) throws RocksDBException {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return query.run();
+      } catch (RocksDBException e) {
+        if (!awaitReadRetry(e, attempt)) {
+          throw e;
+        }
+      }
+    }
   }
 
   private <T> @Nullable T call(

@@ -2,6 +2,7 @@ package io.cedarline.storage.document;
 
 import io.cedarline.storage.document.EncodedReader.Row;
 import io.cedarline.storage.document.StoreFormat.KeyRange;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
@@ -16,15 +17,24 @@ import org.rocksdb.Snapshot;
 
 /** Iterates over one range of a database, past the block cache. One thread owns it. */
 final class RocksRows implements Iterator<Row> {
+  private final RocksDB database;
+  private final boolean hasSnapshot;
+  private final long initialSequenceNumber;
+  private final byte[] startKey;
   private final Slice end;
   private final ReadOptions options;
-  private final RocksIterator iterator;
+  private RocksIterator iterator;
+  private byte @Nullable [] lastKey;
 
   private RocksRows(RocksDB database, @Nullable Snapshot snapshot, KeyRange range) {
+    this.database = database;
+    hasSnapshot = snapshot != null;
+    initialSequenceNumber = database.getLatestSequenceNumber();
+    startKey = range.start();
     end = new Slice(range.end());
     options = new ReadOptions().setSnapshot(snapshot).setIterateUpperBound(end).setFillCache(false);
     iterator = database.newIterator(options);
-    iterator.seek(range.start());
+    iterator.seek(startKey);
   }
 
   /** See {@link EncodedReader#visitRanges}. */
@@ -44,15 +54,31 @@ final class RocksRows implements Iterator<Row> {
 
   @Override
   public boolean hasNext() {
-    if (iterator.isValid()) {
-      return true;
+    for (int attempt = 1; !iterator.isValid(); attempt++) {
+      try {
+        iterator.status();
+        return false;
+      } catch (RocksDBException e) {
+        if (!NativeGuard.awaitReadRetry(e, attempt) || !tryReopenIterator()) {
+          throw NativeGuard.translateReadException(e);
+        }
+      }
     }
-    try {
-      iterator.status();
+    return true;
+  }
+
+  /** Continues after {@code lastKey}, unless a new iterator would see later writes. */
+  private boolean tryReopenIterator() {
+    RocksIterator reopened = database.newIterator(options);
+    if (!hasSnapshot && database.getLatestSequenceNumber() != initialSequenceNumber) {
+      reopened.close();
       return false;
-    } catch (RocksDBException e) {
-      throw NativeGuard.translateReadException(e);
     }
+    iterator.close();
+    iterator = reopened;
+    // Appending a zero byte yields the smallest greater key.
+    iterator.seek(lastKey == null ? startKey : Arrays.copyOf(lastKey, lastKey.length + 1));
+    return true;
   }
 
   @Override
@@ -60,7 +86,8 @@ final class RocksRows implements Iterator<Row> {
     if (!hasNext()) {
       throw new NoSuchElementException();
     }
-    Row row = new Row(iterator.key(), iterator.value());
+    lastKey = iterator.key();
+    Row row = new Row(lastKey, iterator.value());
     iterator.next();
     return row;
   }
