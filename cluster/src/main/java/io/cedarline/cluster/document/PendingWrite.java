@@ -10,6 +10,7 @@ import io.cedarline.shard.mutation.ClientMutation;
 import io.cedarline.shard.mutation.NameResolution;
 import io.cedarline.shard.mutation.ReplicaCounts;
 import io.cedarline.shard.mutation.WriteOutcome;
+import io.cedarline.shard.write.StoredOutcomes;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -72,6 +73,10 @@ final class PendingWrite implements ShardBatches.Part<ClientMutation, WriteOutco
 
   boolean isSaved() {
     return outcome instanceof WriteOutcome.Saved;
+  }
+
+  int getSourceLength() {
+    return outcome == null ? 0 : StoredOutcomes.getSourceLength(outcome);
   }
 
   /** Starts an attempt. All attempts in one index have the same id and key. */

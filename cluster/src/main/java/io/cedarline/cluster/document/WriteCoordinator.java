@@ -189,13 +189,8 @@ final class WriteCoordinator {
         (shard, parts) ->
             sources == null
                 ? sendThrottled(batches, shard, parts)
-                : sources
-                    .reserveFor(parts, request.deadline)
-                    .thenCompose(
-                        reserved ->
-                            reserved
-                                ? sendThrottled(batches, shard, parts)
-                                : completedFuture(null)));
+                : sources.sendReserved(
+                    parts, request.deadline, () -> sendThrottled(batches, shard, parts)));
   }
 
   private CompletableFuture<Void> sendThrottled(

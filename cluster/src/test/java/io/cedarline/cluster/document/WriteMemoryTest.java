@@ -79,15 +79,7 @@ class WriteMemoryTest {
     AtomicLong reservedBytes = new AtomicLong();
 
     List<WriteResult> results =
-        updateDocuments(
-            2,
-            true,
-            byteCount -> {
-              if (reservedBytes.get() + byteCount > 20 * DOCUMENT_BYTES) {
-                throw new CedarlineException(ErrorType.CONTENT_TOO_LONG, "no memory");
-              }
-              reservedBytes.addAndGet(byteCount);
-            });
+        updateDocuments(2, true, createReservation(reservedBytes, 20 * DOCUMENT_BYTES));
 
     assertThat(results).map(TestDocuments::getStatus).containsOnly(200, 413);
     assertThat(
@@ -99,6 +91,51 @@ class WriteMemoryTest {
                             : 0)
                 .sum())
         .isBetween(reservedBytes.get() - DOCUMENT_BYTES, reservedBytes.get());
+  }
+
+  private static MemoryReservation createReservation(AtomicLong reservedBytes, int maxBytes) {
+    return byteCount -> {
+      if (reservedBytes.get() + byteCount > maxBytes) {
+        throw new CedarlineException(ErrorType.CONTENT_TOO_LONG, "no memory");
+      }
+      reservedBytes.addAndGet(byteCount);
+    };
+  }
+
+  /** Returns about 130 KB of sources, whose estimates add up to over 3 MB. */
+  private List<WriteResult> sendKeyedUpserts(int maxBytes) {
+    byte[] source = "{\"note\":\"%s\"}".formatted("x".repeat(100)).getBytes(UTF_8);
+    List<WriteItem> items = new ArrayList<>();
+    for (int i = 0; i < 50 * DOCUMENT_COUNT; i++) {
+      Operation upsert = new Operation.Update(source, source, false, true);
+      items.add(new WriteItem("items", "new" + i % DOCUMENT_COUNT, upsert, null, null));
+    }
+    return cluster.await(
+        node.getDocuments()
+            .writeBulk(
+                items,
+                "key",
+                RefreshPolicy.NONE,
+                DocumentCoordinator.DEFAULT_TIMEOUT,
+                () -> {},
+                createReservation(new AtomicLong(), maxBytes)));
+  }
+
+  @Test
+  void shardsReuseTheSurplusOfEarlierEstimates() {
+    loadDocuments("standard");
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThat(sendKeyedUpserts(1_500_000)).map(TestDocuments::getStatus).containsOnly(200);
+    }
+  }
+
+  @Test
+  void retryOfSavedItemsWithoutMemoryGetsARetryableRefusal() {
+    loadDocuments("standard");
+    assertThat(sendKeyedUpserts(Integer.MAX_VALUE)).map(TestDocuments::getStatus).containsOnly(200);
+
+    assertThat(sendKeyedUpserts(0)).map(TestDocuments::getStatus).containsOnly(429);
   }
 
   @Test

@@ -106,7 +106,7 @@ public final class StoredOutcomes {
     };
   }
 
-  static int getSourceLength(WriteOutcome outcome) {
+  public static int getSourceLength(WriteOutcome outcome) {
     byte[] source =
         switch (outcome) {
           case WriteOutcome.Saved saved -> saved.source();
