@@ -12,7 +12,7 @@ final class UniqueTokenFilter extends FilteringTokenFilter {
   private final CharTermAttribute term = addAttribute(CharTermAttribute.class);
 
   /** Unlike Lucene's sets, this one stays fast if the terms have equal hash codes. */
-  private final Set<String> seenTerms = new HashSet<>();
+  private Set<String> seenTerms = new HashSet<>();
 
   UniqueTokenFilter(TokenStream input) {
     super(input);
@@ -26,6 +26,7 @@ final class UniqueTokenFilter extends FilteringTokenFilter {
   @Override
   public void reset() throws IOException {
     super.reset();
-    seenTerms.clear();
+    // clear() takes time in the capacity, which one long value would raise for all later ones.
+    seenTerms = new HashSet<>();
   }
 }

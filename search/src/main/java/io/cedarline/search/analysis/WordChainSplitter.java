@@ -2,7 +2,11 @@ package io.cedarline.search.analysis;
 
 import java.io.IOException;
 import java.io.Reader;
+import java.io.UncheckedIOException;
+import java.util.BitSet;
 import org.apache.lucene.analysis.CharFilter;
+import org.apache.lucene.analysis.classic.ClassicTokenizer;
+import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 
 /**
  * Keeps the {@code classic} tokenizer linear. From each word of a chain such as {@code a-b_c.d}, it
@@ -12,6 +16,7 @@ import org.apache.lucene.analysis.CharFilter;
  */
 final class WordChainSplitter extends CharFilter {
   private static final int MAX_SEPARATOR_COUNT = 128;
+  private static final BitSet WORD_CHARACTERS = findWordCharacters();
 
   private int separatorCount;
 
@@ -28,19 +33,29 @@ final class WordChainSplitter extends CharFilter {
         if (++separatorCount % MAX_SEPARATOR_COUNT == 0) {
           buffer[i] = ' ';
         }
-      } else if (endsChain(character)) {
+      } else if (!WORD_CHARACTERS.get(character)) {
         separatorCount = 0;
       }
     }
     return count;
   }
 
-  /** The tokenizer has an older Unicode version, so only these are certainly not its letters. */
-  private static boolean endsChain(char character) {
-    return character < 0x80
-        ? !Character.isLetterOrDigit(character)
-        : Character.UnicodeBlock.CJK_UNIFIED_IDEOGRAPHS.equals(
-            Character.UnicodeBlock.of(character));
+  /** Asks the tokenizer, because its Unicode version is older than that of {@link Character}. */
+  private static BitSet findWordCharacters() {
+    BitSet characters = new BitSet();
+    ClassicTokenizer tokenizer = new ClassicTokenizer();
+    try {
+      CharTermAttribute term = tokenizer.addAttribute(CharTermAttribute.class);
+      for (int character = 0; character <= Character.MAX_VALUE; character++) {
+        tokenizer.setReader(Reader.of("a" + (char) character + " "));
+        tokenizer.reset();
+        characters.set(character, tokenizer.incrementToken() && term.length() == 2);
+        tokenizer.close();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return characters;
   }
 
   @Override

@@ -12,16 +12,19 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.CharFilter;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.charfilter.HTMLStripCharFilter;
+import org.apache.lucene.analysis.core.WhitespaceTokenizer;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Text that is logged without an analysis check must not take quadratic time on the replicas. */
 class LinearAnalysisTest {
@@ -50,6 +53,7 @@ class LinearAnalysisTest {
           """
           {'tokenizer': 'standard', 'char_filter': 'html_strip'} | <? | 2
           {'tokenizer': 'classic'}                               | a- | 500002
+          {'tokenizer': 'classic'}                               | é- | 500002
           """)
   void repeatedUnfinishedConstructIsAnalyzedCompletely(
       String definition, String unit, int expectedTermCount) throws IOException {
@@ -70,6 +74,38 @@ class LinearAnalysisTest {
     assertThat(
             analyzeText("{'tokenizer': 'whitespace', 'filter': 'unique'}", String.join(" ", words)))
         .hasSameSizeAs(words);
+  }
+
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void uniqueFilterAcceptsManyValuesAfterALongOne() throws IOException {
+    String longValue =
+        IntStream.range(0, 1_000_000).mapToObj(Integer::toString).collect(Collectors.joining(" "));
+    int termCount = 0;
+    WhitespaceTokenizer tokenizer = new WhitespaceTokenizer();
+    TokenStream stream = new UniqueTokenFilter(tokenizer);
+    for (int i = 0; i <= 2_000_000; i++) {
+      tokenizer.setReader(Reader.of(i == 0 ? longValue : "a"));
+      stream.reset();
+      while (stream.incrementToken()) {
+        termCount++;
+      }
+      stream.close();
+    }
+
+    assertThat(termCount).isEqualTo(3_000_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0x3001, 0x3000, 0xa0, 0x2022, 0x3068, 0x1f600})
+  void classicTokenizerKeepsTheItemsOfAListWithNonAsciiDelimiters(int delimiter)
+      throws IOException {
+    List<String> items = IntStream.range(1000, 1300).mapToObj(i -> "AB-" + i).toList();
+
+    assertThat(
+            analyzeText(
+                "{'tokenizer': 'classic'}", String.join(Character.toString(delimiter), items)))
+        .containsSubsequence(items);
   }
 
   @Test
