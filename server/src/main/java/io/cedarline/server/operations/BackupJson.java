@@ -19,6 +19,7 @@ import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.RangePositions;
 import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.common.json.Json;
+import io.cedarline.common.text.Utf8;
 import io.cedarline.search.parse.JsonOptions;
 import io.cedarline.server.feed.FeedRequestParser;
 import io.cedarline.shard.state.RangePeriod;
@@ -36,8 +37,13 @@ final class BackupJson {
   static ObjectNode renderDefinition(IndexDefinition definition) {
     return Json.MAPPER
         .createObjectNode()
-        .putRawValue("settings", new RawValue(definition.settingsJson()))
-        .putRawValue("mappings", new RawValue(definition.mappingsJson()));
+        .putRawValue("settings", renderStoredJson(definition.settingsJson()))
+        .putRawValue("mappings", renderStoredJson(definition.mappingsJson()));
+  }
+
+  /** Earlier releases accepted unpaired surrogates, which the shards hold as question marks. */
+  private static RawValue renderStoredJson(String json) {
+    return new RawValue(Utf8.truncateToEncodable(json, json.length()));
   }
 
   static ArrayNode renderMappingHistory(List<RangePeriod> periods) {
