@@ -12,4 +12,4 @@ gets, writes, background jobs, repair and copies.
 
 **Test.** `UnreadableTableTest` makes `pread` of a real table fail, by replacing its descriptor with that of a directory.
 
-**Cost.** A transient read error also rebuilds the replica.
+**Cost.** A transient read error also failed the replica, until [limits-13](limits-13-transient-read-error.md).

@@ -7,5 +7,6 @@
   fail without the fix. `leads/saved_item_gets_413_on_retry.py` passes.
 - **Cost.** Each item beyond a limit takes one read, and such a retry lacks `get`. The time of those reads was not measured. No format changes.
 - **Wrong guess.** The first draft read a repeated key's source once per item, without a bound. Both paths now keep the answer for the request.
-- **Still open, read in the code.** `ReturnedSources` refuses a shard's items on the coordinator if their sources do not fit its heap, before any
-  lookup. `document.find_outcomes` returns sources, so it would need that same memory; a fix needs a lookup without them.
+- **Read in the code.** `ReturnedSources` refuses a shard's items on the coordinator if their sources do not fit its heap, before any
+  lookup. `document.find_outcomes` returns sources, so it would need that same memory; such items now get a 429
+  ([limits-14](limits-14-source-estimate.md)).
