@@ -146,8 +146,12 @@ final class Follower implements Role {
       timer.tick();
     }
     boolean isSoleVoter = log.getMembership().voters().size() == 1 && leader == null;
-    if (state.isVoter() && (timer.isExpired() || isSoleVoter)) {
+    if (state.mayCampaign() && (timer.isExpired() || isSoleVoter)) {
       return new PreCandidate(state, 0);
+    }
+    if (state.isVoter() && timer.isExpired()) {
+      // The peer may have lost an uncommitted membership change since it reported it.
+      return new Recovering(state);
     }
     return timer.isExpired() ? new Follower(state) : this;
   }

@@ -162,7 +162,7 @@ public final class RaftNode {
 
   /** Starts a pre-vote at once, if this replica is a follower and a voter. */
   public void campaign() {
-    if (role instanceof Follower && state.isVoter()) {
+    if (role instanceof Follower && state.mayCampaign()) {
       role = new PreCandidate(state, 0);
     }
   }

@@ -71,8 +71,7 @@ final class Recovering implements Role {
   @Override
   public Role flush() {
     boolean mayFinish =
-        !state.membershipUnconfirmed
-            || !findLatestMembership().getElectorate().equals(List.of(state.id));
+        !state.membershipUnconfirmed || !state.isOnlyElector(findLatestMembership());
     if (mayFinish && responses.size() == peers.size()) {
       return finishRecovery(0);
     }
@@ -93,13 +92,17 @@ final class Recovering implements Role {
 
   /** Returns the membership of the most up-to-date log, among the local one and those reported. */
   private Membership findLatestMembership() {
+    return findLatestLog().membership();
+  }
+
+  private RecoveryResponse findLatestLog() {
     RecoveryResponse latest = createResponse(state, state.nonce);
     for (RecoveryResponse response : responses.values()) {
       if (response.lastPosition().compareTo(latest.lastPosition()) > 0) {
         latest = response;
       }
     }
-    return latest.membership();
+    return latest;
   }
 
   /** Adopts the highest reported term plus {@code termMargin}, with the vote in it already cast. */
@@ -108,6 +111,9 @@ final class Recovering implements Role {
     for (RecoveryResponse response : responses.values()) {
       highestTerm = Math.max(highestTerm, response.term());
     }
+    RecoveryResponse latest = findLatestLog();
+    state.otherVotersPosition =
+        state.isOnlyElector(latest.membership()) ? null : latest.lastPosition();
     state.recordVote(highestTerm + termMargin, state.id);
     return new Follower(state);
   }

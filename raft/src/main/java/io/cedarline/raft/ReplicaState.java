@@ -4,6 +4,7 @@ import io.cedarline.common.id.ReplicaId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state that outlives a role. No message leaves while a change of the hard state is not yet
@@ -23,6 +24,9 @@ final class ReplicaState {
 
   /** See {@link RaftNode#setMembershipUnconfirmed}. */
   boolean membershipUnconfirmed;
+
+  /** The last position of the latest log that recovery found, if that log has other voters. */
+  @Nullable LogPosition otherVotersPosition;
 
   private final RaftLog storage;
   private final MessageSender sender;
@@ -63,6 +67,19 @@ final class ReplicaState {
 
   boolean isVoter() {
     return log.getMembership().isVoter(id);
+  }
+
+  /** A sole voter needs no other vote, so it must itself refuse a log that it knows to be old. */
+  boolean mayCampaign() {
+    return isVoter()
+        && !(isSuspect()
+            && otherVotersPosition != null
+            && log.getLastPosition().compareTo(otherVotersPosition) < 0
+            && isOnlyElector(log.getMembership()));
+  }
+
+  boolean isOnlyElector(Membership membership) {
+    return membership.getElectorate().equals(List.of(id));
   }
 
   boolean isHardStateDurable() {

@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Scripted scenarios with old disks. {@link RaftInvariants} checks safety throughout. */
 class SuspectReplicaTest {
@@ -103,6 +105,37 @@ class SuspectReplicaTest {
     }
     group.scheduler.runFor(SETTLING_TIME);
     assertThat(first.node.isSuspect()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void formerSoleVoterDoesNotElectItselfAfterRecovery(int voterCount) {
+    TestGroup grown = new TestGroup(1, 1, RaftConfig.DEFAULT);
+    TestReplica original = grown.awaitLeader();
+    grown.scheduler.runFor(SETTLING_TIME);
+    DiskImage oldDisk = original.getDisk().copy();
+    for (int count = 1; count < voterCount; count++) {
+      ReplicaId added = grown.createReplicaId();
+      original.run(node -> node.proposeMembership(original.log.getMembership().withLearner(added)));
+      grown.copyReplica(original, added, Duration.ZERO);
+      grown.scheduler.runFor(SETTLING_TIME);
+      original.run(node -> node.proposeMembership(original.log.getMembership().withVoter(added)));
+      grown.scheduler.runFor(SETTLING_TIME);
+    }
+    long index = grown.propose(original);
+    grown.scheduler.runFor(SETTLING_TIME);
+    grown.dropFilter =
+        envelope -> envelope.involves(original) && envelope.message() instanceof Append;
+
+    original.restartFrom(oldDisk);
+    original.node.setMembershipUnconfirmed(true);
+    grown.scheduler.runFor(SETTLING_TIME);
+
+    assertThat(original.isLeader()).isFalse();
+    grown.dropFilter = _ -> false;
+    grown.scheduler.runFor(SETTLING_TIME);
+    assertThat(original.node.isSuspect()).isFalse();
+    assertThat(original.node.getApplicableIndex()).isGreaterThanOrEqualTo(index);
   }
 
   @Test
