@@ -408,6 +408,6 @@ Each verdict is from a model that had not written the change.
 | `SearchIndexStoreContract`, `MappedFileFaultTest`, `MetadataGroupTest`, `InputTest`, the simulator's `Clients` | They follow changed signatures. | As strict. |
 | `TestNodes`, `conformance.yml` | Documents get an id, and one label changed. | As strict. The label's "exact" holds only for integer fields. |
 | `SimulatedNetwork` | It gained an optional delay filter. | As strict. |
-| `KafkaBroker` | It gained an optional proxy. | No verdict. |
+| `KafkaBroker` | It gained an optional proxy. | As strict. |
 | `ExpiryCandidatesTest.enableExpiry` | It stores its definition in the test's registry. | No verdict. |
 | `UnreadableTableTest` | It expects the subclass `UnreadableDataException`. | No verdict. |

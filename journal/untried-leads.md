@@ -32,9 +32,17 @@ Each was seen once or read in the code. Each "Same mistake" line in the findings
 - A single node starts without `log/segments`; after the former directory replaces the new one, the shard is red. Seen once.
 - A refused process deletes its marker, so its next start has no rollback record, and `trust-disk` accepts a disk that was proved old.
 - A node that is cut off from one peer and its duplicate can both exit.
-- A frozen process at a seed's former address is never skipped.
 - A scroll over `long` and `float` read 181 of 200 documents while two nodes ran 0.2.0.
 - `collapse` with `inner_hits` refuses 1,022 to 1,024 clauses, as in 0.2.0.
 - In search-9's data, `sum_other_doc_count` changed from 19,970 to 0. It was not compared with OpenSearch.
 - `PinnedViews.open` checks no state version, so nodes might pin different mappings during an update.
 - The start time of a large index with the new checksum pass was not measured.
+- Repeated `PUT /_feed` delayed a pause by up to 5.4 s, against 0.4 s in 0.2.0. `repeated_requests_starve_changes.py` passes; its `--index` was not run.
+- The renewal in cluster-1 also lowers the run number, which removes the 409 of `trust-disk`, and makes the current copy suspect.
+- `SGT` is in `UNAMBIGUOUS_ABBREVIATION`, but its rows were rejected. Seen once.
+- The relay: another producer's open transaction in one partition may block its start; a lost commit marker across a change of producer id; discarded events are rewritten in one transaction that does not shrink under a quota.
+- The loader: `remove_index` during a load recreates the index; a row with `require_alias` stops every run into a concrete index; a 413 for the leading rows rejects the valid ones behind them.
+- A replay of 400 stored outcomes of one 3.9 MB document delayed another write by 1.8 s, against 0.09 s in 0.2.0. One run each.
+- A UUIDv7 retry gets 400 instead of 422 if the former index is deleted and the alias has no write index.
+- A consumer that is created, deleted or given a new sink during a backup is restored as at the backup's start.
+- A client-level key now causes J2 in a hooked bulk helper.

@@ -35,10 +35,8 @@ def main():
         third.stop()
         moved = deployment.add_node("n2", third.slot, third.seeds, "moved")
         shutil.copytree(third.data_directory, moved.data_directory)
-        runtime_directory = deployment.runtime_directory
-        deployment.runtime_directory = os.path.join(runtime_directory, "second-machine")
+        moved.runtime_directory = os.path.join(deployment.runtime_directory, "second-machine")
         moved.start()
-        deployment.runtime_directory = runtime_directory
         moved.wait_for_port()
         if CONTROL:
             wait_for_green([first, second, moved])
