@@ -311,6 +311,19 @@ class RestoreIT {
   }
 
   @Test
+  void aliasKeepsItsWriteIndexIfItsMembersAreRestoredOneAtATime() throws Exception {
+    putInSource("/bids-1", "{'aliases':{'bids':{}}}");
+    putInSource("/bids-2", "{'aliases':{'bids':{'is_write_index':true}}}");
+
+    copyIndices("bids", "--index=bids-1");
+    assertStatus(send(target, "PUT", "/bids/_doc/a", "{}"), 400);
+
+    runCommand(target, "restore", "bids", "--index=bids-2");
+    assertThat(send(target, "PUT", "/bids/_doc/a", "{}").requireSuccess().path("_index").asText())
+        .isEqualTo("bids-2");
+  }
+
+  @Test
   void restoreOfOneMemberLeavesTheAliasOfTheOtherInUse() throws Exception {
     putInSource("/carts-1", "{'aliases':{'carts':{'is_write_index':true}}}");
     putInSource("/carts-2", "{'aliases':{'carts':{}}}");

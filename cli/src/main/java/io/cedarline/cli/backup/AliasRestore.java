@@ -8,6 +8,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 
 /** Decides which aliases a restore adds. One thread owns an instance. */
 final class AliasRestore {
@@ -15,6 +17,9 @@ final class AliasRestore {
    * For each alias that has changed since the backup, an index that it names in another way now.
    */
   private final Map<String, String> indicesByChangedAlias = new HashMap<>();
+
+  /** The aliases that have a member in the backup which this run does not restore. */
+  private final Set<String> incompleteAliases = new TreeSet<>();
 
   private final List<String> consumerNames;
 
@@ -29,6 +34,10 @@ final class AliasRestore {
     manifest
         .indices()
         .forEach(index -> storedAliases.set(index.name(), index.definition().get("aliases")));
+    storedAliases
+        .propertyStream()
+        .filter(index -> !restoredNames.contains(index.getKey()))
+        .forEach(index -> index.getValue().fieldNames().forEachRemaining(incompleteAliases::add));
     for (Map.Entry<String, JsonNode> index : currentAliases.properties()) {
       for (Map.Entry<String, JsonNode> alias : index.getValue().path("aliases").properties()) {
         JsonNode stored = storedAliases.path(index.getKey()).path(alias.getKey());
@@ -42,7 +51,8 @@ final class AliasRestore {
                     == 1;
         if ((isImplicitWriteIndex && !restoredNames.contains(index.getKey()))
             || stored.isMissingNode()
-            || !findWriteFlag(stored).equals(findWriteFlag(alias.getValue()))) {
+            || stored.path("is_write_index").asBoolean()
+                != alias.getValue().path("is_write_index").asBoolean()) {
           indicesByChangedAlias.put(alias.getKey(), index.getKey());
         }
       }
@@ -66,6 +76,11 @@ final class AliasRestore {
                 alias, indexName, currentIndex);
           }
         });
+    for (String alias : incompleteAliases) {
+      if (aliases.get(alias) instanceof ObjectNode options && findWriteFlag(options).isEmpty()) {
+        options.put("is_write_index", false);
+      }
+    }
     // An interrupted run can have left these consumers on an index that this run replaces later.
     for (JsonNode options : aliases) {
       if (options.path("is_write_index").asBoolean()) {

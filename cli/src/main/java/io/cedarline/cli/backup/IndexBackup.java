@@ -1,6 +1,7 @@
 package io.cedarline.cli.backup;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.cli.support.ProgressBar;
 import io.cedarline.client.http.ApiClient;
 import io.cedarline.common.id.HashRange;
@@ -11,8 +12,10 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the parts of one index. Thread-safe; the monitor guards the totals. */
@@ -100,12 +103,26 @@ final class IndexBackup {
         description.withObjectProperty("definition").set("aliases", aliases),
         description.get("mapping_history"),
         description.get("write_histories"),
-        consumers,
+        updateStatuses(consumers, indexName),
         documentCount,
         firstDescription.path("cursors").size(),
         pageCount,
         nextSequence,
         keyWatermark);
+  }
+
+  /** A consumer's lag must include the writes that the pages gained since the start. */
+  private List<JsonNode> updateStatuses(List<JsonNode> consumers, String indexName)
+      throws IOException {
+    Map<JsonNode, JsonNode> statusesByUuid =
+        transfer.listConsumers(indexName).stream()
+            .collect(Collectors.toMap(status -> status.path("uuid"), status -> status));
+    return consumers.stream()
+        .map(
+            consumer ->
+                statusesByUuid.getOrDefault(
+                    consumer.path("uuid"), consumer.<ObjectNode>deepCopy().putNull("lag_events")))
+        .toList();
   }
 
   /** Within a generation fields are only added, so the last mappings fit every page. */

@@ -76,7 +76,7 @@ record Manifest(int formatVersion, String startTime, String endTime, List<Index>
    * @param definition its settings, mappings and aliases, as in the request that creates an index
    * @param mappingHistory the replaced definitions under which its documents are indexed
    * @param writeHistories by alias, the former write indices that may hold the outcome of a retry
-   * @param consumers the status of each consumer at the start of the backup
+   * @param consumers those of the backup's start, each with its status after the index's last page
    * @param nextSequence above every sequence number in the backup
    * @param keyWatermark the outcome of an idempotency key dated below this may be missing
    */
