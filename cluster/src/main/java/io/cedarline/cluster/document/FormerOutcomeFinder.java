@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers the retries among a request's writes from the former write indices of their names. Those
@@ -62,15 +63,21 @@ record FormerOutcomeFinder(LeaderDirectory directory, ShardBudget budget) {
     }
   }
 
-  /** Completes with those of the prepared {@code writes} that must still be sent, in order. */
+  /**
+   * Completes with those of the prepared {@code writes} that must still be sent, in order. {@code
+   * sources} is null for a single write.
+   */
   CompletableFuture<List<PendingWrite>> answerRetries(
-      List<PendingWrite> writes, Deadline deadline) {
-    return queryFormerIndices(writes, 0, deadline);
+      List<PendingWrite> writes, Deadline deadline, @Nullable ReturnedSources sources) {
+    return queryFormerIndices(writes, 0, deadline, sources);
   }
 
   /** Queries one former index per write at a time, which bounds the memory of a request. */
   private CompletableFuture<List<PendingWrite>> queryFormerIndices(
-      List<PendingWrite> writes, int position, Deadline deadline) {
+      List<PendingWrite> writes,
+      int position,
+      Deadline deadline,
+      @Nullable ReturnedSources sources) {
     List<Lookup> lookups = new ArrayList<>();
     for (PendingWrite write : writes) {
       List<FormerIndex> formerIndices = write.getFormerIndices();
@@ -92,8 +99,16 @@ record FormerOutcomeFinder(LeaderDirectory directory, ShardBudget budget) {
             lookups,
             budget,
             lookup -> lookup.write.getRequest().estimateByteCount(),
-            (shard, parts) -> batches.sendBatch(shard, parts, false))
-        .thenCompose(_ -> queryFormerIndices(selectUnanswered(writes), position + 1, deadline));
+            (shard, parts) ->
+                sources == null
+                    ? batches.sendBatch(shard, parts, false)
+                    : sources.sendReserved(
+                        shard.indexUuid(),
+                        parts.stream().map(Lookup::write).toList(),
+                        lookupDeadline,
+                        () -> batches.sendBatch(shard, parts, false)))
+        .thenCompose(
+            _ -> queryFormerIndices(selectUnanswered(writes), position + 1, deadline, sources));
   }
 
   /** A refusal extends to the later writes of its document, so that a resend keeps their order. */

@@ -30,17 +30,19 @@ final class ReturnedSources {
   /** A get without an allowance, which is answered with the document's size. */
   private static final class SizeLookup
       implements ShardBatches.Part<DocumentProtocol.Get, DocumentRead> {
+    private final UUID indexUuid;
     private final PendingWrite write;
     private long byteCount;
     private @Nullable CedarlineException failure;
 
-    SizeLookup(PendingWrite write) {
+    SizeLookup(UUID indexUuid, PendingWrite write) {
+      this.indexUuid = indexUuid;
       this.write = write;
     }
 
     @Override
     public UUID getIndexUuid() {
-      return write.getIndexUuid();
+      return indexUuid;
     }
 
     @Override
@@ -79,14 +81,18 @@ final class ReturnedSources {
   }
 
   /**
-   * Calls {@code sender} once {@code writes}, which go to one shard, have memory, or fails them.
+   * Calls {@code sender} once {@code writes}, which go to one shard of {@code indexUuid}, have
+   * memory, or fails them.
    */
   CompletableFuture<Void> sendReserved(
-      List<PendingWrite> writes, Deadline deadline, Supplier<CompletableFuture<Void>> sender) {
+      UUID indexUuid,
+      List<PendingWrite> writes,
+      Deadline deadline,
+      Supplier<CompletableFuture<Void>> sender) {
     Map<String, SizeLookup> lookups = new LinkedHashMap<>();
     for (PendingWrite write : writes) {
       if (returnsSource(write)) {
-        lookups.putIfAbsent(write.getRequest().documentId(), new SizeLookup(write));
+        lookups.putIfAbsent(write.getRequest().documentId(), new SizeLookup(indexUuid, write));
       }
     }
     if (lookups.isEmpty()) {

@@ -122,7 +122,7 @@ final class WriteCoordinator {
             .orElse(0);
     List<PendingWrite> prepared = prepareWrites(writes, targets, stateVersion, request);
     return formerOutcomes
-        .answerRetries(prepared, request.deadline)
+        .answerRetries(prepared, request.deadline, request.sources)
         .thenCompose(unanswered -> sendWrites(unanswered, request))
         .thenCompose(_ -> repeatFencedWrites(prepared, stateVersion, request));
   }
@@ -190,7 +190,10 @@ final class WriteCoordinator {
             sources == null
                 ? sendThrottled(batches, shard, parts)
                 : sources.sendReserved(
-                    parts, request.deadline, () -> sendThrottled(batches, shard, parts)));
+                    shard.indexUuid(),
+                    parts,
+                    request.deadline,
+                    () -> sendThrottled(batches, shard, parts)));
   }
 
   private CompletableFuture<Void> sendThrottled(

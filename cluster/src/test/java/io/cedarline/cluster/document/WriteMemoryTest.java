@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarline.cluster.ClusterNode;
+import io.cedarline.cluster.index.AliasAction;
 import io.cedarline.cluster.simulation.SimulatedCluster;
 import io.cedarline.cluster.simulation.TestDocuments;
 import io.cedarline.common.error.CedarlineException;
@@ -11,10 +12,13 @@ import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.runtime.MemoryReservation;
 import io.cedarline.shard.mutation.Operation;
 import io.cedarline.shard.mutation.WriteOutcome;
+import io.cedarline.shard.write.StoredOutcomes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A small bulk of updates cannot make a node hold the large documents of all its shards. */
 class WriteMemoryTest {
@@ -110,6 +114,10 @@ class WriteMemoryTest {
       Operation upsert = new Operation.Update(source, source, false, true);
       items.add(new WriteItem("items", "new" + i % DOCUMENT_COUNT, upsert, null, null));
     }
+    return sendKeyedBulk(items, maxBytes);
+  }
+
+  private List<WriteResult> sendKeyedBulk(List<WriteItem> items, int maxBytes) {
     return cluster.await(
         node.getDocuments()
             .writeBulk(
@@ -136,6 +144,48 @@ class WriteMemoryTest {
     assertThat(sendKeyedUpserts(Integer.MAX_VALUE)).map(TestDocuments::getStatus).containsOnly(200);
 
     assertThat(sendKeyedUpserts(0)).map(TestDocuments::getStatus).containsOnly(429);
+  }
+
+  private void updateAlias(AliasAction.Type type, String index) {
+    cluster.await(
+        node.getIndices()
+            .updateAliases(
+                List.of(new AliasAction(type, index, "live", null, false)),
+                SimulatedCluster.TIMEOUT));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sourcesFromAFormerWriteIndexStayWithinTheReservation(boolean hasWriteIndex) {
+    loadDocuments("standard");
+    cluster.createIndex("next", 1);
+    updateAlias(AliasAction.Type.ADD, "items");
+    Operation update = new Operation.Update("{\"price\":1}".getBytes(UTF_8), null, false, true);
+    List<WriteItem> items = new ArrayList<>();
+    for (int i = 0; i < DOCUMENT_COUNT; i++) {
+      items.add(new WriteItem("live", "d" + i, update, null, null));
+    }
+    int sufficientBytes = (DOCUMENT_COUNT + 1) * DOCUMENT_BYTES;
+    assertThat(sendKeyedBulk(items, sufficientBytes))
+        .map(TestDocuments::getStatus)
+        .containsOnly(200);
+    updateAlias(AliasAction.Type.ADD, "next");
+    if (hasWriteIndex) {
+      updateAlias(AliasAction.Type.REMOVE, "items");
+    }
+
+    List<WriteResult> retries = sendKeyedBulk(items, sufficientBytes / 2);
+
+    assertThat(
+            retries.stream()
+                .map(WriteResult::outcome)
+                .mapToInt(StoredOutcomes::getSourceLength)
+                .sum())
+        .isLessThanOrEqualTo(sufficientBytes / 2);
+    assertThat(retries).map(TestDocuments::getStatus).containsOnly(200, 429);
+    assertThat(sendKeyedBulk(items, sufficientBytes))
+        .map(TestDocuments::getStatus)
+        .containsOnly(200);
   }
 
   @Test
