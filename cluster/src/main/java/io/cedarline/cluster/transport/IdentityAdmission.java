@@ -201,9 +201,12 @@ final class IdentityAdmission implements PeerAdmission {
     return findRegisteredHolder(node).equals(Optional.of(Holder.of(run)));
   }
 
+  /** Empty until this node joins, because a node of another cluster may have the name of a seed. */
   @Override
   public List<HostAndPort> listPublishedAddresses(NodeId peer) {
-    return listHolders(peer).stream().map(Holder::address).toList();
+    return getClusterUuid() == null
+        ? List.of()
+        : listHolders(peer).stream().map(Holder::address).toList();
   }
 
   /** A refused process that kept running would take the name at the holder's next restart. */

@@ -284,6 +284,10 @@ final class OutboundConnection {
     /** Without this, TCP's retransmission backoff keeps a connection dead after a partition. */
     private void checkLiveness() {
       if (awaitingAnswer && ++silentIntervalCount > MAX_SILENT_INTERVALS) {
+        if (!established) {
+          // The kernel accepts connections for a hung process.
+          connector.skipAddress(address);
+        }
         fail("no answer for " + config.keepAliveInterval().multipliedBy(MAX_SILENT_INTERVALS));
       }
     }

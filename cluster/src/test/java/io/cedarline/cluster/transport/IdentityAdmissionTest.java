@@ -19,6 +19,7 @@ import io.cedarline.storage.disk.FileSystemDisk;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -40,6 +41,11 @@ import org.junit.jupiter.api.io.TempDir;
 class IdentityAdmissionTest {
   private static final Codec<String> TEXT = Codec.ofJson(String.class);
   private static final Rpc<String, String> ECHO = new Rpc<>("echo", Lane.REPLICATION, TEXT, TEXT);
+
+  /** On another lane, so that the reconnect delay after a failed {@link #ECHO} does not apply. */
+  private static final Rpc<String, String> CONTROL_ECHO =
+      new Rpc<>("echo", Lane.CONTROL, TEXT, TEXT);
+
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
   private static final ClusterState CLUSTER =
       ClusterState.EMPTY.toBuilder().build(new UUID(1, 1), 1);
@@ -297,5 +303,38 @@ class IdentityAdmissionTest {
     witness.sendUntilDelivered(moved);
 
     assertThat(moved.receivedTexts).containsExactly("found");
+  }
+
+  @Test
+  void registeredAddressReplacesASeedAddressThatNeverAnswers() throws IOException {
+    TestProcess moved = startProcess("n2", 1, 1);
+    NodeId peer = moved.transport.getLocalNode();
+    witness.registerNode(moved);
+    try (ServerSocket unresponsive = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
+      witness.transport.setAddress(peer, "127.0.0.1:" + unresponsive.getLocalPort());
+      assertThatThrownBy(() -> witness.transport.request(peer, ECHO, "first", TIMEOUT).join())
+          .hasMessageContaining("no answer");
+
+      witness.transport.request(peer, CONTROL_ECHO, "second", TIMEOUT).join();
+    }
+
+    assertThat(moved.receivedTexts).containsExactly("second");
+  }
+
+  @Test
+  void emptyNodeIgnoresTheAddressPublishedUnderASeedName() throws IOException {
+    witness.state = ClusterState.EMPTY;
+    TestProcess foreign = startProcess("n1", 1, 1);
+    foreign.state = OTHER_CLUSTER;
+    NodeId seed = foreign.transport.getLocalNode();
+    String seedAddress = startProcess("n3", 2, 1).run.address().toString();
+    witness.transport.setAddress(seed, seedAddress);
+    foreign.sendText(witness, "foreign");
+
+    for (Rpc<String, String> rpc : List.of(ECHO, CONTROL_ECHO)) {
+      assertThatThrownBy(() -> witness.transport.request(seed, rpc, "discovery", TIMEOUT).join())
+          .hasMessageContaining(seedAddress);
+    }
+    assertThat(foreign.receivedTexts).isEmpty();
   }
 }

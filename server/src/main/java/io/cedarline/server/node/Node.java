@@ -204,8 +204,6 @@ public final class Node implements AutoCloseable {
             directory.resolve("log"),
             marker,
             LogStoreOptions.forMemoryBudget(getHeapBytes() / 8));
-    new MarkerRenewer(runtime.createEventLoop("restart-marker"), marker, logStore)
-        .renewPeriodically();
     DocumentStores documentStores = openDocumentStores(config, runtime, disk);
     LuceneOptions luceneOptions =
         new LuceneOptions(

@@ -13,7 +13,6 @@ import io.cedarline.storage.log.RestartMarker;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -42,15 +41,16 @@ class RestartMarkerTest {
         new FileSystemDisk(), runtimeDirectory, Path.of(dataPath));
   }
 
-  private DurableLogStore openLog(
-      SimulatedRuntime runtime, SimulatedDisk dataDisk, RestartMarker marker) {
-    return DurableLogStore.open(
-        runtime, dataDisk, Path.of("/log"), marker, LogStoreOptions.createMinimal());
-  }
-
   private DiskStatus runProcess(SimulatedDisk dataDisk, String dataPath) throws IOException {
     SimulatedRuntime runtime = new SimulatedRuntime(scheduler, "n0");
-    DiskStatus status = openLog(runtime, dataDisk, prepareMarker(dataPath)).getDiskStatus();
+    DiskStatus status =
+        DurableLogStore.open(
+                runtime,
+                dataDisk,
+                Path.of("/log"),
+                prepareMarker(dataPath),
+                LogStoreOptions.createMinimal())
+            .getDiskStatus();
     runtime.crash();
     dataDisk.killProcess();
     return status;
@@ -63,23 +63,6 @@ class RestartMarkerTest {
     assertThat(runProcess(copy, "/second")).isEqualTo(DiskStatus.CURRENT);
 
     assertThat(runProcess(disk, "/first")).isEqualTo(DiskStatus.SUSPECT);
-    assertThat(runProcess(disk, "/first")).isEqualTo(DiskStatus.CURRENT);
-    assertThat(runProcess(copy, "/second")).isEqualTo(DiskStatus.SUSPECT);
-  }
-
-  @Test
-  void runThatOutlastsStartsOnACopyStaysCurrent() throws IOException {
-    SimulatedDisk copy = disk.copy();
-    SimulatedRuntime runtime = new SimulatedRuntime(scheduler, "n0");
-    RestartMarker marker = prepareMarker("/first");
-    new MarkerRenewer(runtime.createEventLoop("marker"), marker, openLog(runtime, disk, marker))
-        .renewPeriodically();
-    runProcess(copy, "/second");
-    runProcess(copy, "/second");
-    scheduler.runFor(Duration.ofSeconds(1));
-    runtime.crash();
-    disk.killProcess();
-
     assertThat(runProcess(disk, "/first")).isEqualTo(DiskStatus.CURRENT);
     assertThat(runProcess(copy, "/second")).isEqualTo(DiskStatus.SUSPECT);
   }

@@ -85,21 +85,6 @@ public record RestartMarker(Disk disk, Path path, UUID scopeId, Function<Path, U
     return readLatestRun(diskId).filter(run -> !path.endsWith(run.markerName())).isPresent();
   }
 
-  private void writeLatestRun(UUID diskId, long runNumber) {
-    getLatestRunFile(diskId).write(new LatestRun(path.getFileName().toString(), runNumber));
-  }
-
-  /**
-   * Makes this marker count again if a copy of the disk has started since run {@code runNumber}.
-   * Only that run may call it. Its restart is then as safe as its continuing to run, and the peers
-   * decide which of the two copies keeps the node's name.
-   */
-  public void renewLatestRun(UUID diskId, long runNumber) {
-    if (isSuperseded(diskId)) {
-      writeLatestRun(diskId, runNumber);
-    }
-  }
-
   /** Returns whether a copy of the disk has had a later run than {@code incarnation}. */
   boolean hasLaterRun(Incarnation incarnation) {
     return readLatestRun(incarnation.diskId())
@@ -125,7 +110,8 @@ public record RestartMarker(Disk disk, Path path, UUID scopeId, Function<Path, U
    */
   Writer openWriter(Incarnation incarnation, long sequence) {
     disk.createDirectories(Objects.requireNonNull(path.getParent()));
-    writeLatestRun(incarnation.diskId(), incarnation.number());
+    getLatestRunFile(incarnation.diskId())
+        .write(new LatestRun(path.getFileName().toString(), incarnation.number()));
     Path temporaryPath = path.resolveSibling(path.getFileName() + ".tmp");
     Writer writer =
         new Writer(disk.create(temporaryPath), scopeByFile.apply(temporaryPath), incarnation.id());
