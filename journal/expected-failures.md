@@ -31,4 +31,4 @@ Release 0.2.0 had about 140 [known bugs](findings). Each open one needs a test t
 | core-1, core-10, feed-10, clients-2, operations-19, operations-25, J37 | The first script showed each. |
 | writes-2 | Eight concurrent retries on a node of 2 GB passed. One retry of 6,000 items over 64 shards exhausts a node of 1 GB. |
 | limits-2 | Four documents of 3.5 million underscores passed with the default analyzer, and `max_token_length` 16,384 got a refusal. With 4,096, searches got 503 for 30 s. |
-| J7, clients-1, clients-4, leads-4, limits-13, limits-14, identity-3 | No script was attempted. |
+| J7, clients-1, clients-4, leads-4, limits-13, limits-14 | No script was attempted. |

@@ -1,6 +1,6 @@
 # identity-3: a refused copy invalidates the marker of the running node
 
-Found by a model tester of the fixes for node identity. The fix of [operations-1](operations-1-former-data-path.md) caused it.
+Found by a model tester of the fixes for node identity. The fix of [operations-1](operations-1-former-data-path.md) caused it. **Open.**
 
 ## Symptom
 
@@ -11,11 +11,11 @@ It is suspect, so writes stall, and `trust-disk` calls its current disk old.
 
 A start writes `DISK_ID.latest` before any peer can refuse it. The file then named the copy's marker, with a higher run number.
 
-## Fix
+## Failed attempt
 
-A running node reads the file every 200 ms, and writes its own run there if it names another marker (`MarkerRenewer`). That is safe: a process that
-still runs after the copy's start could as well keep running, and its restart on a valid marker is no different. The peers decide between the two,
-and the refused one deletes its marker.
+A running node read the file every 200 ms, and wrote its own run there if it named another marker. That was thought safe, because a process that
+outlasts the copy's start could as well keep running. But a replaced process that resumed only to shut down made its old disk current again,
+and [writes were lost](cluster-1-replaced-process-revalidates-old-disk.md). The renewal was undone: nothing local shows whether the copy has voted.
 
 | Rejected on paper | Why |
 |---|---|
@@ -24,9 +24,4 @@ and the refused one deletes its marker.
 
 ## Test
 
-`RestartMarkerTest.runThatOutlastsStartsOnACopyStaysCurrent`. The tester's case passes on real processes.
-
-## Cost and limit
-
-Five reads a second of a small file in memory. If the copy starts while the node is stopped, or in its last 200 ms, the node's next start is still
-suspect, and `trust-disk` can require the deletion of the rollback record. Nothing local shows whether that copy has voted.
+`refused_copy_invalidates_marker.py` is an expected failure.

@@ -38,7 +38,6 @@ Each was seen once or read in the code. Each "Same mistake" line in the findings
 - `PinnedViews.open` checks no state version, so nodes might pin different mappings during an update.
 - The start time of a large index with the new checksum pass was not measured.
 - Repeated `PUT /_feed` delayed a pause by up to 5.4 s, against 0.4 s in 0.2.0. `repeated_requests_starve_changes.py` passes; its `--index` was not run.
-- The renewal in cluster-1 also lowers the run number, which removes the 409 of `trust-disk`, and makes the current copy suspect.
 - `SGT` is in `UNAMBIGUOUS_ABBREVIATION`, but its rows were rejected. Seen once.
 - The relay: another producer's open transaction in one partition may block its start; a lost commit marker across a change of producer id; discarded events are rewritten in one transaction that does not shrink under a quota.
 - The loader: `remove_index` during a load recreates the index; a row with `require_alias` stops every run into a concrete index; a 413 for the leading rows rejects the valid ones behind them.
