@@ -3,9 +3,10 @@ package io.cedarline.relay;
 import io.cedarline.relay.CursorLog.Entry;
 import io.cedarline.relay.EventOffsets.Range;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.Set;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
@@ -60,16 +61,17 @@ final class CommitRecovery implements AutoCloseable {
     List<Range> openRanges = new ArrayList<>();
     List<ProducerRecord<byte[], byte[]>> discardedEvents = new ArrayList<>();
     try {
-      if (!aborted.isEmpty()
-          && aborted.getLast().decodeOffsets(topicId).current().stream()
-              .anyMatch(range -> isOpen(range) || isVisible(range))) {
+      if (!aborted.isEmpty() && isCommitted(aborted.getLast().decodeOffsets(topicId).current())) {
         latest = aborted.getLast();
       }
-      for (Range range :
-          (latest == null ? EventOffsets.NONE : latest.decodeOffsets(topicId)).listRanges()) {
+      List<Range> ranges =
+          (latest == null ? EventOffsets.NONE : latest.decodeOffsets(topicId)).listRanges();
+      Set<Range> visibleRanges =
+          findVisibleRanges(ranges.stream().filter(range -> !isOpen(range)).toList());
+      for (Range range : ranges) {
         if (isOpen(range)) {
           openRanges.add(range);
-        } else if (!isVisible(range)) {
+        } else if (!visibleRanges.contains(range)) {
           copyEvents(range, discardedEvents);
         }
       }
@@ -93,11 +95,15 @@ final class CommitRecovery implements AutoCloseable {
   }
 
   /** The records of a range share their outcome, but compaction may have removed some. */
-  private boolean isVisible(Range range) {
-    AtomicBoolean hasRecord = new AtomicBoolean();
-    committedReader.readRange(
-        getPartition(range), range.start(), range.end(), _ -> hasRecord.set(true));
-    return hasRecord.get();
+  private Set<Range> findVisibleRanges(List<Range> ranges) {
+    Set<Range> visibleRanges = new HashSet<>();
+    committedReader.readRanges(topic, ranges, (range, _) -> visibleRanges.add(range));
+    return visibleRanges;
+  }
+
+  /** {@code ranges} are those of one transaction. */
+  private boolean isCommitted(List<Range> ranges) {
+    return ranges.stream().anyMatch(this::isOpen) || !findVisibleRanges(ranges).isEmpty();
   }
 
   private void copyEvents(Range range, List<ProducerRecord<byte[], byte[]>> events) {

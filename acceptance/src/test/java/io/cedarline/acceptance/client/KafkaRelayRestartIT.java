@@ -1,0 +1,78 @@
+package io.cedarline.acceptance.client;
+
+import static io.cedarline.acceptance.client.RelayFixture.awaitSession;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cedarline.acceptance.fixture.CommandProcess;
+import io.cedarline.acceptance.fixture.Polling;
+import io.cedarline.acceptance.fixture.TestCluster;
+import io.cedarline.client.Write;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Two relays keep fencing each other if the start of a session takes a request per partition. */
+class KafkaRelayRestartIT {
+  private static final String NAME = "restart";
+  private static final int PARTITION_COUNT = 64;
+  private static final int EVENT_COUNT = 900;
+
+  @RegisterExtension static final TestCluster cluster = new TestCluster(3);
+  @RegisterExtension static final KafkaBroker broker = KafkaBroker.createWithProxy();
+
+  @TempDir Path directory;
+
+  @Test
+  void aRestartChecksAllPartitionsTogether() throws Exception {
+    KafkaProxy proxy = broker.getProxy();
+    try (RelayFixture fixture = new RelayFixture(cluster, broker, directory, NAME)) {
+      fixture
+          .getClient()
+          .writeBulk(
+              IntStream.range(0, EVENT_COUNT)
+                  .mapToObj(index -> Write.upsert(NAME, "L" + index, "{\"price\":1}"))
+                  .toList());
+      // A later transaction without events would leave no ranges to check.
+      proxy.setInterceptor(
+          ApiKeys.END_TXN,
+          request -> {
+            if (hasCommittedEvents()) {
+              throw new IOException("the request is dropped");
+            }
+            return request;
+          });
+      CommandProcess first = awaitSession(fixture.startRelay("--partitions=" + PARTITION_COUNT), 1);
+      Polling.waitUntil("events are committed", KafkaRelayRestartIT::hasCommittedEvents);
+      first.kill();
+      proxy.removeInterceptors();
+
+      AtomicInteger requestCount = new AtomicInteger();
+      proxy.setInterceptor(
+          ApiKeys.LIST_OFFSETS,
+          request -> {
+            requestCount.incrementAndGet();
+            return request;
+          });
+      awaitSession(fixture.startRelay(), 1);
+      assertThat(requestCount.get()).as("ListOffsets requests").isLessThan(PARTITION_COUNT / 2);
+      Polling.waitUntil(
+          "all events are readable",
+          () -> broker.readTopic(NAME, "read_committed").size() >= EVENT_COUNT);
+      assertThat(fixture.awaitRecords())
+          .extracting(ConsumerRecord::key)
+          .hasSize(EVENT_COUNT)
+          .doesNotHaveDuplicates();
+    }
+  }
+
+  /** Transactions start small and double, so by then the last one spans most partitions. */
+  private static boolean hasCommittedEvents() throws Exception {
+    return broker.readTopic(NAME, "read_committed").size() >= EVENT_COUNT / 4;
+  }
+}
