@@ -1,7 +1,10 @@
 # clients-24: load doubles released rows with utc dates
 
-Found by a model tester of the loader and the relay, on real processes. **Open**. The fix of [clients-6](clients-6-load-misreads-values.md) caused it.
-
-- **Symptom.** A load by 0.2.0 has no ids and dates with a named zone, such as `UTC`: its resumption or `--restart` doubles rows.
-- **Cause**, read in the code. `DateStyle` now appends the zone, and `DerivedIds` hashes those bytes.
-- **Test.** `load_doubles_released_rows_with_utc_dates.py` is an expected failure.
+- **Found by** a model tester of the connectors, on real processes. Release 0.2.0 does not have it.
+- **Symptom.** Rows without ids and with `UTC` dates that 0.2.0 had loaded were doubled by a resumption or `--restart`.
+- **Cause.** The fix of clients-6 appended `Z` to such dates, and derived ids hash those bytes.
+- **Fix.** A named zone with offset zero gives a date without an offset again, which is the same instant.
+- **Test.** `InputTest.aDateKeepsItsTimeAndZoneOrIsRejected`, whose `UTC` and `GMT` cases now expect exactly the released spelling instead of `Z`, and `load_doubles_released_rows_with_utc_dates.py`.
+- **Cost.** None.
+- **Not fixed.** 0.2.0 misread dates in other named zones. Such rows get other ids, so `--restart` loads them again, and a resumption
+  does so for the batch in flight. That follows from the code and has no test.

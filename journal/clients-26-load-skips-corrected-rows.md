@@ -1,7 +1,11 @@
 # clients-26: load skips corrected rows
 
-Found by a model tester of the loader and the relay, on real processes. **Open**. The fix of [clients-2](clients-2-load-types-change.md) caused it.
-
-- **Symptom.** A corrected export differs only in a spelling that the first load's column type ignores, such as leading zeros under a template: `--restart` skips those rows.
-- **Cause**, read in the code. A restart derives ids with the column types of the path's first load.
-- **Test.** `load_skips_corrected_rows.py` is an expected failure.
+- **Found by** a model tester of the connectors, on real processes. Release 0.2.0 does not have it.
+- **Symptom.** Under a `keyword` template, `--restart` counted `02134` as unchanged after `2134`. A column that first had only `NA` later refused `1.200` as ambiguous.
+- **Cause.** Ids were derived with the first load's numeric type.
+- **Fix.** A code with leading zeros keeps them in the identity if the document does. A column of null markers has no numeric id type.
+- **Test.** `LoadIT.aRestartLoadsValuesThatTheFirstColumnTypesCannotRepresent` and `load_skips_corrected_rows.py`.
+- **Cost.** None.
+- **Not fixed.** Other spellings of one value under such a template, such as `1.10` after `1.1`, still count as unchanged. That follows
+  from the code and has no test.
+- **Rejected on paper.** Text as the id type of every column under a template would double numeric rows once the checkpoint is lost.

@@ -329,6 +329,72 @@ class LoadIT {
     assertExit(runLoad("--restart"), 0, "1 written, 1,000 unchanged");
   }
 
+  private Result restartLoad(String fileName, String content) throws Exception {
+    file = Files.writeString(directory.resolve(fileName), content);
+    return runLoad("--restart");
+  }
+
+  @Test
+  void filesKeepTheirDerivedIdsAfterHavingTheSameContent() throws Exception {
+    assertExit(restartLoad("north.csv", "title\nlamp\n"), 0, "1 written");
+    assertExit(restartLoad("south.csv", "title\nchair\ndesk\n"), 0, "2 written");
+    assertExit(restartLoad("north.csv", "title\n"), 0, "0 rows");
+    assertExit(restartLoad("south.csv", "title\n"), 0, "0 rows");
+    assertExit(restartLoad("south.csv", "title\nchair\ndesk\nlamp\n"), 0, "1 written, 2 unchanged");
+    assertExit(restartLoad("north.csv", "title\nchair\ndesk\nlamp\n"), 0, "2 written, 1 unchanged");
+    assertExit(runLoad(), 0, "nothing is sent");
+  }
+
+  @Test
+  void followsTheKeyLookupAndWriteIndexOfAnAlias() throws Exception {
+    target = "outbox";
+    String bulk = "{\"index\":{\"_id\":\"a\",\"idempotency_key\":\"edit-1\"}}\n{\"n\":1}\n";
+    cluster.createIndex("former", "{\"settings\": {\"number_of_replicas\": 0}}");
+    sendRequest("PUT", "/former/_alias/outbox", null);
+    assertExit(restartLoad("outbox.ndjson", bulk), 0, "1 written");
+    String actions =
+"""
+{"actions": [{"remove": {"index": "former", "alias": "outbox"}},
+             {"add": {"index": "%s", "alias": "outbox"}},
+             {"add": {"index": "former", "alias": "archive", "is_write_index": false}}]}
+"""
+            .formatted(index);
+    sendRequest("POST", "/_aliases", actions);
+    assertExit(runLoad(), 0, "1 rows");
+    assertThat(countDocuments(index)).isZero();
+    target = "archive";
+    assertExit(runLoad("--restart"), 1, "has no write index");
+  }
+
+  @Test
+  void resumesAFileAfterItsSymbolicLinkHasAnotherTarget() throws Exception {
+    writeFile(ROW_COUNT);
+    Path firstExport = file;
+    file = Files.createSymbolicLink(directory.resolve("latest.csv"), firstExport);
+    killLoad(true, "--id-field=sku", "--bulk-size=20");
+    Files.delete(file);
+    Files.createSymbolicLink(
+        file, Files.writeString(directory.resolve("next.csv"), "sku,n\nt,1\n"));
+    assertExit(runLoad("--id-field=sku", "--restart"), 0, "1 written");
+    file = firstExport;
+    assertExit(runLoad("--id-field=sku"), 0, "Resuming", "1,000 written");
+    assertThat(feed.readAvailableEvents()).hasSize(ROW_COUNT + 1);
+  }
+
+  @Test
+  void aRestartLoadsValuesThatTheFirstColumnTypesCannotRepresent() throws Exception {
+    sendRequest(
+        "PUT",
+        "/" + index + "/_mapping",
+"""
+{"dynamic_templates": [{"zip": {"match": "zip", "mapping": {"type": "keyword"}}}]}
+""");
+    String prefix = "zip;region\n90210;NA\n";
+    assertExit(restartLoad("a.csv", prefix + "2134;NA\n"), 0, "2 written");
+    assertExit(restartLoad("a.csv", prefix + "02134;NA\n"), 0, "1 written, 1 unchanged");
+    assertExit(restartLoad("a.csv", prefix + "02134;1.200\n"), 0, "1 written, 1 unchanged");
+  }
+
   @Test
   void appliesMoreUpdatesOfOneDocumentThanOneRequestMayHave() throws Exception {
     String action = "{\"update\":{\"_id\":\"auction\"}}\n";

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts the cells of one CSV column to one field. Immutable. */
 final class Column {
+  /** The type of a column that has only null markers. It accepts no value. */
+  static final String NULL_TYPE = "null";
+
   private static final Set<String> INTEGER_TYPES = Set.of("long", "integer", "short", "byte");
   private static final Set<String> DECIMAL_TYPES =
       Set.of("double", "float", "half_float", "scaled_float");
@@ -25,11 +28,13 @@ final class Column {
   private final @Nullable String geoPoint;
   private final @Nullable ValueParser parser;
   private final String expectation;
+  private final boolean isNumeric;
 
   Column(ColumnTypes.Field target, ColumnProfile profile) {
     field = target.name();
     geoPoint = target.geoPoint();
     String type = target.type();
+    isNumeric = INTEGER_TYPES.contains(type) || DECIMAL_TYPES.contains(type);
     if (INTEGER_TYPES.contains(type)) {
       parser = restrictToIntegers(profile.selectNumberSpelling());
       expectation = "a whole number, without a unit";
@@ -44,6 +49,9 @@ final class Column {
     } else if (type.equals("boolean")) {
       parser = ValueParser.combine(List.of(BooleanStyle.values()));
       expectation = "true, false, yes, no, 1 or 0";
+    } else if (type.equals(NULL_TYPE)) {
+      parser = _ -> null;
+      expectation = "no value";
     } else {
       parser = null;
       expectation = "text";
@@ -61,6 +69,10 @@ final class Column {
     return EPOCH_MILLIS.matcher(text).matches() && !COMPACT_TIMESTAMP.matcher(text).matches()
         ? LongNode.valueOf(Long.parseLong(text))
         : null;
+  }
+
+  boolean isNumeric() {
+    return isNumeric;
   }
 
   /** Adds the cell to {@code document} unless it is empty. Returns why it is invalid, or null. */

@@ -79,6 +79,10 @@ final class ColumnProfile {
         && !text.equalsIgnoreCase(AMBIGUOUS_MARKER);
   }
 
+  static boolean isCode(String text) {
+    return CODE.matcher(text).matches();
+  }
+
   void addValue(long line, String rawText) {
     String text = rawText.length() > MAX_TYPED_LENGTH ? rawText : normalizeTypedValue(rawText);
     if (text == null) {
@@ -97,7 +101,7 @@ final class ColumnProfile {
       dates.addMisfit(value);
       return;
     }
-    hasCode |= CODE.matcher(text).matches();
+    hasCode |= isCode(text);
     unitCount += NUMBER_WITH_UNIT.matcher(text).matches() ? 1 : 0;
     if (numbers.addValue(value)) {
       hasComma |= text.contains(",");

@@ -155,7 +155,7 @@ final class CsvSource implements RowSource {
       }
       // A column without values has only markers such as n/a, which any typed column omits.
       ColumnTypes.Field omitted =
-          new ColumnTypes.Field(path, "double", mappings.findGeoPoint(path));
+          new ColumnTypes.Field(path, Column.NULL_TYPE, mappings.findGeoPoint(path));
       ColumnTypes.Field field =
           type == null ? omitted : new ColumnTypes.Field(path, type, omitted.geoPoint());
       // Loads that recorded no types also omitted a column of NA, and their ids must stay valid.
@@ -276,7 +276,12 @@ final class CsvSource implements RowSource {
     ObjectNode identity = Json.MAPPER.createObjectNode();
     idColumns.forEach(
         (index, column) -> {
-          if (column.putCell(values.get(index), identity) != null) {
+          // The document keeps the leading zeros of a code, so its identity must keep them too.
+          boolean isCode =
+              column.isNumeric()
+                  && !Objects.requireNonNull(columns.get(index)).isNumeric()
+                  && ColumnProfile.isCode(values.get(index));
+          if (isCode || column.putCell(values.get(index), identity) != null) {
             identity.put(header.values().get(index), values.get(index));
           }
         });

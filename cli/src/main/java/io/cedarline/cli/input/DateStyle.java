@@ -97,6 +97,10 @@ final class DateStyle implements Spelling {
     ZoneOffset offset = parsed.query(TemporalQueries.offset());
     if (offset == null) {
       offset = findOffset(date.atTime(time), zone, text.toUpperCase(Locale.ROOT));
+      // UTC is the default, and the derived ids and keys of 0.2.0 depend on this spelling.
+      if (ZoneOffset.UTC.equals(offset)) {
+        return TextNode.valueOf(ISO_LOCAL_DATE_TIME.format(date.atTime(time)));
+      }
     }
     return offset == null
         ? null

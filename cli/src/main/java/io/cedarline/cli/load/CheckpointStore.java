@@ -14,12 +14,15 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
+import org.apache.commons.codec.digest.DigestUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The checkpoint of one file content in one index, locked against other processes. It is the {@link
  * AtomicFile} {@code INDEX_UUID/CONTENT_SHA256.checkpoint}, and holds a {@link Checkpoint} as JSON.
- * One thread at a time uses it.
+ * A second file with that content, but its own derived ids, has {@code
+ * CONTENT_SHA256-PATH_SHA256.checkpoint}. One thread at a time uses it.
  */
 final class CheckpointStore implements AutoCloseable {
   private static final int OLDEST_FORMAT_VERSION = 1;
@@ -31,10 +34,12 @@ final class CheckpointStore implements AutoCloseable {
 
   private final Disk disk = new FileSystemDisk();
   private final Path directory;
-  private final AtomicFile<Checkpoint> file;
+  private final String contentHash;
   private final Disk.Lock lock;
+  private AtomicFile<Checkpoint> file;
 
   CheckpointStore(Path indexDirectory, String contentHash) {
+    this.contentHash = contentHash;
     directory = indexDirectory.toAbsolutePath();
     disk.createDirectories(directory);
     lock = disk.lock(directory.resolve(contentHash + ".lock"));
@@ -46,6 +51,11 @@ final class CheckpointStore implements AutoCloseable {
         disk, path, OLDEST_FORMAT_VERSION, FORMAT_VERSION, Codec.ofJson(Checkpoint.class));
   }
 
+  private AtomicFile<Checkpoint> createFileForIdPath(String idPath) {
+    return createFile(
+        directory.resolve(contentHash + "-" + DigestUtils.sha256Hex(idPath) + SUFFIX));
+  }
+
   /**
    * Returns where to begin. Without {@code restarts}, it refuses whatever could double a write.
    * With it, an unfinished load with the same options still resumes, so that repeating a command is
@@ -54,24 +64,26 @@ final class CheckpointStore implements AutoCloseable {
   Checkpoint findStart(FileSnapshot input, String options, long rowCount, boolean restarts)
       throws IOException {
     List<Checkpoint> loads = readCheckpoints();
+    Checkpoint latest = findLatest(loads, input.getPaths());
+    if (latest != null && createFileForIdPath(latest.path()).exists()) {
+      file = createFileForIdPath(latest.path());
+    }
     Checkpoint stored = file.exists() ? file.read() : null;
     if (stored != null && !stored.mayHaveWritten()) {
       stored = null;
     }
-    Set<String> paths =
-        stored == null
-            ? input.getPaths()
-            : stored.resolveState().addPaths(input.getPaths()).paths();
-    Checkpoint latest =
-        loads.reversed().stream()
-            .filter(Checkpoint::mayHaveWritten)
-            .filter(load -> !Collections.disjoint(load.resolveState().paths(), paths))
-            .findFirst()
-            .orElse(null);
-    if (stored != null && stored.equals(latest)) {
+    // Known rows at a new path are a moved file. A path with its own loads keeps its own ids.
+    boolean isOtherFile =
+        stored != null
+            && Collections.disjoint(stored.resolveState().paths(), input.getPaths())
+            && (latest == null ? rowCount == 0 : !latest.path().equals(stored.path()));
+    if (stored != null
+        && (latest == null || loads.lastIndexOf(stored) >= loads.lastIndexOf(latest))) {
       boolean isFinished = stored.firstRow() >= rowCount && !stored.resolveState().needsRefresh();
       if (stored.options().equals(options) && !(restarts && isFinished)) {
-        return stored.withState(stored.resolveState().addPaths(paths));
+        return isOtherFile
+            ? stored
+            : stored.withState(stored.resolveState().addPaths(input.getPaths()));
       } else if (!restarts) {
         throw new IllegalArgumentException(
             "this file was loaded with other options; repeat them to resume. " + RESTART_ADVICE);
@@ -86,11 +98,30 @@ final class CheckpointStore implements AutoCloseable {
     }
     long sequence = loads.isEmpty() ? 1 : loads.getLast().resolveState().sequence() + 1;
     // The ids of the earlier load must be derived again.
-    Checkpoint earlier = stored == null ? latest : stored;
+    Checkpoint earlier = stored == null || isOtherFile ? latest : stored;
+    String idPath = earlier == null ? input.path().toString() : earlier.path();
+    Set<String> paths = new TreeSet<>(input.getPaths());
+    if (isOtherFile) {
+      file = createFileForIdPath(idPath);
+    } else if (stored != null) {
+      for (String path : stored.resolveState().paths()) {
+        if (stored.equals(findLatest(loads, Set.of(path)))) {
+          paths.add(path);
+        }
+      }
+    }
     return Checkpoint.createInitial(
-        earlier == null ? input.path().toString() : earlier.path(),
+        idPath,
         options,
         new LoadState(sequence, paths, inheritTypes(earlier), earlier != null, true));
+  }
+
+  private static @Nullable Checkpoint findLatest(List<Checkpoint> loads, Set<String> paths) {
+    return loads.reversed().stream()
+        .filter(Checkpoint::mayHaveWritten)
+        .filter(load -> !Collections.disjoint(load.resolveState().paths(), paths))
+        .findFirst()
+        .orElse(null);
   }
 
   private static ColumnTypes inheritTypes(@Nullable Checkpoint earlier) {

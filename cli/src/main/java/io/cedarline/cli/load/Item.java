@@ -15,12 +15,17 @@ record Item(long rowNumber, Row.Write write, boolean hasDerivedId) {
     return write.metadata().path(Row.ID).asText();
   }
 
-  /** A key from the file takes precedence over the batch's. */
+  /**
+   * A key from the file takes precedence over the batch's. Its write goes to the alias, so that the
+   * server also looks for the key in the alias's former write indices.
+   */
   Write toWrite(TargetIndex.Description index, Checkpoint batch) {
     ObjectNode metadata = Json.MAPPER.createObjectNode();
     metadata.put("_index", index.name()).put("idempotency_key", batch.createKey(rowNumber));
     metadata.setAll(write.metadata());
-    if (index.isNamedByAlias()) {
+    if (index.alias() != null && write.metadata().has("idempotency_key")) {
+      metadata.put("_index", index.alias());
+    } else if (index.alias() != null) {
       metadata.remove("require_alias");
     }
     return Write.ofBulkItem(hasDerivedId ? "create" : write.action(), metadata, write.body());

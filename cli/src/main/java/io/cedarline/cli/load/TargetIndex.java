@@ -24,8 +24,11 @@ final class TargetIndex {
   private final String path;
   private final RetryPolicy retryPolicy;
 
-  /** The identity and the fields of an index. {@code name} is never an alias. */
-  record Description(String name, boolean isNamedByAlias, UUID uuid, FieldMappings mappings) {}
+  /**
+   * The identity and the fields of an index. {@code name} is never an alias; {@code alias} is
+   * {@code --index} if that is one.
+   */
+  record Description(String name, @Nullable String alias, UUID uuid, FieldMappings mappings) {}
 
   TargetIndex(ApiClient client, String name, RetryPolicy retryPolicy) {
     this.retryPolicy = retryPolicy;
@@ -71,9 +74,14 @@ final class TargetIndex {
     }
     JsonNode index = indices.values().next();
     String indexName = indices.fieldNames().next();
+    if (!index.path("aliases").path(name).path("is_write_index").asBoolean(true)) {
+      throw new IllegalArgumentException(
+          "alias [%s] has no write index: [is_write_index] is false for [%s]"
+              .formatted(name, indexName));
+    }
     return new Description(
         indexName,
-        index.path("aliases").has(name),
+        index.path("aliases").has(name) ? name : null,
         UUID.fromString(index.at("/settings/index/uuid").asText()),
         new FieldMappings(index.path("mappings")));
   }
