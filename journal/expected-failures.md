@@ -32,3 +32,14 @@ Release 0.2.0 had about 140 [known bugs](findings). Each open one needs a test t
 | writes-2 | Eight concurrent retries on a node of 2 GB passed. One retry of 6,000 items over 64 shards exhausts a node of 1 GB. |
 | limits-2 | Four documents of 3.5 million underscores passed with the default analyzer, and `max_token_length` 16,384 got a refusal. With 4,096, searches got 503 for 30 s. |
 | J7, clients-1, clients-4, leads-4, limits-13, limits-14 | No script was attempted. |
+
+## Scripts that did not show their bug
+
+In one full run on bdf5a427, these `manual` scripts passed although nothing fixed their bugs, which stay listed.
+
+| Id | Probable reason |
+|---|---|
+| feed-11 | It needs busy cores. |
+| limits-8 | The fix of limits-2 made its triggers linear. The check still has no time limit, which the script of leads-5 shows. |
+| core-2 | The log still grew to 608 MiB, but the usable space ended 3 MiB above the threshold. |
+| clients-15, clients-19 (the loader), J23 | Not traced. |

@@ -409,5 +409,5 @@ Each verdict is from a model that had not written the change.
 | `TestNodes`, `conformance.yml` | Documents get an id, and one label changed. | As strict. The label's "exact" holds only for integer fields. |
 | `SimulatedNetwork` | It gained an optional delay filter. | As strict. |
 | `KafkaBroker` | It gained an optional proxy. | As strict. |
-| `ExpiryCandidatesTest.enableExpiry` | It stores its definition in the test's registry. | No verdict. |
+| `ExpiryCandidatesTest.enableExpiry` | It stores its definition in the test's registry. | As strict. |
 | `UnreadableTableTest` | It expects the subclass `UnreadableDataException`. | No verdict. |
