@@ -410,4 +410,5 @@ Each verdict is from a model that had not written the change.
 | `SimulatedNetwork` | It gained an optional delay filter. | As strict. |
 | `KafkaBroker` | It gained an optional proxy. | As strict. |
 | `ExpiryCandidatesTest.enableExpiry` | It stores its definition in the test's registry. | As strict. |
-| `UnreadableTableTest` | It expects the subclass `UnreadableDataException`. | No verdict. |
+| `UnreadableTableTest` | It expects the subclass `UnreadableDataException`. | Stricter. |
+| `RestartMarkerTest.runThatOutlastsStartsOnACopyStaysCurrent` | Removed with the marker renewal that caused cluster-1. | Justified: it asserted the unsafe behavior. |

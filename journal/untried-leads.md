@@ -45,3 +45,9 @@ Each was seen once or read in the code. Each "Same mistake" line in the findings
 - A UUIDv7 retry gets 400 instead of 422 if the former index is deleted and the alias has no write index.
 - A consumer that is created, deleted or given a new sink during a backup is restored as at the backup's start.
 - A client-level key now causes J2 in a hooked bulk helper.
+
+## Read errors and sole voters, read in the code at d76fd6aa
+
+- A scan without a snapshot is not retried after a concurrent write, so one read error fails its replica.
+- A replica that fails on too many open files does not reopen.
+- A recovering sole voter can lead despite a peer's messages, if no response and no later route arrives.
