@@ -168,8 +168,13 @@ class MemoryBoundsIT {
         assertStatus(send("POST", "/large/_bulk?timeout=50s", update.repeat(1000)), 200)
             .path("items");
 
-    assertThat(items.get(0).at("/update/status").asInt()).isEqualTo(200);
-    assertThat(items.get(999).at("/update/status").asInt()).isEqualTo(413);
+    assertThat(items).hasSize(1000).allMatch(each -> each.at("/update/status").asInt() == 200);
+    assertThat(items.get(0).at("/update/get").has("_source")).isTrue();
+    assertThat(items.get(999).path("update").has("get")).isFalse();
+    var sources = items.findValues("_source");
+    // Only the last returned source may exceed the shard's limit of 8 MiB.
+    assertThat((sources.size() - 1L) * sources.getFirst().toString().length())
+        .isLessThanOrEqualTo(8 << 20);
   }
 
   @Test
