@@ -412,3 +412,5 @@ Each verdict is from a model that had not written the change.
 | `ExpiryCandidatesTest.enableExpiry` | It stores its definition in the test's registry. | As strict. |
 | `UnreadableTableTest` | It expects the subclass `UnreadableDataException`. | Stricter. |
 | `RestartMarkerTest.runThatOutlastsStartsOnACopyStaysCurrent` | Removed with the marker renewal that caused cluster-1. | Justified: it asserted the unsafe behavior. |
+| `InputTest.aDateKeepsItsTimeAndZoneOrIsRejected` | It expects the spelling of 0.2.0 for `UTC` and `GMT`. | As strict. |
+| `MemoryBoundsIT.retriedUpdatesCannotMultiplyALargeSource` | It required the 413 of [leads-4](leads-4-stored-outcome-before-limits.md), and failed after that fix. It requires 200, and bounds the returned bytes. | The old assertion was wrong, and the new bound is stricter. Such a retry still lacks the `get` of its original body. |
