@@ -33,21 +33,22 @@ record Authenticator(Map<String, Principal> configuredKeys, CredentialVerifier v
 
   /**
    * Calls the handler of a request whose credential may have been revoked without this server's
-   * knowledge. A read makes the server learn of that, so it is checked afterwards. A document write
-   * checks before each attempt, with {@link RestRequest#checkCredential}. An administrative change
-   * needs the latest credentials.
+   * knowledge. A fenced read makes the server learn of that, so it is checked afterwards. A
+   * document write checks before each attempt, with {@link RestRequest#checkCredential}. Any other
+   * request needs confirmed credentials.
    */
-  CompletableFuture<RestResponse> handleRevocable(Route route, RestRequest request) {
-    if (route.role() == Role.WRITE) {
-      return route.handler().handle(request);
+  CompletableFuture<RestResponse> handleRevocable(RestRequest request, RestHandler handler) {
+    if (request.getRoute().role() == Role.WRITE) {
+      return handler.handle(request);
     }
-    if (route.role() == Role.ADMIN && request.getMethod() != Method.GET) {
-      return verifier
-          .awaitLatestCredentials()
-          .thenRun(request::checkCredential)
-          .thenComposeAsync(_ -> route.handler().handle(request), request.getExecutor());
+    if (request.getRoute().skipsCredentialConfirmation()) {
+      return handler.handle(request).whenComplete((_, _) -> request.checkCredential());
     }
-    return route.handler().handle(request).whenComplete((_, _) -> request.checkCredential());
+    return (request.isAdministrativeChange()
+            ? verifier.awaitLatestCredentials()
+            : verifier.awaitAcknowledgedCredentials())
+        .thenRun(request::checkCredential)
+        .thenComposeAsync(_ -> handler.handle(request), request.getExecutor());
   }
 
   private CompletableFuture<Authentication> verifyApiKey(String key) {

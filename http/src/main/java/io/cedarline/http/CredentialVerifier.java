@@ -30,4 +30,9 @@ public interface CredentialVerifier {
   default CompletableFuture<?> awaitLatestCredentials() {
     return CompletableFuture.completedFuture(null);
   }
+
+  /** As {@link #awaitLatestCredentials}, but only for changes that were acknowledged. */
+  default CompletableFuture<?> awaitAcknowledgedCredentials() {
+    return CompletableFuture.completedFuture(null);
+  }
 }

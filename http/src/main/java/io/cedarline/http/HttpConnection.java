@@ -8,6 +8,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoop;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
@@ -51,6 +52,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** A client that has left looks like one that has only ended its input, and still reads. */
   private static final long HALF_CLOSURE_MILLIS = 500;
 
+  /** How long an administrative change waits for an end of input that follows it directly. */
+  private static final long CLOSURE_CHECK_MILLIS = 2;
+
   /** What all connections of a server share. */
   record Services(
       Router router,
@@ -66,6 +70,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private final Services services;
   private final Channel channel;
+  private final boolean isReserved;
   private final ResponseWriter writer;
   private final TransferMonitor transfers;
 
@@ -85,13 +90,17 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private boolean draining;
   private boolean inputClosed;
 
-  /** Other threads read this. */
-  private volatile boolean clientGone;
+  private boolean clientGone;
+
+  /** Completes once the client of the last dispatched request is gone. */
+  private CompletableFuture<Void> abandonment = new CompletableFuture<>();
 
   /** True while the rest of a refused request's body is being dropped. */
   private boolean discarding;
 
-  HttpConnection(Services services, Channel channel) {
+  /** A connection that {@code isReserved} serves one request, and only of the role monitor. */
+  HttpConnection(Services services, Channel channel, boolean isReserved) {
+    this.isReserved = isReserved;
     this.services = services;
     this.channel = channel;
     transfers =
@@ -190,6 +199,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   /** Authentication precedes routing and the body, so an unknown client can reserve no memory. */
   private void authenticateRequest(HttpRequest request) {
+    if (isReserved) {
+      HttpUtil.setKeepAlive(request, false);
+    }
     try {
       services.guard().check(request.headers());
     } catch (CedarlineException e) {
@@ -257,6 +269,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       RequestHead head = RequestHead.of(request, target, services.router(), authentication);
       route = head.match().route();
       routedNanos = System.nanoTime();
+      if (isReserved && route.role() != Role.MONITOR) {
+        throw new CedarlineException(
+            ErrorType.REJECTED,
+            "this node has reached its limit of connections; retry after a delay");
+      }
       long length = HttpUtil.getContentLength(request, -1L);
       RequestMemory memory = new RequestMemory(services.budget());
       upload =
@@ -296,14 +313,19 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private void dispatch(Upload request) {
     busy = true;
+    if (!clientGone) {
+      abandonment = new CompletableFuture<>();
+    }
+    CompletableFuture<Void> requestAbandonment = abandonment;
     if (request.head().gzipped() || request.body().size() > RequestMemory.LARGE_BODY_BYTES) {
-      services.workers().execute(() -> runHandler(request, services.workers()));
+      services.workers().execute(() -> runHandler(request, services.workers(), requestAbandonment));
     } else {
-      runHandler(request, channel.eventLoop());
+      runHandler(request, channel.eventLoop(), requestAbandonment);
     }
   }
 
-  private void runHandler(Upload request, Executor executor) {
+  private void runHandler(
+      Upload request, Executor executor, CompletableFuture<Void> requestAbandonment) {
     CompletableFuture<RestResponse> result;
     try {
       RequestHead head = request.head();
@@ -315,12 +337,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         head.checkBodyAllowed();
       }
       RestRequest complete =
-          new RestRequest(head, body, executor, request.memory(), () -> clientGone, channel.id());
+          new RestRequest(head, body, executor, request.memory(), requestAbandonment, channel.id());
       Authenticator authenticator = services.authenticator();
       result =
           authenticator != null && head.authentication().isRevocable()
-              ? authenticator.handleRevocable(head.match().route(), complete)
-              : head.match().route().handler().handle(complete);
+              ? authenticator.handleRevocable(complete, this::handleUnlessAbandoned)
+              : handleUnlessAbandoned(complete);
     } catch (RuntimeException | StackOverflowError e) {
       result = CompletableFuture.failedFuture(e);
     }
@@ -334,6 +356,36 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
               sendResponse(request.head().message(), response);
             },
             this::runOnChannelThread);
+  }
+
+  /**
+   * A client that closed its connection may have continued on another node, so its change could
+   * undo a later one. The request then waited in the network, in the socket or for its
+   * authentication.
+   */
+  private CompletableFuture<RestResponse> handleUnlessAbandoned(RestRequest request) {
+    RestHandler handler = request.getRoute().handler();
+    return request.isAdministrativeChange()
+        ? checkInputOpen().thenComposeAsync(_ -> handler.handle(request), request.getExecutor())
+        : handler.handle(request);
+  }
+
+  private CompletableFuture<Void> checkInputOpen() {
+    EventLoop loop = channel.eventLoop();
+    // A task that another task schedules runs only after the loop has polled its sockets again.
+    Executor afterNextRead =
+        task ->
+            loop.execute(() -> loop.schedule(task, CLOSURE_CHECK_MILLIS, TimeUnit.MILLISECONDS));
+    return CompletableFuture.runAsync(
+        () -> {
+          if (inputClosed || !channel.isActive()) {
+            throw new CedarlineException(
+                ErrorType.ILLEGAL_ARGUMENT,
+                "the change was not applied, because the client closed its side of the connection"
+                    + " before the response");
+          }
+        },
+        afterNextRead);
   }
 
   private CompletableFuture<RestResponse> formatResponse(
@@ -393,7 +445,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       inputClosed = true;
       channel
           .eventLoop()
-          .schedule(() -> clientGone = true, HALF_CLOSURE_MILLIS, TimeUnit.MILLISECONDS);
+          .schedule(this::markClientGone, HALF_CLOSURE_MILLIS, TimeUnit.MILLISECONDS);
       drainBacklog();
     } else if (event instanceof IdleStateEvent) {
       if (upload != null) {
@@ -404,9 +456,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  private void markClientGone() {
+    clientGone = true;
+    abandonment.complete(null);
+  }
+
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    clientGone = true;
+    markClientGone();
     dropUpload();
     backlog.forEach(ReferenceCountUtil::release);
     backlog.clear();

@@ -20,14 +20,15 @@ import java.net.InetSocketAddress;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the routes of a {@link Router} over HTTP/1.1. Thread-safe. */
 public final class HttpServer implements AutoCloseable {
   private static final int MAX_LINE_BYTES = 16 << 10;
   private static final int MAX_CHUNK_BYTES = 64 << 10;
+  private static final long RESERVED_CONNECTION_MILLIS = 10_000;
 
   private final HttpServerConfig config;
   private final EventLoopGroup ioThreads;
@@ -41,7 +42,10 @@ public final class HttpServer implements AutoCloseable {
   private final ExecutorService workers;
 
   private final HttpConnection.Services services;
-  private final AtomicInteger connectionCount = new AtomicInteger();
+  private final Semaphore connectionPermits;
+
+  /** Keeps health and metrics reachable while clients hold all {@link #connectionPermits}. */
+  private final Semaphore reservedConnectionPermits;
 
   private final @Nullable TlsAcceptor tls;
   private volatile InetSocketAddress address;
@@ -60,6 +64,8 @@ public final class HttpServer implements AutoCloseable {
       throws IOException {
     this.config = config;
     address = config.address();
+    connectionPermits = new Semaphore(config.maxConnectionCount());
+    reservedConnectionPermits = new Semaphore(config.maxConnectionCount() / 4);
     ioThreads =
         new MultiThreadIoEventLoopGroup(
             config.threadCount(),
@@ -137,8 +143,8 @@ public final class HttpServer implements AutoCloseable {
 
   private void acceptConnection(
       Channel channel, HttpConnection.Services services, @Nullable TlsAcceptor tls) {
-    channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
-    if (connectionCount.incrementAndGet() > config.maxConnectionCount()) {
+    boolean isReserved = !acquirePermit(connectionPermits, channel);
+    if (isReserved && !acquirePermit(reservedConnectionPermits, channel)) {
       channel.close();
       return;
     }
@@ -148,7 +154,7 @@ public final class HttpServer implements AutoCloseable {
             .setMaxHeaderSize(MAX_LINE_BYTES)
             .setMaxChunkSize(MAX_CHUNK_BYTES);
     long stallMillis = config.stallTimeout().toMillis();
-    HttpConnection connection = new HttpConnection(services, channel);
+    HttpConnection connection = new HttpConnection(services, channel, isReserved);
     channel
         .pipeline()
         .addLast(
@@ -157,13 +163,27 @@ public final class HttpServer implements AutoCloseable {
             new HttpResponseEncoder(),
             connection);
     if (tls != null) {
-      tls.addHandlers(channel.pipeline(), connection::recordSentBytes);
-      Future<?> timer =
-          channel
-              .eventLoop()
-              .schedule(connection::closeIfUnauthenticated, stallMillis, TimeUnit.MILLISECONDS);
-      channel.closeFuture().addListener(_ -> timer.cancel(false));
+      tls.addHandler(channel.pipeline());
+      scheduleWhileOpen(channel, connection::closeIfUnauthenticated, stallMillis);
     }
+    channel.pipeline().addFirst(new ProgressReporter(connection::recordSentBytes));
+    if (isReserved) {
+      scheduleWhileOpen(channel, channel::close, RESERVED_CONNECTION_MILLIS);
+    }
+  }
+
+  /** Returns whether {@code channel} got one of {@code permits}, which it holds until it closes. */
+  private static boolean acquirePermit(Semaphore permits, Channel channel) {
+    boolean acquired = permits.tryAcquire();
+    if (acquired) {
+      channel.closeFuture().addListener(_ -> permits.release());
+    }
+    return acquired;
+  }
+
+  private static void scheduleWhileOpen(Channel channel, Runnable task, long delayMillis) {
+    Future<?> timer = channel.eventLoop().schedule(task, delayMillis, TimeUnit.MILLISECONDS);
+    channel.closeFuture().addListener(_ -> timer.cancel(false));
   }
 
   public InetSocketAddress getAddress() {

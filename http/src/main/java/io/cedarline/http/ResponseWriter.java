@@ -2,8 +2,6 @@ package io.cedarline.http;
 
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelProgressiveFuture;
-import io.netty.channel.ChannelProgressiveFutureListener;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -57,28 +55,18 @@ final class ResponseWriter {
     budget.reserveUnconditionally(byteCount);
     heldBytes = (long) byteCount + RESPONSE_OVERHEAD_BYTES;
     progressed = true;
-    ChannelProgressiveFutureListener listener =
-        new ChannelProgressiveFutureListener() {
-          private long reportedBytes;
-
-          @Override
-          public void operationProgressed(ChannelProgressiveFuture future, long sent, long total) {
-            recordSentBytes(sent - reportedBytes);
-            reportedBytes = sent;
-          }
-
-          @Override
-          public void operationComplete(ChannelProgressiveFuture future) {
-            budget.release(byteCount);
-            heldBytes = 0;
-            if (future.isSuccess() && keepAlive) {
-              onReusable.run();
-            } else {
-              channel.close();
-            }
-          }
-        };
-    channel.writeAndFlush(message, channel.newProgressivePromise().addListener(listener));
+    channel
+        .writeAndFlush(message)
+        .addListener(
+            future -> {
+              budget.release(byteCount);
+              heldBytes = 0;
+              if (future.isSuccess() && keepAlive) {
+                onReusable.run();
+              } else {
+                channel.close();
+              }
+            });
     if (heldBytes > 0 && budget.isOverdrawn(byteCount)) {
       channel.close();
     }

@@ -9,12 +9,13 @@ import io.cedarline.common.index.Limits;
 import io.cedarline.common.json.Json;
 import io.cedarline.common.json.JsonMemory;
 import io.cedarline.common.security.Principal;
+import io.cedarline.common.security.Role;
 import io.cedarline.common.text.Utf8;
 import io.netty.channel.ChannelId;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A complete, routed request. Immutable, provided that the body is not modified. */
@@ -26,7 +27,7 @@ public final class RestRequest {
   private final byte[] body;
   private final Executor executor;
   private final RequestMemory memory;
-  private final BooleanSupplier clientGone;
+  private final CompletableFuture<Void> abandonment;
   private final ChannelId connectionId;
 
   RestRequest(
@@ -34,10 +35,10 @@ public final class RestRequest {
       byte[] body,
       Executor executor,
       RequestMemory memory,
-      BooleanSupplier clientGone,
+      CompletableFuture<Void> abandonment,
       ChannelId connectionId) {
     this.connectionId = connectionId;
-    this.clientGone = clientGone;
+    this.abandonment = abandonment;
     this.memory = memory;
     this.head = head;
     this.body = body;
@@ -46,6 +47,14 @@ public final class RestRequest {
 
   public Method getMethod() {
     return Method.valueOf(head.message().method().name());
+  }
+
+  Route getRoute() {
+    return head.match().route();
+  }
+
+  boolean isAdministrativeChange() {
+    return getRoute().role() == Role.ADMIN && !getRoute().methods().contains(Method.GET);
   }
 
   /** Returns a path parameter that every template of the route has. */
@@ -90,7 +99,21 @@ public final class RestRequest {
 
   /** Returns whether the client has closed its connection, so that work for a read may stop. */
   public boolean isClientGone() {
-    return clientGone.getAsBoolean();
+    return abandonment.isDone();
+  }
+
+  /**
+   * Returns {@code pendingResult}, which fails once {@link #isClientGone}, and so frees the
+   * connection.
+   */
+  public <T> CompletableFuture<T> failWhenClientGone(CompletableFuture<T> pendingResult) {
+    abandonment.thenRun(
+        () ->
+            pendingResult.completeExceptionally(
+                new CedarlineException(
+                    ErrorType.ILLEGAL_ARGUMENT,
+                    "the client closed its side of the connection before the response")));
+    return pendingResult;
   }
 
   /** Returns an id that only the requests of this connection share, among all nodes. */

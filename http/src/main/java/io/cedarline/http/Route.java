@@ -30,6 +30,7 @@ public record Route(
     List<String> paths,
     Set<String> parameters,
     boolean acceptsBody,
+    boolean skipsCredentialConfirmation,
     RestHandler handler) {
 
   public static Builder of(Role role, Method... methods) {
@@ -49,6 +50,7 @@ public record Route(
     private final List<String> paths = new ArrayList<>();
     private final Set<String> parameters = new HashSet<>(ResponseFormat.PARAMETERS);
     private boolean acceptsBody;
+    private boolean skipsCredentialConfirmation;
 
     private Builder(Role role, boolean isPublic, List<Method> methods) {
       this.isPublic = isPublic;
@@ -78,6 +80,15 @@ public record Route(
       return this;
     }
 
+    /**
+     * Declares a read that does not wait for a confirmation of its credential: one that a fence
+     * refuses after a change to a credential, or one that must answer without a quorum.
+     */
+    public Builder withoutCredentialConfirmation() {
+      skipsCredentialConfirmation = true;
+      return this;
+    }
+
     public Route handledBy(RestHandler handler) {
       String name = methods.getFirst() + " " + paths.getFirst();
       return new Route(
@@ -88,6 +99,7 @@ public record Route(
           List.copyOf(paths),
           Set.copyOf(parameters),
           acceptsBody,
+          skipsCredentialConfirmation,
           handler);
     }
   }

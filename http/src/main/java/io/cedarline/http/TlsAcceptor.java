@@ -10,19 +10,13 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPipeline;
-import io.netty.channel.ChannelProgressiveFuture;
-import io.netty.channel.ChannelProgressiveFutureListener;
-import io.netty.channel.ChannelProgressivePromise;
-import io.netty.channel.ChannelPromise;
 import io.netty.handler.ssl.OptionalSslHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import java.util.concurrent.Executor;
-import java.util.function.LongConsumer;
 import javax.net.ssl.SSLException;
 
 /** Adds TLS to the connections of a server. Thread-safe. */
@@ -51,10 +45,8 @@ final class TlsAcceptor {
         .getBytes(UTF_8);
   }
 
-  /** {@code progressListener} gets the number of encrypted bytes that the socket has taken. */
-  void addHandlers(ChannelPipeline pipeline, LongConsumer progressListener) {
+  void addHandler(ChannelPipeline pipeline) {
     pipeline.addFirst(
-        new ProgressReporter(progressListener),
         new OptionalSslHandler(context) {
           @Override
           protected SslHandler newSslHandler(ChannelHandlerContext handlerContext, SslContext tls) {
@@ -77,41 +69,6 @@ final class TlsAcceptor {
       context
           .writeAndFlush(Unpooled.wrappedBuffer(PLAINTEXT_REFUSAL))
           .addListener(ChannelFutureListener.CLOSE);
-    }
-  }
-
-  /** {@link SslHandler} drops progress events, so a slow reader would look like a stalled one. */
-  private static final class ProgressReporter extends ChannelOutboundHandlerAdapter {
-    private final LongConsumer listener;
-
-    ProgressReporter(LongConsumer listener) {
-      this.listener = listener;
-    }
-
-    @Override
-    public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
-      ChannelProgressivePromise observed = context.newProgressivePromise();
-      observed.addListener(
-          new ChannelProgressiveFutureListener() {
-            private long reportedBytes;
-
-            @Override
-            public void operationProgressed(
-                ChannelProgressiveFuture future, long sent, long total) {
-              listener.accept(sent - reportedBytes);
-              reportedBytes = sent;
-            }
-
-            @Override
-            public void operationComplete(ChannelProgressiveFuture future) {
-              if (future.isSuccess()) {
-                promise.trySuccess();
-              } else {
-                promise.tryFailure(future.cause());
-              }
-            }
-          });
-      context.write(message, observed);
     }
   }
 }

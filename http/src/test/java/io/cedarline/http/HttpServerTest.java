@@ -18,6 +18,8 @@ import java.nio.ByteBuffer;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -57,6 +59,14 @@ class HttpServerTest {
         Route.of(Role.READ, POST).at("/_echo").withBody(),
         request -> RestResponse.ofJsonBytes(200, request.getBody()).toFuture());
     addRoute(Route.of(Role.READ, POST).at("/_delayed").withBody(), _ -> delayedResponse);
+    addRoute(
+        Route.of(Role.ADMIN, POST).at("/_change"), _ -> RestResponse.ofAcknowledged().toFuture());
+    addRoute(
+        Route.of(Role.MONITOR, GET).at("/_status"), _ -> RestResponse.ofAcknowledged().toFuture());
+    addRoute(
+        Route.of(Role.MONITOR, GET).at("/_wait"),
+        request -> request.failWhenClientGone(new CompletableFuture<>()));
+    addRoute(Route.of(Role.READ, GET).at("/_block"), _ -> delayedResponse.join().toFuture());
     addRoute(
         Route.of(Role.READ, GET).at("/_large"),
         _ -> RestResponse.ofJson(200, Map.of("a", "x".repeat(16 << 20))).toFuture());
@@ -329,5 +339,71 @@ class HttpServerTest {
     client.socket.close();
 
     waitUntil(lastRequest.get()::isClientGone);
+  }
+
+  @Test
+  void refusesAChangeWhoseClientLeftBeforeTheServerReadIt() throws Exception {
+    // Connections alternate between the two I/O threads, so two requests block both.
+    try (RawClient blocker = new RawClient(server.getAddress());
+        RawClient operator = new RawClient(server.getAddress())) {
+      assertThat(operator.exchange("POST /_change").status()).isEqualTo(200);
+      client.sendHead("GET /_block");
+      blocker.sendHead("GET /_block");
+      waitUntil(() -> callCount.get() == 3);
+
+      operator.sendHead("POST /_change");
+      operator.socket.shutdownOutput();
+      delayedResponse.complete(RestResponse.ofAcknowledged());
+
+      assertThat(operator.readReply(true).getText()).contains("the change was not applied");
+      assertThat(callCount).hasValue(3);
+    }
+  }
+
+  @Test
+  void closesTheConnectionOfAnAbandonedWait() throws IOException {
+    client.sendHead("GET /_wait");
+    client.socket.shutdownOutput();
+
+    assertThat(client.readReply(true).getText()).contains("the client closed");
+    assertThat(client.input.read()).isEqualTo(-1);
+  }
+
+  @Test
+  void servesOnlyMonitoringBeyondTheConnectionLimit() throws IOException {
+    List<RawClient> holders = new ArrayList<>(List.of(client));
+    try {
+      while (holders.size() < 16) {
+        holders.add(new RawClient(server.getAddress()));
+      }
+      for (RawClient holder : holders) {
+        assertThat(holder.exchange("GET /i/_doc/1").status()).isEqualTo(200);
+      }
+      for (int i = 0; i < 20; i++) {
+        boolean isMonitoring = i % 2 == 0;
+        try (RawClient extra = new RawClient(server.getAddress())) {
+          assertThat(extra.exchange(isMonitoring ? "GET /_status" : "GET /i/_doc/1").status())
+              .isEqualTo(isMonitoring ? 200 : 429);
+          assertThat(extra.input.read()).isEqualTo(-1);
+        }
+      }
+    } finally {
+      for (RawClient holder : holders) {
+        holder.close();
+      }
+    }
+  }
+
+  @Test
+  void keepsAClientThatReadsALargeResponseWhileMemoryIsScarce() throws Exception {
+    client.socket.setReceiveBufferSize(64 << 10);
+    client.sendHead("GET /_large");
+    client.readReply(false);
+
+    int firstByteCount = client.input.readNBytes(4 << 20).length;
+    // The first interval of one second ends during this delay, with a quarter of the body read.
+    Thread.sleep(1100);
+
+    assertThat(firstByteCount + client.input.readNBytes(12 << 20).length).isEqualTo(16 << 20);
   }
 }

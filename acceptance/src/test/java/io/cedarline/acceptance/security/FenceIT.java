@@ -127,4 +127,23 @@ class FenceIT {
     cluster.restart(List.of(cluster.getNode(2)));
     cluster.awaitGreen();
   }
+
+  @Test
+  void isolatedNodeServesItsOwnStateOnlyToAConfiguredKey() throws Exception {
+    cluster.createIndex("offers", "{}");
+    ManagedProcess staleNode = cluster.getNode(2);
+    ApiClient client = revokeKeyAndIsolateNode(staleNode, "/offers/_mapping");
+    try {
+      assertThat(client.get("/_metrics").status()).isEqualTo(200);
+      for (String path : List.of("/_tasks", "/offers/_mapping?local=true")) {
+        assertError(client.get(path), 503, "no_quorum_exception");
+        assertThat(staleNode.getClient().get(path).status()).isEqualTo(200);
+      }
+    } finally {
+      cluster.getNode(0).resume();
+      cluster.getNode(1).resume();
+    }
+    cluster.awaitGreen();
+    assertStatus(client.get("/_tasks"), 401);
+  }
 }

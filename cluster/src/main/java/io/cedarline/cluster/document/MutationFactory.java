@@ -103,8 +103,12 @@ final class MutationFactory {
     return new CedarlineException(ErrorType.VALIDATION, "Validation Failed: 1: " + reason + ";");
   }
 
+  boolean isKeyless(WriteItem item) {
+    return item.idempotencyKey() == null && requestKeyText == null;
+  }
+
   void requireClientKey(WriteItem item) {
-    if (item.idempotencyKey() == null && requestKeyText == null) {
+    if (isKeyless(item)) {
       throw createValidationError(
           "[index.idempotency.required] is set, but the write has no [Idempotency-Key]");
     }

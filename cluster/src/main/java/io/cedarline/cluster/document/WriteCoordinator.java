@@ -98,12 +98,15 @@ final class WriteCoordinator {
       boolean createsIndex = !(write.getItem().operation() instanceof Operation.Delete);
       createsIndexByName.merge(TargetName.of(write.getItem()), createsIndex, Boolean::logicalOr);
     }
+    boolean hasKeylessWrite =
+        writes.stream().anyMatch(write -> request.factory.isKeyless(write.getItem()));
     Map<TargetName, CompletableFuture<WriteTarget>> targets = new LinkedHashMap<>();
     createsIndexByName.forEach(
         (name, creates) ->
             targets.put(
                 name,
-                resolver.resolveTarget(name, creates, request.credentialCheck, request.deadline)));
+                resolver.resolveTarget(
+                    name, creates, hasKeylessWrite, request.credentialCheck, request.deadline)));
     return CompletableFuture.allOf(targets.values().toArray(CompletableFuture<?>[]::new))
         .exceptionally(_ -> null)
         .thenCompose(_ -> sendResolved(writes, targets, request));

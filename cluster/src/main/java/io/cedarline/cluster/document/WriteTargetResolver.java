@@ -47,6 +47,29 @@ final class WriteTargetResolver {
 
   /** Completes once the former write indices of the name accept no more writes to it. */
   CompletableFuture<WriteTarget> resolveTarget(
+      TargetName target,
+      boolean creates,
+      boolean hasKeylessWrite,
+      Runnable credentialCheck,
+      Deadline deadline) {
+    CompletableFuture<WriteTarget> resolution =
+        resolveLocally(target, creates, credentialCheck, deadline);
+    if (!hasKeylessWrite || metadata.isStateCurrent()) {
+      return resolution;
+    }
+    // The refusal of a keyless write reaches no shard, so no fence would reveal outdated settings.
+    return resolution.thenCompose(
+        resolved ->
+            resolved.keyRequired() && resolved.refusal() == null
+                ? fences
+                    .resolveForRead(
+                        state -> state.findIndex(resolved.index().uuid()).stream().toList(),
+                        IndexMetadata::getUuids)
+                    .thenCompose(_ -> resolveLocally(target, creates, credentialCheck, deadline))
+                : resolution);
+  }
+
+  private CompletableFuture<WriteTarget> resolveLocally(
       TargetName target, boolean creates, Runnable credentialCheck, Deadline deadline) {
     AtomicReference<ClusterState> lookupState = new AtomicReference<>();
     return findState(target, creates, credentialCheck, deadline, lookupState::set)

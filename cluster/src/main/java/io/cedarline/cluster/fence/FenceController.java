@@ -7,6 +7,7 @@ import io.cedarline.cluster.state.ClusterState;
 import io.cedarline.cluster.state.IndexMetadata;
 import io.cedarline.cluster.state.PendingFence;
 import io.cedarline.common.id.HashRange;
+import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.common.runtime.Clock;
 import io.cedarline.common.runtime.EventLoop;
 import io.cedarline.common.runtime.Futures;
@@ -87,12 +88,31 @@ public final class FenceController {
   /** The refresh ends every view lease and cached result of a replica that lacks the fence. */
   private CompletableFuture<?> fenceIndex(IndexMetadata index, PendingFence fence) {
     CompletableFuture<Void> logged =
-        router.executeCommand(
-            index.uuid(), HashRange.ALL, new ShardCommand.Fence(fence.getVersion()), TIMEOUT);
+        logDefinitions(index, fence)
+            .thenCompose(_ -> logCommand(index, new ShardCommand.Fence(fence.getVersion())));
     boolean affectsSearches =
-        fence.changes().stream().anyMatch(change -> change.type() != PendingFence.Type.CONSUMER);
+        fence.changes().stream()
+            .anyMatch(
+                change -> change.affectsName() || change.type() == PendingFence.Type.CREDENTIAL);
     return affectsSearches
         ? logged.thenCompose(_ -> refresher.apply(index, Deadline.after(clock, TIMEOUT)))
         : logged;
+  }
+
+  private CompletableFuture<?> logDefinitions(IndexMetadata index, PendingFence fence) {
+    CompletableFuture<?> logged = CompletableFuture.completedFuture(null);
+    if (fence.changes().stream()
+        .anyMatch(change -> change.type() == PendingFence.Type.DEFINITION)) {
+      for (IndexDefinition definition : index.getDefinitions()) {
+        logged =
+            logged.thenCompose(
+                _ -> logCommand(index, new ShardCommand.UpdateDefinition(definition)));
+      }
+    }
+    return logged;
+  }
+
+  private CompletableFuture<Void> logCommand(IndexMetadata index, ShardCommand command) {
+    return router.executeCommand(index.uuid(), HashRange.ALL, command, TIMEOUT);
   }
 }

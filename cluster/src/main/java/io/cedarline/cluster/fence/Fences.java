@@ -59,4 +59,10 @@ public interface Fences {
   /** As {@link #resolveForRead}, but it trusts no lease, so it always takes a round trip. */
   <T> CompletableFuture<Resolved<T>> resolveForWrite(
       Function<ClusterState, T> lookup, Function<T, List<UUID>> indicesOfResult);
+
+  /**
+   * Completes once the local state includes every acknowledged change of a credential. Fails with a
+   * 503 if neither the metadata leader nor a shard confirms that.
+   */
+  CompletableFuture<?> confirmCredentials();
 }

@@ -8,18 +8,24 @@ import io.cedarline.cluster.routing.Failures;
 import io.cedarline.cluster.routing.ShardRouter;
 import io.cedarline.cluster.routing.ShardRpc;
 import io.cedarline.cluster.state.ClusterState;
+import io.cedarline.cluster.state.IndexMetadata;
+import io.cedarline.cluster.state.ShardRoute;
 import io.cedarline.common.codec.Codec;
 import io.cedarline.common.codec.Empty;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.HashRange;
+import io.cedarline.common.id.NodeId;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.runtime.Clock;
 import io.cedarline.common.runtime.Futures;
 import io.cedarline.common.transport.Lane;
 import io.cedarline.shard.LocalShards;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -141,6 +147,45 @@ public final class RoutedFences implements Fences {
                           resolved.state(), lookup.andThen(indicesOfResult), deadline)));
             })
         .thenApply(state -> Resolved.of(state, lookup));
+  }
+
+  @Override
+  public CompletableFuture<?> confirmCredentials() {
+    return metadata.isStateCurrent()
+        ? CompletableFuture.completedFuture(null)
+        : confirmByAnyIndex(Deadline.after(clock, MetadataClient.RESOLVE_TIMEOUT));
+  }
+
+  /** A change of a credential fences every open index, so one shard of any of them suffices. */
+  private CompletableFuture<Void> confirmByAnyIndex(Deadline deadline) {
+    ClusterState state = metadata.getState();
+    List<ShardId> shards = selectShardPerNode(state);
+    List<CompletableFuture<Boolean>> attempts = new ArrayList<>();
+    attempts.add(metadata.readLatestState(deadline.getRemaining()).thenApply(_ -> true));
+    shards.forEach(shard -> attempts.add(queryShard(shard, state.version(), deadline)));
+    return awaitFirstSuccess(attempts)
+        .thenCompose(
+            accepted ->
+                accepted
+                    ? CompletableFuture.completedFuture(null)
+                    : catchUp(
+                            shards.stream().map(ShardId::indexUuid).distinct().toList(),
+                            state.version(),
+                            deadline)
+                        .thenCompose(_ -> confirmByAnyIndex(deadline)));
+  }
+
+  private static List<ShardId> selectShardPerNode(ClusterState state) {
+    Set<NodeId> coveredNodes = new HashSet<>();
+    List<ShardId> shards = new ArrayList<>();
+    for (IndexMetadata index : state.indices().values()) {
+      for (ShardRoute route : state.getRoutes(index.uuid())) {
+        if (!index.restoring() && coveredNodes.addAll(route.getNodes())) {
+          shards.add(route.shardId());
+        }
+      }
+    }
+    return shards;
   }
 
   /**

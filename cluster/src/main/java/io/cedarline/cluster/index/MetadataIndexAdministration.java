@@ -85,18 +85,27 @@ public final class MetadataIndexAdministration implements IndexAdministration {
 
   /** Waits while the index that had this name before may still accept writes. */
   private CompletableFuture<ClusterState> submitCreation(CreateIndex command, Deadline deadline) {
+    return submitCreation(command, completedFuture(null), deadline);
+  }
+
+  private CompletableFuture<ClusterState> submitCreation(
+      CreateIndex command, CompletableFuture<?> precondition, Deadline deadline) {
     String name = command.definition().name();
     return metadata
-        .submit(command, deadline.getRemaining())
+        .submitPrepared(precondition.thenApply(_ -> command), deadline.getRemaining())
         .exceptionallyCompose(
             failure -> {
-              if (!Failures.hasType(failure, FenceWaiter.PENDING)) {
+              if (precondition.isCompletedExceptionally()
+                  || !Failures.hasType(failure, FenceWaiter.PENDING)) {
                 return failedFuture(failure);
               }
-              return fenceWaiter
-                  .awaitFenced(change -> change.redirectsWrites(name), deadline)
-                  .thenCompose(
-                      fenced -> fenced ? submitCreation(command, deadline) : failedFuture(failure));
+              return submitCreation(
+                  command,
+                  fenceWaiter
+                      .awaitFenced(change -> change.redirectsWrites(name), deadline)
+                      .thenCompose(
+                          fenced -> fenced ? completedFuture(null) : failedFuture(failure)),
+                  deadline);
             });
   }
 
@@ -253,6 +262,14 @@ public final class MetadataIndexAdministration implements IndexAdministration {
         .thenCompose(
             _ -> router.executeCommand(index.uuid(), HashRange.ALL, fence, deadline.getRemaining()))
         .thenCompose(_ -> refreshes ? refresher.apply(index, deadline) : completedFuture(0))
+        // The change holds by now, so a timeout of this wait only leaves it listed as pending.
+        .thenCompose(
+            _ ->
+                fenceWaiter.awaitFenced(
+                    change ->
+                        change.matches(PendingFence.Type.DEFINITION, index.name())
+                            && change.stateVersion() <= state.version(),
+                    deadline))
         .exceptionallyCompose(
             failure ->
                 failedFuture(

@@ -7,6 +7,7 @@ import io.cedarline.cluster.state.Credential;
 import io.cedarline.cluster.state.IndexMetadata;
 import io.cedarline.cluster.state.PendingFence;
 import io.cedarline.cluster.state.PendingFence.Change;
+import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.feed.ConsumerConfig;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,10 +41,15 @@ final class FencePlanner {
     }
   }
 
-  /** Returns {@code after}, with a fence on each index that {@code before} would serve wrongly. */
-  static ClusterState addFences(ClusterState before, ClusterState after) {
+  /**
+   * Returns {@code after}, with a fence on each index that {@code before} would serve wrongly.
+   *
+   * @param isRequested whether a client requested the command, unlike a controller or a dynamic
+   *     mapping
+   */
+  static ClusterState addFences(ClusterState before, ClusterState after, boolean isRequested) {
     FencePlanner planner = new FencePlanner(before, after);
-    before.indices().values().forEach(planner::compareIndex);
+    before.indices().values().forEach(index -> planner.compareIndex(index, isRequested));
     before.aliases().values().forEach(planner::compareAlias);
     before.consumers().values().forEach(planner::compareConsumer);
     after.consumers().values().forEach(planner::compareConsumer);
@@ -56,12 +62,18 @@ final class FencePlanner {
     return next != null && next.uuid().equals(index.uuid()) ? next : null;
   }
 
-  private void compareIndex(IndexMetadata index) {
+  private void compareIndex(IndexMetadata index, boolean isRequested) {
     IndexMetadata next = findSuccessor(index);
     if (next == null) {
       addChange(index.name(), PendingFence.Type.INDEX_DELETION, index.name());
-    } else if (!next.definition().settingsJson().equals(index.definition().settingsJson())) {
-      // Coordinators enforce some settings. The request logs this fence with the new definition.
+      return;
+    }
+    boolean isRequestedChange = isRequested && !next.definition().equals(index.definition());
+    if (isRequestedChange && before.featureLevel() >= FeatureLevel.SECOND) {
+      addChange(index.name(), PendingFence.Type.DEFINITION, index.name());
+    } else if (isRequestedChange
+        || !next.definition().settingsJson().equals(index.definition().settingsJson())) {
+      // Coordinators enforce some settings. A request logs this fence with the new definition.
       changesByIndex.putIfAbsent(index.name(), new ArrayList<>());
     }
   }

@@ -214,7 +214,7 @@ final class MetadataLeader {
     List<CommandTarget> targets = request.command.listTargets(state);
     ClusterState next;
     try {
-      next = applyCommand(request, state);
+      next = applyCommand(request, state, !targets.isEmpty());
     } catch (CedarlineException e) {
       // A delayed command must not contradict a rejection either, such as the 404 of a deletion.
       // OUTDATED tells no client about the targets: its sender derives the command again.
@@ -231,9 +231,10 @@ final class MetadataLeader {
     return next;
   }
 
-  private ClusterState applyCommand(Request request, ClusterState state) {
+  private ClusterState applyCommand(Request request, ClusterState state, boolean isRequested) {
     long epochMillis = clock.getEpochMillis();
-    ClusterState fenced = FencePlanner.addFences(state, request.command.apply(state, epochMillis));
+    ClusterState fenced =
+        FencePlanner.addFences(state, request.command.apply(state, epochMillis), isRequested);
     return new WriteHistoryPlanner(state, fenced, epochMillis).updateHistories();
   }
 

@@ -10,7 +10,7 @@ import java.util.function.Supplier;
 /** Repeats an asynchronous request until its result is final or {@code deadline} has passed. */
 public record Poller(EventLoop timers, Duration interval, Deadline deadline) {
   /**
-   * Completes or fails as the last request did.
+   * Completes or fails as the last request did. Completing the result ends the polling.
    *
    * @param isFinal tells whether a request that has completed or failed ends the polling
    */
@@ -28,7 +28,7 @@ public record Poller(EventLoop timers, Duration interval, Deadline deadline) {
     CompletableFuture<T> attempt = request.get();
     attempt.whenComplete(
         (_, _) -> {
-          if (deadline.hasPassed() || isFinal.test(attempt)) {
+          if (result.isDone() || deadline.hasPassed() || isFinal.test(attempt)) {
             Futures.forward(attempt, result);
           } else {
             timers.schedule(deadline.limit(interval), () -> sendRequest(request, isFinal, result));

@@ -306,11 +306,13 @@ public final class SearchService {
    */
   private CompletableFuture<SearchResponse> searchOrCatchUp(
       SearchContext context, List<IndexMetadata> indices) {
-    return searchIndices(context, indices.stream().map(IndexMetadata::definition).toList())
+    return CompletableFuture.completedFuture(
+            indices.stream().map(IndexMetadata::definition).toList())
+        .thenCompose(definitions -> searchIndices(context, definitions))
         .exceptionallyCompose(
             failure -> {
               if (!Failures.hasType(failure, ErrorType.STALE_METADATA)) {
-                return CompletableFuture.failedFuture(failure);
+                return confirmRefusal(context, indices, failure);
               }
               return fences
                   .catchUp(
@@ -319,11 +321,39 @@ public final class SearchService {
                       Deadline.after(clock, context.getRemainingTime()))
                   .thenApply(
                       _ -> {
-                        throw new CedarlineException(
-                            SearchErrors.INDEX_CHANGED,
-                            "the cluster state changed during the search");
+                        throw createStateChangedError();
                       });
             });
+  }
+
+  /**
+   * A 400 can follow from outdated settings or mappings before any replica has checked its fence.
+   */
+  private CompletableFuture<SearchResponse> confirmRefusal(
+      SearchContext context, List<IndexMetadata> indices, Throwable failure) {
+    if (metadata.isStateCurrent()
+        || !(Futures.unwrap(failure) instanceof CedarlineException error)
+        || error.getType().status() != 400) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    return fences
+        .resolveForRead(
+            state ->
+                indices.stream()
+                    .filter(index -> state.findIndex(index.uuid()).isPresent())
+                    .toList(),
+            IndexMetadata::getUuids)
+        .thenApply(
+            confirmed -> {
+              throw confirmed.state().version() > context.stateVersion()
+                  ? createStateChangedError()
+                  : error;
+            });
+  }
+
+  private static CedarlineException createStateChangedError() {
+    return new CedarlineException(
+        SearchErrors.INDEX_CHANGED, "the cluster state changed during the search");
   }
 
   private CompletableFuture<SearchResponse> searchIndices(

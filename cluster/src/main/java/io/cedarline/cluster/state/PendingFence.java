@@ -21,7 +21,9 @@ public record PendingFence(
     /** Any other change to an alias of the index. */
     ALIAS,
     CONSUMER,
-    CREDENTIAL;
+    CREDENTIAL,
+    /** A request changed the mappings or settings. Stored only from feature level 2. */
+    DEFINITION;
 
     public String getApiName() {
       return name().toLowerCase(Locale.ROOT);
@@ -32,7 +34,7 @@ public record PendingFence(
   public record Change(Type type, String name, long stateVersion) {
     /** Returns whether {@code name} is that of an index or an alias. */
     public boolean affectsName() {
-      return type != Type.CONSUMER && type != Type.CREDENTIAL;
+      return type == Type.INDEX_DELETION || type == Type.WRITE_ALIAS || type == Type.ALIAS;
     }
 
     public boolean matches(Type expectedType, String expectedName) {

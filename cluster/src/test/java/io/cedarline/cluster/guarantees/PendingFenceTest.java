@@ -9,6 +9,7 @@ import io.cedarline.cluster.ClusterNode;
 import io.cedarline.cluster.fence.FenceCommands;
 import io.cedarline.cluster.index.AliasAction;
 import io.cedarline.cluster.index.IndexAdministration;
+import io.cedarline.cluster.metadata.MetadataClient;
 import io.cedarline.cluster.routing.Failures;
 import io.cedarline.cluster.simulation.SimulatedCluster;
 import io.cedarline.cluster.simulation.SimulatedNode;
@@ -198,5 +199,43 @@ class PendingFenceTest {
     cluster.runFor(SHORT_TIMEOUT);
     assertThat(cluster.getProcess(4).getLocalShards().getFenceVersion(fixture.indexUuid))
         .isEqualTo(state.fenceVersions().get(fixture.indexUuid));
+  }
+
+  @Test
+  void aSettingIsPendingUntilEveryShardHasLoggedIt() {
+    assertThatThrownBy(
+            () ->
+                cluster.await(
+                    indices.updateSettings(
+                        INDEX,
+                        SimulatedCluster.parseJson("{\"idempotency.required\": true}"),
+                        SHORT_TIMEOUT)))
+        .hasMessageContaining("the change is stored");
+    assertThat(coordinator.getMetadata().getState().pendingFences())
+        .containsOnlyKeys(fixture.indexUuid);
+
+    cluster.getNetwork().heal();
+    cluster.awaitState(_ -> coordinator.getMetadata().getState().pendingFences().isEmpty());
+
+    long version = coordinator.getMetadata().getState().indices().get(INDEX).definition().version();
+    assertThat(cluster.getProcess(4).getLocalShards().getReplicas())
+        .filteredOn(replica -> replica.getShardId().indexUuid().equals(fixture.indexUuid))
+        .extracting(replica -> replica.getStatus().definitionVersion())
+        .containsOnly(version);
+  }
+
+  @Test
+  void aCreationThatWaitedForADeletionDoesNotFollowALaterDeletion() {
+    assertThat(cluster.await(indices.deleteIndices(INDEX, false, SHORT_TIMEOUT))).isFalse();
+    CompletableFuture<Boolean> creation =
+        indices.createIndex(INDEX, SimulatedCluster.parseJson("{}"), Duration.ofMinutes(2));
+    cluster.runFor(SHORT_TIMEOUT);
+    assertThat(cluster.await(indices.deleteIndices(INDEX, false, SHORT_TIMEOUT))).isFalse();
+
+    cluster.getNetwork().heal();
+
+    assertThatThrownBy(() -> cluster.await(creation))
+        .matches(failure -> Failures.hasType(failure, MetadataClient.SUPERSEDED));
+    assertThat(cluster.getState().indices()).doesNotContainKey(INDEX);
   }
 }

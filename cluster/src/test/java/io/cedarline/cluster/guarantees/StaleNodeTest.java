@@ -356,4 +356,80 @@ class StaleNodeTest {
     assertUnavailable(TestSearches.countDocuments(node.getProcess(), "*"));
     assertUnavailable(node.getProcess().getFeed().getAllStatuses());
   }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesNoKeylessWriteByASettingThatHasChanged(boolean reachesPeers) {
+    updateSettings("{\"idempotency.required\": true}");
+    dropMetadataMessages(reachesPeers);
+    cluster.runFor(Duration.ofSeconds(5));
+    assertThat(TestDocuments.getStatus(cluster.await(startWrite(stale, INDEX, "new"))))
+        .isEqualTo(400);
+
+    updateSettings("{\"idempotency.required\": false}");
+
+    assertThat(TestDocuments.getStatus(cluster.await(startWrite(stale, INDEX, "new"))))
+        .isEqualTo(reachesPeers ? 200 : 503);
+  }
+
+  private void updateSettings(String settings) {
+    cluster.await(
+        current.getIndices().updateSettings(INDEX, SimulatedCluster.parseJson(settings), TIMEOUT));
+  }
+
+  private CompletableFuture<?> startSearch(String body) {
+    return stale
+        .getSearch()
+        .search(
+            state -> IndexNames.resolveAll(state, INDEX, false),
+            SearchRequest.parse(SimulatedCluster.parseJson(body), 0),
+            SearchOptions.DEFAULT,
+            _ -> {});
+  }
+
+  @Test
+  void refusesNoSearchByAResultWindowThatWasRaised() {
+    updateSettings("{\"max_result_window\": 10}");
+    dropMetadataMessages(false);
+    cluster.runFor(Duration.ofSeconds(5));
+    assertThat(catchThrowable(() -> cluster.await(startSearch("{\"size\": 50}"))))
+        .hasMessageContaining("result window");
+
+    updateSettings("{\"max_result_window\": 100}");
+
+    assertUnavailable(startSearch("{\"size\": 50}"));
+  }
+
+  @Test
+  void refusesNoSortByAFieldThatWasAdded() {
+    dropMetadataMessages(false);
+    cluster.await(
+        current
+            .getIndices()
+            .putMappings(
+                INDEX,
+                SimulatedCluster.parseJson("{\"properties\": {\"price\": {\"type\": \"long\"}}}"),
+                TIMEOUT));
+
+    assertUnavailable(startSearch("{\"sort\": \"price\"}"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void confirmsItsCredentialsByAShardOnlyIfNoneHasChanged(boolean reachesPeers) {
+    Credential key = fixture.createApiKey();
+    dropMetadataMessages(false);
+    cluster.runFor(Duration.ofSeconds(5));
+    cluster.await(stale.getFences().confirmCredentials());
+
+    assertAcknowledged(fixture.deleteCredential(key));
+    dropMetadataMessages(reachesPeers);
+
+    if (reachesPeers) {
+      cluster.await(stale.getFences().confirmCredentials());
+      assertThat(stale.getMetadata().getState().credentials()).isEmpty();
+    } else {
+      assertUnavailable(stale.getFences().confirmCredentials());
+    }
+  }
 }

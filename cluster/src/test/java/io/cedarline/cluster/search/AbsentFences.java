@@ -38,4 +38,9 @@ record AbsentFences(MetadataClient metadata) implements Fences {
       Function<ClusterState, T> lookup, Function<T, List<UUID>> indicesOfResult) {
     throw new UnsupportedOperationException("resolveForWrite");
   }
+
+  @Override
+  public CompletableFuture<?> confirmCredentials() {
+    throw new UnsupportedOperationException("confirmCredentials");
+  }
 }

@@ -88,6 +88,7 @@ public final class GetRoutes {
   /** A linearizable read satisfies every value of {@code realtime} and {@code preference}. */
   private static Route.Builder startRoute(Method... methods) {
     return Route.of(Role.READ, methods)
+        .withoutCredentialConfirmation()
         .withParameters("timeout", "realtime", "preference", "refresh")
         .withParameters(DocumentParameters.SOURCE);
   }

@@ -49,6 +49,7 @@ public final class FeedRoutes {
     router.add(
         Route.of(Role.FEED, POST)
             .at(CONSUMER_PATH + "/_read")
+            .withoutCredentialConfirmation()
             .withBody()
             .handledBy(this::readEvents));
     router.add(declareUpdate(PUT, "").withBody().handledBy(this::createConsumer));

@@ -60,7 +60,11 @@ public final class MetricsRoutes {
 
   public void register(Router router) {
     router.setResponseObserver(requests);
-    router.add(Route.of(Role.MONITOR, Method.GET).at("/_metrics").handledBy(_ -> joinScrape()));
+    router.add(
+        Route.of(Role.MONITOR, Method.GET)
+            .at("/_metrics")
+            .withoutCredentialConfirmation()
+            .handledBy(_ -> joinScrape()));
   }
 
   private synchronized CompletableFuture<RestResponse> joinScrape() {

@@ -35,6 +35,7 @@ public final class HealthRoutes {
     router.add(
         Route.of(Role.MONITOR, GET)
             .at("/_cluster/health", "/_cluster/health/{index}")
+            .withoutCredentialConfirmation()
             .withParameters(HealthCondition.PARAMETERS)
             .withParameters(IndexChangeRoutes.TIMEOUT_PARAMETERS)
             .withParameters("level", "local", "expand_wildcards", "wait_for_events")
@@ -51,8 +52,9 @@ public final class HealthRoutes {
     String expression = IndexSelection.parseMetadataRead(request).expression();
     CompletableFuture<ClusterHealth> result =
         HealthCondition.PARAMETERS.stream().anyMatch(request.getParameters()::contains)
-            ? healthService.awaitHealth(
-                expression, condition, IndexChangeRoutes.parseTimeout(request))
+            ? request.failWhenClientGone(
+                healthService.awaitHealth(
+                    expression, condition, IndexChangeRoutes.parseTimeout(request)))
             : healthService.getHealth(expression);
     return result.thenApplyAsync(
         health -> {

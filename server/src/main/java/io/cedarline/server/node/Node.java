@@ -115,7 +115,8 @@ public final class Node implements AutoCloseable {
     ClusterNode clusterNode =
         new ClusterNode(clusterConfig, openPorts(config, runtime, disk, marker, transport));
     transport.verifyIdentities(describeLocalNode(clusterNode, clusterConfig, marker));
-    ClusterCredentials credentials = new ClusterCredentials(clusterNode.getMetadata());
+    ClusterCredentials credentials =
+        new ClusterCredentials(clusterNode.getMetadata(), clusterNode.getFences());
     Router router = Routes.createRouter(config, clusterNode, credentials, runtime.getClock());
     HttpServer httpServer = new HttpServer(httpConfig, router, credentials);
     HttpWarmer warmer = HttpWarmer.create(httpServer, clusterNode);

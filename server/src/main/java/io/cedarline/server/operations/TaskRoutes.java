@@ -62,7 +62,7 @@ public record TaskRoutes(TaskService tasks) {
         .thenCompose(
             task ->
                 waits
-                    ? awaitTask(task.id(), parseTimeout(request), request.getPrincipal())
+                    ? awaitTask(task.id(), parseTimeout(request), request)
                     : RestResponse.ofJson(
                             200, Json.MAPPER.createObjectNode().put("task", task.id()))
                         .toFuture());
@@ -95,15 +95,14 @@ public record TaskRoutes(TaskService tasks) {
   private CompletableFuture<RestResponse> getTask(RestRequest request) {
     Duration timeout = parseTimeout(request);
     boolean waits = request.getParameters().getBoolean("wait_for_completion", false);
-    return awaitTask(
-        request.getPathParameter("task"), waits ? timeout : Duration.ZERO, request.getPrincipal());
+    return awaitTask(request.getPathParameter("task"), waits ? timeout : Duration.ZERO, request);
   }
 
   private CompletableFuture<RestResponse> awaitTask(
-      String taskId, Duration timeout, Principal principal) {
-    return tasks
-        .awaitTask(taskId, timeout)
-        .thenApply(task -> RestResponse.ofJson(200, renderTask(task, principal)));
+      String taskId, Duration timeout, RestRequest request) {
+    return request
+        .failWhenClientGone(tasks.awaitTask(taskId, timeout))
+        .thenApply(task -> RestResponse.ofJson(200, renderTask(task, request.getPrincipal())));
   }
 
   private static ObjectNode renderTask(Task task, Principal principal) {

@@ -45,6 +45,7 @@ final class ScrollRoutes {
   void register(Router router) {
     router.add(
         Route.of(Role.READ, GET, POST)
+            .withoutCredentialConfirmation()
             .at(PATHS)
             .withParameters("scroll", "scroll_id")
             .withParameters(ResponseFormat.PARAMETERS)

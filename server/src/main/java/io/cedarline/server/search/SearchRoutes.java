@@ -55,6 +55,7 @@ public final class SearchRoutes {
 
   private static Route.Builder startRoute(String endpoint) {
     return Route.of(Role.READ, GET, POST)
+        .withoutCredentialConfirmation()
         .at("/" + endpoint, "/{index}/" + endpoint)
         .withParameters(IndexSelection.PARAMETERS)
         .withParameters("preference", "allow_partial_search_results")

@@ -1,5 +1,6 @@
 package io.cedarline.server.security;
 
+import io.cedarline.cluster.fence.Fences;
 import io.cedarline.cluster.metadata.MetadataClient;
 import io.cedarline.cluster.routing.Failures;
 import io.cedarline.cluster.security.CredentialCommands;
@@ -26,13 +27,15 @@ public final class ClusterCredentials implements CredentialVerifier {
   private record KeyIndex(long stateVersion, Map<String, Credential> keysByDigest) {}
 
   private final MetadataClient metadata;
+  private final Fences fences;
   private final Executor hashingThread = new HashingThread();
   private final PasswordChecker passwords =
       new PasswordChecker(hashingThread, PasswordHashes::matches);
   private volatile KeyIndex keyIndex = new KeyIndex(0, Map.of());
 
   /** Registers commands, so it must be created before the node starts. */
-  public ClusterCredentials(MetadataClient metadata) {
+  public ClusterCredentials(MetadataClient metadata, Fences fences) {
+    this.fences = fences;
     this.metadata = metadata;
     CredentialCommands.registerAll(metadata);
   }
@@ -46,18 +49,27 @@ public final class ClusterCredentials implements CredentialVerifier {
 
   @Override
   public CompletableFuture<?> awaitLatestCredentials() {
-    return metadata
-        .readLatestState(MetadataClient.RESOLVE_TIMEOUT)
-        .exceptionally(
-            failure -> {
-              CedarlineException cause = Failures.toCedarlineException(failure);
-              throw new CedarlineException(
-                  cause.getType(),
-                  "the metadata leader must confirm this credential, unlike a key from"
-                      + " [api-keys.txt]: "
-                      + cause.getReason(),
-                  cause);
-            });
+    return explainFailure(
+        metadata.readLatestState(MetadataClient.RESOLVE_TIMEOUT), "the metadata leader");
+  }
+
+  @Override
+  public CompletableFuture<?> awaitAcknowledgedCredentials() {
+    return explainFailure(fences.confirmCredentials(), "the metadata leader or a shard");
+  }
+
+  private static CompletableFuture<?> explainFailure(
+      CompletableFuture<?> confirmation, String authority) {
+    return confirmation.exceptionally(
+        failure -> {
+          CedarlineException cause = Failures.toCedarlineException(failure);
+          throw new CedarlineException(
+              cause.getType(),
+              authority
+                  + " must confirm this credential, unlike a key from [api-keys.txt]: "
+                  + cause.getReason(),
+              cause);
+        });
   }
 
   /** A 401 is final, so a node that may have missed the creation of the credential answers 503. */
