@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.security.PrivateDirectories;
 import io.cedarline.queue.log.Directories;
 import io.cedarline.queue.log.SegmentedLog;
 import java.io.Closeable;
@@ -38,6 +39,7 @@ final class TopicStore implements Closeable {
     this.writers = writers;
     topicsDirectory = dataDirectory.toAbsolutePath().resolve("topics");
     Directories.createDirectoryDurably(topicsDirectory);
+    PrivateDirectories.restrictToOwner(topicsDirectory);
     lockFile = FileChannel.open(dataDirectory.resolve("queue.lock"), CREATE, WRITE);
     try (DirectoryStream<Path> directories =
         Files.newDirectoryStream(topicsDirectory, Files::isDirectory)) {

@@ -16,7 +16,9 @@ import io.cedarline.common.sink.FeedId;
 import io.cedarline.common.sink.SinkBatch;
 import java.io.IOException;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
@@ -165,5 +167,13 @@ class QueueServerTest {
     assertThat(response.statusCode()).isEqualTo(400);
     assertThat(new String(response.body(), UTF_8)).contains(expectedMessage);
     assertThat(directory.resolve("topics")).isEmptyDirectory();
+  }
+
+  @Test
+  void storesTopicsInAPrivateDirectory() throws IOException {
+    assertThat(
+            PosixFilePermissions.toString(
+                Files.getPosixFilePermissions(directory.resolve("topics"))))
+        .isEqualTo("rwx------");
   }
 }

@@ -23,6 +23,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -464,5 +465,18 @@ class AccessControlIT {
       }
     }
     assertStatus(sendAsAdmin("DELETE", "/sellers", null), 200);
+  }
+
+  @Test
+  void storesItsDataInPrivateDirectories() throws Exception {
+    try (Stream<Path> entries = Files.list(cluster.getNode(0).getDataDirectory())) {
+      assertThat(entries.filter(Files::isDirectory))
+          .isNotEmpty()
+          .allSatisfy(
+              directory ->
+                  assertThat(
+                          PosixFilePermissions.toString(Files.getPosixFilePermissions(directory)))
+                      .isEqualTo("rwx------"));
+    }
   }
 }

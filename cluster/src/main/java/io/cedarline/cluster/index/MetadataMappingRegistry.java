@@ -18,6 +18,12 @@ import java.util.concurrent.CompletableFuture;
 public record MetadataMappingRegistry(MetadataClient metadata) implements MappingRegistry {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
+  /**
+   * Below a coordinator's first attempt timeout, so that a lasting outage of the metadata group
+   * yields refusals. Attempts that time out have unknown outcomes, and throttle the whole shard.
+   */
+  private static final Duration TIMEOUT_WITHOUT_LEASE = Duration.ofMillis(2500);
+
   @Override
   public CompletableFuture<IndexDefinition> compareAndSet(IndexDefinition proposed) {
     Optional<IndexDefinition> superseding =
@@ -26,7 +32,9 @@ public record MetadataMappingRegistry(MetadataClient metadata) implements Mappin
       return completedFuture(superseding.get());
     }
     return metadata
-        .submit(new ReplaceDefinitions(List.of(proposed), false), TIMEOUT)
+        .submit(
+            new ReplaceDefinitions(List.of(proposed), false),
+            metadata.isStateCurrent() ? TIMEOUT : TIMEOUT_WITHOUT_LEASE)
         .exceptionallyCompose(
             failure ->
                 Failures.hasType(failure, ReplaceDefinitions.OUTDATED)

@@ -432,4 +432,15 @@ class StaleNodeTest {
       assertUnavailable(stale.getFences().confirmCredentials());
     }
   }
+
+  @Test
+  void refusesANewFieldWhileNoNodeReachesTheMetadataLeader() {
+    cluster.getNetwork().setDropFilter(packet -> packet.rpcName().startsWith("metadata."));
+    cluster.runFor(Duration.ofSeconds(5));
+
+    for (int i = 0; i < 10; i++) {
+      assertThat(TestDocuments.getStatus(fixture.write("n" + i, "n" + i, "{'color': 1}")))
+          .isEqualTo(503);
+    }
+  }
 }

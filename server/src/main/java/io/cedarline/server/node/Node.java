@@ -18,6 +18,7 @@ import io.cedarline.common.runtime.Futures;
 import io.cedarline.common.runtime.ThreadedRuntime;
 import io.cedarline.common.runtime.UnsupportedLevelException;
 import io.cedarline.common.runtime.WorkerPool;
+import io.cedarline.common.security.PrivateDirectories;
 import io.cedarline.feed.push.HttpSinkClient;
 import io.cedarline.http.HttpServer;
 import io.cedarline.http.HttpServerConfig;
@@ -45,6 +46,7 @@ import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -132,6 +134,9 @@ public final class Node implements AutoCloseable {
       throw new IllegalStateException(
           "cannot recover [" + config.dataDirectory() + "]", Futures.unwrap(e));
     }
+    Stream.of("metadata", "log", "stores", "search", "replication")
+        .map(config.dataDirectory()::resolve)
+        .forEach(PrivateDirectories::restrictToOwner);
     transport.listen(new HostAndPort(config.host(), config.transportPort()).resolve());
     clusterNode.awaitReadiness().join();
     warmer.close();
