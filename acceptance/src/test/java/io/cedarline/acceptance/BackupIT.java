@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -57,7 +58,7 @@ class BackupIT {
   private static volatile boolean backupStarted;
   private static volatile boolean backupEnded;
   private static Path backup;
-  private static String oldCursor;
+  private static JsonNode oldPage;
 
   @BeforeAll
   static void takeBackup() throws Exception {
@@ -75,13 +76,7 @@ class BackupIT {
         .requireSuccess();
     FeedReader.createPushConsumer(source, "pricing", "{\"index\":\"listings\"}");
     loadDocuments();
-    oldCursor =
-        source
-            .getClient()
-            .send("POST", "/_feed/audit/_read", "{}")
-            .requireSuccess()
-            .path("cursor")
-            .asText();
+    oldPage = source.getClient().send("POST", "/_feed/audit/_read", "{}").requireSuccess();
     backup = directory.resolve("backup");
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       Future<?> writers =
@@ -197,7 +192,7 @@ class BackupIT {
     assertThat(client.get("/_cat/shards/listings?format=json").requireSuccess()).hasSize(3);
     assertFields(
         client.get("/_feed/audit").requireSuccess(),
-        "{\"state\":\"paused\",\"alias\":\"catalog\",\"include_before\":true,\"lag_events\":0}");
+        "{\"state\":\"paused\",\"alias\":\"catalog\",\"include_before\":true}");
 
     FeedReader topic = FeedReader.ofTopic(source, "pricing");
     int oldEventCount = topic.awaitEvents(LOADED_COUNT + 1 + edits.size()).size();
@@ -210,6 +205,13 @@ class BackupIT {
             """);
     assertThat(everything.readAvailableEvents()).isEmpty();
 
+    List<JsonNode> includedEvents = readEventsOfRestoredWrites();
+    waitUntil(
+        "the backlog is counted",
+        () ->
+            client.get("/_feed/audit").requireSuccess().path("lag_events").asInt()
+                == includedEvents.size());
+
     List<String> newEventIds = new ArrayList<>();
     for (int i = 0; i < EDITED_COUNT; i++) {
       newEventIds.add(checkDocumentAndRetries("e" + i));
@@ -220,12 +222,15 @@ class BackupIT {
 
     client.send("POST", "/_feed/audit/_resume", null).requireSuccess();
     client.send("POST", "/_feed/pricing/_resume", null).requireSuccess();
-    for (String operation : List.of("_read", "_commit")) {
-      assertError(
-          client.send("POST", "/_feed/audit/" + operation, "{\"cursor\":\"" + oldCursor + "\"}"),
-          400,
-          "invalid_cursor_exception");
-    }
+    List<JsonNode> auditEvents = new ArrayList<>(oldPage.path("events").valueStream().toList());
+    auditEvents.addAll(
+        FeedReader.ofPullConsumer(target, "audit", "{\"cursor\":" + oldPage.path("cursor") + "}")
+            .readAvailableEvents());
+    assertThat(getEventIds(auditEvents))
+        .containsAll(newEventIds)
+        .hasSize(includedEvents.size() + newEventIds.size());
+    auditEvents.removeIf(event -> newEventIds.contains(event.path("event_id").asText()));
+    assertThat(groupByDocument(auditEvents)).isEqualTo(groupByDocument(includedEvents));
     List<String> topicIds = getEventIds(topic.awaitEvents(oldEventCount + newEventIds.size()));
     assertThat(topicIds).doesNotHaveDuplicates();
     assertThat(topicIds.subList(oldEventCount, topicIds.size()))
@@ -236,6 +241,27 @@ class BackupIT {
     assertThat(runCommand(target, "restore", backup.toString()).output())
         .contains("resource_already_exists_exception");
     assertStatus(client.get("/listings/_doc/d0"), 200);
+  }
+
+  private static List<JsonNode> readEventsOfRestoredWrites() throws Exception {
+    Map<String, Integer> versionsById = new HashMap<>();
+    for (int i = 0; i < EDITED_COUNT; i++) {
+      versionsById.put(
+          "e" + i,
+          target.getClient().get("/listings/_doc/e" + i).requireSuccess().path("_version").asInt());
+    }
+    return FeedReader.ofPullConsumer(source, "audit", "{}")
+        .awaitEvents(LOADED_COUNT + 1 + edits.size())
+        .stream()
+        .filter(
+            event ->
+                event.path("version").asInt()
+                    <= versionsById.getOrDefault(event.path("id").asText(), Integer.MAX_VALUE))
+        .toList();
+  }
+
+  private static Map<String, List<JsonNode>> groupByDocument(List<JsonNode> events) {
+    return events.stream().collect(Collectors.groupingBy(event -> event.path("id").asText()));
   }
 
   private static List<String> getEventIds(List<JsonNode> events) {

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.HttpServer;
 import io.cedarline.acceptance.fixture.CommandProcess;
+import io.cedarline.acceptance.fixture.FeedReader;
 import io.cedarline.acceptance.fixture.Polling;
 import io.cedarline.acceptance.fixture.TestCluster;
 import io.cedarline.client.http.ApiResponse;
@@ -16,15 +17,20 @@ import io.cedarline.shard.mutation.IdempotencyKey;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A restored index has the definition of its source, and answers searches and retries as it did.
@@ -170,7 +176,7 @@ class RestoreIT {
   }
 
   @Test
-  void consumersKeepTheirStartAndGetOnlyLaterWrites() throws Exception {
+  void consumersKeepTheirStartAndGetOnlyUndeliveredWrites() throws Exception {
     putInSource("/starts/_doc/a", "{}");
     Map<String, String> starts = Map.of("first", "earliest", "mirror", "snapshot", "timed", "1000");
     for (Map.Entry<String, String> start : starts.entrySet()) {
@@ -209,7 +215,7 @@ class RestoreIT {
                   .requireSuccess()
                   .path("events")
                   .findValuesAsText("id"))
-          .containsExactly("b");
+          .isEqualTo(start.getKey().equals("mirror") ? List.of("b") : List.of("a", "b"));
     }
   }
 
@@ -336,5 +342,203 @@ class RestoreIT {
 
     runCommand(source, "restore", "carts", "--index=carts-1");
     assertThat(putInSource("/carts/_doc/a", "{}").path("_index").asText()).isEqualTo("carts-2");
+  }
+
+  private static String writeToTarget(String alias) throws IOException {
+    return send(target, "PUT", "/" + alias + "/_doc/a", "{}")
+        .requireSuccess()
+        .path("_index")
+        .asText();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true})
+  void aliasKeepsItsWriteIndexIfItsMembersHaveSeparateBackups(boolean hasAliasFile)
+      throws Exception {
+    String alias = "separate-" + hasAliasFile;
+    putInSource("/" + alias + "-1", "{'aliases':{'" + alias + "':{}}}");
+    putInSource("/" + alias + "-2", "{'aliases':{'" + alias + "':{'is_write_index':true}}}");
+
+    for (String index : List.of(alias + "-1", alias + "-2")) {
+      runCommand(source, "backup", index, "--index=" + index);
+      Path checksums = directory.resolve(index).resolve("SHA256SUMS");
+      Files.write(
+          checksums,
+          Files.readAllLines(checksums).stream()
+              .filter(line -> hasAliasFile || !line.endsWith("aliases.json"))
+              .toList());
+      runCommand(target, "restore", index);
+    }
+
+    assertThat(writeToTarget(alias)).isEqualTo(alias + "-2");
+  }
+
+  @Test
+  void writeIndexIsRestoredAfterAFormerIndexWithAConsumerOfTheAlias() throws Exception {
+    putInSource("/ads-1", "{'aliases':{'ads':{}}}");
+    putInSource("/_feed/archive", "{'index':'ads'}");
+    putInSource(
+        "/ads-2", "{'aliases':{'ads':{'is_write_index':true,'leave_consumers':['archive']}}}");
+
+    copyIndices("ads", "--index=ads-1");
+    runCommand(target, "restore", "ads", "--index=ads-2");
+
+    assertThat(writeToTarget("ads")).isEqualTo("ads-2");
+  }
+
+  @Test
+  void unfinishedRestoreOfAnotherMemberDoesNotKeepTheAlias() throws Exception {
+    putInSource("/lots-1", "{'aliases':{'lots':{}}}");
+    putInSource("/lots-2", "{'aliases':{'lots':{'is_write_index':true}}}");
+    send(
+            target,
+            "PUT",
+            "/lots-1/_restore",
+            "{'definition':{'aliases':{'lots':{}}},'next_sequence':0,'key_watermark':0}")
+        .checkSuccess();
+
+    copyIndices("lots", "--index=lots-2");
+    runCommand(target, "restore", "lots", "--index=lots-1");
+
+    assertThat(writeToTarget("lots")).isEqualTo("lots-2");
+    assertStatus(target.getClient().get("/lots-1/_alias/lots"), 200);
+  }
+
+  @Test
+  void healthIsYellowUntilARestoreFinishes() throws Exception {
+    String uuid =
+        putInSource(
+                "/unfinished/_restore",
+                "{'definition':{'settings':{'index.number_of_replicas':0}},'next_sequence':0,'key_watermark':0}")
+            .path("uuid")
+            .asText();
+
+    ApiResponse health =
+        source.getClient().get("/_cluster/health/unfinished?wait_for_status=yellow");
+    assertThat(health.requireSuccess().path("status").asText()).isEqualTo("yellow");
+    assertThat(health.getText()).contains("until its restore finishes");
+
+    send(source, "POST", "/_restore/" + uuid + "/_finish", null).checkSuccess();
+    assertStatus(source.getClient().get("/_cluster/health/unfinished?wait_for_status=green"), 200);
+  }
+
+  @Test
+  void restoreOfAnOlderBackupContinuesAboveTheRestoreOfARestoredIndex() throws Exception {
+    putInSource("/chain/_doc/a", "{}");
+    copyIndices("chain");
+    runCommand(target, "backup", "second-chain", "--index=chain");
+    List<Long> sequences = new ArrayList<>();
+    for (String backup : List.of("second-chain", "chain")) {
+      runCommand(target, "restore", backup, "--as=from-" + backup);
+      sequences.add(
+          send(target, "PUT", "/from-" + backup + "/_doc/a", "{}")
+              .requireSuccess()
+              .path("_seq_no")
+              .asLong());
+    }
+
+    assertThat(sequences.getLast()).isGreaterThan(sequences.getFirst());
+  }
+
+  /** {@code leftConsumers} is a JSON array. */
+  private static void moveAlias(String alias, String indexName, String leftConsumers)
+      throws IOException {
+    send(
+            source,
+            "POST",
+            "/_aliases",
+            "{'actions':[{'remove':{'index':'%s-*','alias':'%s','leave_consumers':%s}},{'add':{'index':'%s','alias':'%s'}}]}"
+                .formatted(alias, alias, leftConsumers, indexName, alias))
+        .checkSuccess();
+  }
+
+  @Test
+  void consumerStaysLeftBehindAfterItsAliasHasReturned() throws Exception {
+    putInSource("/trips-1", "{'aliases':{'trips':{}}}");
+    putInSource("/trips-2", "{}");
+    putInSource("/_feed/trips", "{'index':'trips'}");
+    moveAlias("trips", "trips-2", "['trips']");
+    moveAlias("trips", "trips-1", "[]");
+
+    copyIndices("trips");
+
+    send(target, "POST", "/_feed/trips/_resume", null).checkSuccess();
+    assertThat(target.getClient().get("/_feed/trips").requireSuccess().path("state").asText())
+        .isEqualTo("left_behind");
+  }
+
+  private static JsonNode readFeed(TestCluster cluster, String consumer, String request)
+      throws IOException {
+    return send(cluster, "POST", "/_feed/" + consumer + "/_read", request).requireSuccess();
+  }
+
+  @Test
+  void cursorContinuesThroughTwoRestoresOfItsBacklog() throws Exception {
+    putInSource("/backlog", "{'settings':{'number_of_shards':3}}");
+    putInSource("/_feed/backlog", "{'index':'backlog','include_before':true}");
+    putInSource("/_feed/committed", "{'index':'backlog'}");
+    for (int i = 0; i < 30; i++) {
+      putInSource("/backlog/_doc/" + i % 7, "{'price':" + i + "}");
+    }
+    String committed = "{'cursor':" + readFeed(source, "committed", "{}").path("cursor") + "}";
+    send(source, "POST", "/_feed/committed/_commit", committed).checkSuccess();
+    JsonNode expected = readFeed(source, "backlog", "{}").path("events");
+
+    copyIndices("backlog", "--shards=2");
+    for (String consumer : List.of("backlog", "committed")) {
+      send(target, "POST", "/_feed/" + consumer + "/_resume", null).checkSuccess();
+    }
+    for (String operation : List.of("_read", "_commit")) {
+      assertError(
+          send(target, "POST", "/_feed/committed/" + operation, committed),
+          400,
+          "invalid_cursor_exception");
+    }
+    assertThat(readFeed(target, "committed", "{}").path("events")).isEmpty();
+
+    JsonNode first = readFeed(source, "backlog", "{'max_events':8}");
+    send(target, "POST", "/_feed/backlog/_commit", "{'cursor':" + first.path("cursor") + "}")
+        .checkSuccess();
+    JsonNode second =
+        readFeed(target, "backlog", "{'max_events':1,'cursor':" + first.path("cursor") + "}");
+    runCommand(target, "backup", "second-backlog", "--index=backlog");
+    for (String path : List.of("/_feed/backlog", "/_feed/committed", "/backlog")) {
+      send(source, "DELETE", path, null).checkSuccess();
+    }
+    runCommand(source, "restore", "second-backlog", "--shards=5");
+    putInSource("/_feed/backlog", "{'index':'backlog','include_before':true}");
+    send(source, "POST", "/_feed/backlog/_resume", null).checkSuccess();
+    JsonNode third = readFeed(source, "backlog", "{'cursor':" + second.path("cursor") + "}");
+
+    assertThat(Stream.of(first, second, third).flatMap(page -> page.path("events").valueStream()))
+        .hasSize(30)
+        .containsExactlyInAnyOrderElementsOf(expected);
+  }
+
+  @Test
+  void sinkReceivesOnlyTheRestoredEventsThatItLacks() throws Exception {
+    putInSource("/pushed", "{'settings':{'number_of_shards':2}}");
+    Map<String, FeedReader> topics = new TreeMap<>();
+    for (String name : List.of("recovered", "stalled")) {
+      topics.put(name, FeedReader.createPushConsumer(source, name, "{\"index\":\"pushed\"}"));
+      send(source, "POST", "/_feed/" + name + "/_pause", null).checkSuccess();
+    }
+    List<JsonNode> eventIds = new ArrayList<>();
+    for (int i = 0; i < 10; i++) {
+      eventIds.add(putInSource("/pushed/_doc/" + i, "{}").path("_event_id"));
+    }
+    copyIndices("pushed", "--shards=1");
+    send(source, "POST", "/_feed/recovered/_resume", null).checkSuccess();
+    FeedReader.ofTopic(source, "recovered").awaitEvents(10);
+
+    eventIds.add(send(target, "PUT", "/pushed/_doc/0", "{}").requireSuccess().path("_event_id"));
+
+    for (Map.Entry<String, FeedReader> topic : topics.entrySet()) {
+      send(target, "POST", "/_feed/" + topic.getKey() + "/_resume", null).checkSuccess();
+      assertThat(topic.getValue().awaitEvents(11))
+          .map(event -> event.path("event_id"))
+          .containsExactlyInAnyOrderElementsOf(eventIds)
+          .endsWith(eventIds.getLast());
+    }
   }
 }

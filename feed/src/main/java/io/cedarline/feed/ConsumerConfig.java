@@ -1,13 +1,17 @@
 package io.cedarline.feed;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.cedarline.common.codec.BinaryReader;
 import io.cedarline.common.codec.BinaryWriter;
 import io.cedarline.common.sink.FeedId;
 import io.cedarline.shard.consumer.ConsumerRegistration;
 import io.cedarline.shard.consumer.ConsumerStart;
+import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,11 +20,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param registration the part that every shard of the index logs
  * @param sink null for a pull consumer
- * @param cursorKey the secret that signs pull cursors; no API response contains it
+ * @param cursorKey the secret that signs pull cursors; only a backup contains it
  * @param requestedName the index or alias that the creating request named; null if the consumer was
  *     stored in format version 1 of the metadata, which does not record it
  * @param missedAlias an alias of the consumer that has had another write index; null below feature
  *     level 2. Shards do not need it, so the binary form omits it.
+ * @param formerFeeds the feeds whose undelivered events a restore has logged for this consumer;
+ *     empty below feature level 2, and in the binary form
  */
 public record ConsumerConfig(
     ConsumerRegistration registration,
@@ -31,7 +37,12 @@ public record ConsumerConfig(
     boolean paused,
     UUID cursorKey,
     @Nullable String requestedName,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String missedAlias) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String missedAlias,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<KeyedFeed> formerFeeds) {
+
+  /** A feed, and the secret that signs its pull cursors. */
+  public record KeyedFeed(FeedId id, UUID cursorKey) {}
 
   public static ConsumerConfig read(BinaryReader input) {
     return new ConsumerConfig(
@@ -43,7 +54,8 @@ public record ConsumerConfig(
         input.readBoolean(),
         input.readUuid(),
         input.readNullableString(),
-        null);
+        null,
+        List.of());
   }
 
   public void write(BinaryWriter output) {
@@ -65,6 +77,20 @@ public record ConsumerConfig(
     return new FeedId(indexUuid, uuid());
   }
 
+  /** Returns the former feeds, and then the consumer's own. */
+  public List<KeyedFeed> listFeeds() {
+    return Stream.concat(formerFeeds.stream(), Stream.of(new KeyedFeed(toFeedId(), cursorKey)))
+        .toList();
+  }
+
+  /** Returns empty unless {@code feed} is one of {@link #listFeeds}. */
+  public Optional<UUID> findCursorKey(FeedId feed) {
+    return listFeeds().stream()
+        .filter(each -> each.id.equals(feed))
+        .map(KeyedFeed::cursorKey)
+        .findFirst();
+  }
+
   public ConsumerConfig withPaused(boolean newPaused) {
     return new ConsumerConfig(
         registration,
@@ -75,7 +101,8 @@ public record ConsumerConfig(
         newPaused,
         cursorKey,
         requestedName,
-        missedAlias);
+        missedAlias,
+        formerFeeds);
   }
 
   public ConsumerConfig withSink(SinkConfig newSink) {
@@ -88,7 +115,8 @@ public record ConsumerConfig(
         paused,
         cursorKey,
         requestedName,
-        missedAlias);
+        missedAlias,
+        formerFeeds);
   }
 
   public ConsumerConfig withStart(ConsumerStart start) {
@@ -101,20 +129,35 @@ public record ConsumerConfig(
         paused,
         cursorKey,
         requestedName,
-        missedAlias);
+        missedAlias,
+        formerFeeds);
   }
 
   public ConsumerConfig withRequestedName(String newName) {
-    return withNames(newName, missedAlias);
+    return withReferences(newName, missedAlias, formerFeeds);
   }
 
   public ConsumerConfig withMissedAlias(@Nullable String alias) {
-    return withNames(requestedName, alias);
+    return withReferences(requestedName, alias, formerFeeds);
   }
 
-  private ConsumerConfig withNames(@Nullable String name, @Nullable String alias) {
+  public ConsumerConfig withFormerFeeds(List<KeyedFeed> feeds) {
+    return withReferences(requestedName, missedAlias, feeds);
+  }
+
+  private ConsumerConfig withReferences(
+      @Nullable String name, @Nullable String alias, List<KeyedFeed> feeds) {
     return new ConsumerConfig(
-        registration, indexUuid, indexName, includeBefore, sink, paused, cursorKey, name, alias);
+        registration,
+        indexUuid,
+        indexName,
+        includeBefore,
+        sink,
+        paused,
+        cursorKey,
+        name,
+        alias,
+        feeds);
   }
 
   /** Returns the alias through which the consumer was created. */

@@ -2,18 +2,19 @@ package io.cedarline.feed;
 
 import io.cedarline.common.id.RangePositions;
 import io.cedarline.shard.event.Event;
-import io.cedarline.shard.event.Origin;
 
 /** Selects the events that {@code consumer} has yet to receive when it is at {@code positions}. */
-public record EventFilter(ConsumerConfig consumer, RangePositions positions) {
+public record EventFilter(
+    ConsumerConfig consumer, RangePositions positions, FormerCursors formerCursors) {
   /** An event whose hash lies in a gap of {@code positions} does not match. */
   public boolean matches(Event event) {
     boolean isSubscribed =
-        event.origin() == Origin.SNAPSHOT
-            ? event.recipients().contains(consumer.uuid())
-            : consumer.registration().origins().contains(event.origin());
+        event.recipients().isEmpty()
+            ? consumer.registration().origins().contains(event.origin())
+            : event.recipients().contains(consumer.uuid());
     return isSubscribed
-        && event.id().sequence() >= positions.findPosition(event.hash()).orElse(Long.MAX_VALUE);
+        && event.id().sequence() >= positions.findPosition(event.hash()).orElse(Long.MAX_VALUE)
+        && !formerCursors.hasPassed(event);
   }
 
   /** Returns the lowest sequence number that can match. */

@@ -61,7 +61,7 @@ final class EventRenderer {
   }
 
   FeedEvent renderEvent(Event event) {
-    EventId id = event.id();
+    EventId id = event.getOriginalId();
     if (!id.shard().equals(lastShard)) {
       lastShard = id.shard();
       idPrefix = ("{\"event_id\":\"" + EventId.formatPrefix(id.shard())).getBytes(US_ASCII);
@@ -80,6 +80,6 @@ final class EventRenderer {
       output.writeValue(BEFORE_KEY).writeValue(event.before());
     }
     output.writeSyntax("}");
-    return new FeedEvent(id.sequence(), event.timestampMillis(), output.toByteArray());
+    return new FeedEvent(event.id().sequence(), event.timestampMillis(), output.toByteArray());
   }
 }

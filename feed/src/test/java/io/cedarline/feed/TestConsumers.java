@@ -22,6 +22,7 @@ public final class TestConsumers {
         false,
         cursorKey,
         "listings",
-        null);
+        null,
+        List.of());
   }
 }

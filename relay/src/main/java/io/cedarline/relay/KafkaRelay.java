@@ -55,6 +55,9 @@ public final class KafkaRelay {
   private final String relayId = UUID.randomUUID().toString();
   private boolean hasClaimedCursor;
 
+  /** The consumers from before a restore whose cursors the cluster still accepts. */
+  private List<String> formerConsumerUuids = List.of();
+
   /** The offset of this relay's last committed session record. */
   private long sessionOffset;
 
@@ -104,6 +107,7 @@ public final class KafkaRelay {
       throw new RelayException(
           "a relay needs a pull consumer, but [" + consumer.getName() + "] has a sink");
     }
+    formerConsumerUuids = status.path("former_uuids").valueStream().map(JsonNode::asText).toList();
     return status.path("uuid").asText();
   }
 
@@ -195,7 +199,9 @@ public final class KafkaRelay {
   private @Nullable String findStartCursor(
       Topics topics, @Nullable CursorRecord stored, String consumerUuid)
       throws RelayException, InterruptedException {
-    if (stored != null && stored.consumerUuid().equals(consumerUuid)) {
+    if (stored != null
+        && (stored.consumerUuid().equals(consumerUuid)
+            || formerConsumerUuids.contains(stored.consumerUuid()))) {
       return stored.cursor();
     }
     if (consumerUuid.equals(config.acceptedConsumerUuid())

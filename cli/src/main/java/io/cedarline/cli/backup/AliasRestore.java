@@ -1,15 +1,19 @@
 package io.cedarline.cli.backup;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.common.json.Json;
+import java.io.IOException;
 import java.io.PrintWriter;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** Decides which aliases a restore adds. One thread owns an instance. */
 final class AliasRestore {
@@ -22,15 +26,33 @@ final class AliasRestore {
   private final Set<String> incompleteAliases = new TreeSet<>();
 
   private final List<String> consumerNames;
+  private final JsonNode currentAliases;
 
-  /** {@code currentAliases} is the response of {@code GET /_alias} before the restore. */
+  /** The consumers of the indices that this run does not replace. */
+  private final List<JsonNode> otherConsumers;
+
+  /**
+   * @param allMembers the result of {@link BackupDirectory#readAliases}
+   * @param currentAliases the response of {@code GET /_alias} before the restore
+   */
   AliasRestore(
+      Transfer transfer,
       Manifest manifest,
+      @Nullable ObjectNode allMembers,
       List<String> restoredNames,
       JsonNode currentAliases,
-      List<String> consumerNames) {
+      List<String> consumerNames)
+      throws IOException {
     this.consumerNames = consumerNames;
+    this.currentAliases = currentAliases;
+    otherConsumers =
+        transfer.listConsumers().stream()
+            .filter(consumer -> !restoredNames.contains(consumer.path("index").asText()))
+            .toList();
     ObjectNode storedAliases = Json.MAPPER.createObjectNode();
+    if (allMembers != null) {
+      allMembers.forEachEntry((name, index) -> storedAliases.set(name, index.get("aliases")));
+    }
     manifest
         .indices()
         .forEach(index -> storedAliases.set(index.name(), index.definition().get("aliases")));
@@ -40,23 +62,42 @@ final class AliasRestore {
         .forEach(index -> index.getValue().fieldNames().forEachRemaining(incompleteAliases::add));
     for (Map.Entry<String, JsonNode> index : currentAliases.properties()) {
       for (Map.Entry<String, JsonNode> alias : index.getValue().path("aliases").properties()) {
+        if (restoredNames.stream()
+            .noneMatch(name -> storedAliases.path(name).has(alias.getKey()))) {
+          continue;
+        }
         JsonNode stored = storedAliases.path(index.getKey()).path(alias.getKey());
+        boolean hasChanged =
+            stored.isMissingNode()
+                || stored.path("is_write_index").asBoolean()
+                    != alias.getValue().path("is_write_index").asBoolean();
         // The only member of an alias takes its writes without a flag, until another is added.
-        boolean isImplicitWriteIndex =
-            findWriteFlag(alias.getValue()).isEmpty()
-                && currentAliases
-                        .valueStream()
-                        .filter(each -> each.path("aliases").has(alias.getKey()))
-                        .count()
-                    == 1;
-        if ((isImplicitWriteIndex && !restoredNames.contains(index.getKey()))
-            || stored.isMissingNode()
-            || stored.path("is_write_index").asBoolean()
-                != alias.getValue().path("is_write_index").asBoolean()) {
+        if (findWriteFlag(alias.getValue()).isEmpty()
+            && countMembers(alias.getKey()) == 1
+            && !restoredNames.contains(index.getKey())) {
+          Optional<JsonNode> openIndex = transfer.findOpenIndex(index.getKey());
+          hasChanged =
+              (allMembers == null && stored.isMissingNode())
+                  ? openIndex
+                      .filter(description -> !isFromOlderBackup(description, manifest))
+                      .isPresent()
+                  : hasChanged || openIndex.isPresent();
+        }
+        if (hasChanged) {
           indicesByChangedAlias.put(alias.getKey(), index.getKey());
         }
       }
     }
+  }
+
+  private long countMembers(String alias) {
+    return currentAliases.valueStream().filter(index -> index.path("aliases").has(alias)).count();
+  }
+
+  /** If backups do not list the other members of an alias, the latest one decides. */
+  private static boolean isFromOlderBackup(JsonNode description, Manifest manifest) {
+    return description.path("source_backup_millis").asLong(Long.MAX_VALUE)
+        < Instant.parse(manifest.startTime()).toEpochMilli();
   }
 
   private static Optional<JsonNode> findWriteFlag(JsonNode options) {
@@ -81,10 +122,27 @@ final class AliasRestore {
         options.put("is_write_index", false);
       }
     }
-    // An interrupted run can have left these consumers on an index that this run replaces later.
-    for (JsonNode options : aliases) {
-      if (options.path("is_write_index").asBoolean()) {
-        consumerNames.forEach(options.withArrayProperty("leave_consumers")::add);
+    for (Map.Entry<String, JsonNode> alias : aliases.properties()) {
+      if (alias.getValue().path("is_write_index").asBoolean()) {
+        ArrayNode leftConsumers = alias.getValue().withArrayProperty("leave_consumers");
+        // An interrupted run can have left these on an index that this run replaces later.
+        consumerNames.forEach(leftConsumers::add);
+        addConsumersOfMembers(alias.getKey(), leftConsumers, output);
+      }
+    }
+  }
+
+  /** The members that an earlier run restored were not the write index in the backup either. */
+  private void addConsumersOfMembers(String alias, ArrayNode leftConsumers, PrintWriter output) {
+    for (JsonNode consumer : otherConsumers) {
+      String indexName = consumer.path("index").asText();
+      if (currentAliases.path(indexName).path("aliases").has(alias)) {
+        leftConsumers.add(consumer.path("name"));
+        if (alias.equals(consumer.path("alias").textValue())) {
+          output.printf(
+              "Consumer [%s] stays with [%s], and does not receive the writes to alias [%s].%n",
+              consumer.path("name").asText(), indexName, alias);
+        }
       }
     }
   }

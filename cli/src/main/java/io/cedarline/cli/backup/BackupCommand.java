@@ -1,8 +1,6 @@
 package io.cedarline.cli.backup;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.cedarline.client.http.ApiClient;
-import io.cedarline.client.http.ApiException;
 import io.cedarline.cluster.state.IndexNames;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -46,10 +44,8 @@ public final class BackupCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Instant startTime = Instant.now();
-    String path =
-        "/" + ApiClient.encodeComponent(indexExpression) + "/_alias?allow_no_indices=false";
-    // One response has the aliases of all indices, so that no switch is recorded in part.
-    JsonNode aliasesByIndex = transfer.sendRequest("GET", path, null);
+    AliasBackup aliases = AliasBackup.read(transfer, indexExpression);
+    JsonNode aliasesByIndex = aliases.selectedIndices();
     Map<String, List<JsonNode>> consumersByIndex = new HashMap<>();
     for (Map.Entry<String, JsonNode> index : aliasesByIndex.properties()) {
       consumersByIndex.put(index.getKey(), transfer.listConsumers(index.getKey()));
@@ -59,7 +55,7 @@ public final class BackupCommand implements Callable<Integer> {
     for (Map.Entry<String, JsonNode> index : aliasesByIndex.properties()) {
       if (IndexNames.isPattern(indexExpression)
           && !indexExpression.contains(",")
-          && isBeingRestored(index.getKey())) {
+          && transfer.findOpenIndex(index.getKey()).isEmpty()) {
         command
             .commandLine()
             .getOut()
@@ -82,7 +78,8 @@ public final class BackupCommand implements Callable<Integer> {
             ? Manifest.OLDEST_FORMAT_VERSION
             : Manifest.FORMAT_VERSION;
     directory.complete(
-        new Manifest(formatVersion, startTime.toString(), Instant.now().toString(), indices));
+        new Manifest(formatVersion, startTime.toString(), Instant.now().toString(), indices),
+        aliases.allMembers());
     PrintWriter output = command.commandLine().getOut();
     for (Manifest.Index index : indices) {
       output.printf(
@@ -94,17 +91,5 @@ public final class BackupCommand implements Callable<Integer> {
     }
     output.println("The backup in [" + outputDirectory + "] is complete.");
     return 0;
-  }
-
-  private boolean isBeingRestored(String indexName) throws IOException {
-    try {
-      transfer.sendRequest("GET", "/" + ApiClient.encodeComponent(indexName) + "/_backup", null);
-      return false;
-    } catch (ApiException e) {
-      if (e.getErrorType().equals("index_restoring_exception")) {
-        return true;
-      }
-      throw e;
-    }
   }
 }

@@ -2,6 +2,8 @@ package io.cedarline.cli.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.json.Json;
 import io.cedarline.shard.backup.BackupRows;
@@ -35,12 +37,14 @@ import org.jspecify.annotations.Nullable;
  * The files of one backup. Thread-safe.
  *
  * <p>{@code index-I-part-P.gz} is a gzip stream of pages, each after its length (4 bytes,
- * big-endian), and a length of 0. {@code manifest.json} is a {@link Manifest}. {@code SHA256SUMS}
- * has the digest of every other file in the format of {@code sha256sum}. It is written last and
- * atomically, so a backup is complete exactly if it exists. No file name comes from a file.
+ * big-endian), and a length of 0. {@code manifest.json} is a {@link Manifest}. {@code aliases.json}
+ * has all members of its aliases, in the form of {@code GET /_alias}. {@code SHA256SUMS} has the
+ * digest of every other file in the format of {@code sha256sum}. It is written last and atomically,
+ * so a backup is complete exactly if it exists. No file name comes from a file.
  */
 final class BackupDirectory {
   private static final String MANIFEST = "manifest.json";
+  private static final String ALIASES = "aliases.json";
   private static final String CHECKSUMS = "SHA256SUMS";
   private static final int BUFFER_BYTES = 1 << 16;
 
@@ -120,9 +124,9 @@ final class BackupDirectory {
   }
 
   /** Makes the backup complete and durable. */
-  void complete(Manifest manifest) throws IOException {
-    writeFile(
-        MANIFEST, file -> Json.MAPPER.writerWithDefaultPrettyPrinter().writeValue(file, manifest));
+  void complete(Manifest manifest, JsonNode aliasesByIndex) throws IOException {
+    writeJson(MANIFEST, manifest);
+    writeJson(ALIASES, aliasesByIndex);
     StringBuilder lines = new StringBuilder();
     digestsByFileName.forEach(
         (name, digest) -> lines.append(digest).append("  ").append(name).append('\n'));
@@ -135,6 +139,10 @@ final class BackupDirectory {
         StandardCopyOption.ATOMIC_MOVE);
     IOUtils.fsync(directory, true);
     IOUtils.fsync(Objects.requireNonNullElse(directory.getParent(), directory), true);
+  }
+
+  private void writeJson(String name, Object value) throws IOException {
+    writeFile(name, file -> Json.MAPPER.writerWithDefaultPrettyPrinter().writeValue(file, value));
   }
 
   private void writeFile(String name, Content content) throws IOException {
@@ -150,10 +158,17 @@ final class BackupDirectory {
   }
 
   Manifest readManifest() throws IOException {
-    verifyFile(MANIFEST);
-    return Manifest.parse(
-        Json.parseEnvelope(
-            Files.readAllBytes(directory.resolve(MANIFEST)), ErrorType.PARSING, MANIFEST));
+    return Manifest.parse(readJson(MANIFEST));
+  }
+
+  /** Returns null for a backup by release 0.2.0 or earlier. */
+  @Nullable ObjectNode readAliases() throws IOException {
+    return digestsByFileName.containsKey(ALIASES) ? readJson(ALIASES) : null;
+  }
+
+  private ObjectNode readJson(String name) throws IOException {
+    verifyFile(name);
+    return Json.parseEnvelope(Files.readAllBytes(directory.resolve(name)), ErrorType.PARSING, name);
   }
 
   void verifyPart(int indexNumber, int partNumber) throws IOException {

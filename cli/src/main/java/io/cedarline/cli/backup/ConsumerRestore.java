@@ -10,15 +10,16 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Creates the consumers of a backup again, paused, so that none continues over a gap unnoticed. */
-record ConsumerRestore(Transfer transfer, String indexName, List<JsonNode> consumers) {
+record ConsumerRestore(Transfer transfer, Manifest.Index index, List<JsonNode> consumers) {
   /** Fails before anything is restored if a consumer of another index has one of the names. */
   void checkNames() throws IOException {
     for (JsonNode existing : transfer.listConsumers()) {
       boolean collides =
           consumers.stream().anyMatch(each -> getName(each).equals(getName(existing)));
-      if (collides && !existing.path("index").asText().equals(indexName)) {
+      if (collides && !existing.path("index").asText().equals(index.name())) {
         throw new IOException(
             "consumer [%s] already exists for index [%s]; delete it, or use --no-consumers"
                 .formatted(getName(existing), existing.path("index").asText()));
@@ -38,7 +39,7 @@ record ConsumerRestore(Transfer transfer, String indexName, List<JsonNode> consu
         body.set("start", consumer.get("start"));
       }
       String alias = consumer.path("alias").textValue();
-      if (alias != null && listIndicesOfAlias(alias).equals(List.of(indexName))) {
+      if (alias != null && listIndicesOfAlias(alias).equals(List.of(index.name()))) {
         body.put("index", alias);
       }
       String path = "/_feed/" + ApiClient.encodeComponent(getName(consumer));
@@ -53,8 +54,40 @@ record ConsumerRestore(Transfer transfer, String indexName, List<JsonNode> consu
       transfer.sendRequest("PUT", path, body);
     } catch (ApiException e) {
       if (!e.getErrorType().equals(FeedErrors.CONSUMER_EXISTS.name())
-          || !transfer.sendRequest("GET", path, null).path("index").asText().equals(indexName)) {
+          || !transfer.sendRequest("GET", path, null).path("index").asText().equals(index.name())) {
         throw e;
+      }
+    }
+  }
+
+  boolean hasEvents() {
+    return consumers.stream().anyMatch(consumer -> index.countEvents(consumer) > 0);
+  }
+
+  /** Sends one page at a time, because a shard recognizes a repeated page by its number. */
+  void importEvents(BackupDirectory directory, int indexNumber, String indexUuid)
+      throws IOException {
+    AtomicLong pageNumber = new AtomicLong();
+    for (JsonNode consumer : consumers) {
+      if (index.countEvents(consumer) > 0) {
+        JsonNode uuid =
+            transfer
+                .sendRequest("GET", "/_feed/" + ApiClient.encodeComponent(getName(consumer)), null)
+                .path("uuid");
+        directory.readPart(
+            indexNumber,
+            index.findFeed(consumer).path("part_number").asInt(),
+            page ->
+                transfer.sendRequest(
+                    "POST",
+                    "/_restore/" + indexUuid + "/_events",
+                    Map.of(
+                        "consumer_uuid",
+                        uuid,
+                        "number",
+                        pageNumber.incrementAndGet(),
+                        "page",
+                        page)));
       }
     }
   }
@@ -64,10 +97,9 @@ record ConsumerRestore(Transfer transfer, String indexName, List<JsonNode> consu
     return consumers.stream()
         .map(
             consumer ->
-                Json.MAPPER
-                    .createObjectNode()
+                createFeedReferences(consumer)
                     .put("name", getName(consumer))
-                    .put("index", consumer.path("alias").asText(indexName))
+                    .put("index", consumer.path("alias").asText(index.name()))
                     .put(
                         "start",
                         hasUnfinishedSnapshot(consumer)
@@ -76,7 +108,23 @@ record ConsumerRestore(Transfer transfer, String indexName, List<JsonNode> consu
         .toList();
   }
 
-  /** The restored consumer gets no copies, so it must not report such a snapshot as completed. */
+  /** Without restored events, the former cursors have no use and are refused. */
+  private ObjectNode createFeedReferences(JsonNode consumer) {
+    JsonNode feed = index.findFeed(consumer);
+    ObjectNode references = Json.MAPPER.createObjectNode();
+    if (feed.hasNonNull("missed_alias")) {
+      references.set("missed_alias", feed.get("missed_alias"));
+    }
+    if (index.countEvents(consumer) > 0) {
+      references.set("former_feeds", feed.get("former_feeds"));
+    }
+    return references;
+  }
+
+  /**
+   * The restored consumer gets no further copies, so it must not report such a snapshot as
+   * completed.
+   */
   private static boolean hasUnfinishedSnapshot(JsonNode consumer) {
     return consumer.has("snapshot") && !consumer.at("/snapshot/state").asText().equals("completed");
   }
@@ -87,10 +135,19 @@ record ConsumerRestore(Transfer transfer, String indexName, List<JsonNode> consu
 
   void printReport(PrintWriter output) {
     for (JsonNode consumer : consumers) {
-      output.printf(
-          "Consumer [%s] is paused at the restored state. Its undelivered events (%s at the backup)"
-              + " are not restored.%n",
-          getName(consumer), consumer.path("lag_events").asText("unknown"));
+      if (index.findFeed(consumer).isMissingNode()) {
+        output.printf(
+            "Consumer [%s] is paused at the restored state. Its undelivered events (%s at the"
+                + " backup) are not restored.%n",
+            getName(consumer), consumer.path("lag_events").asText("unknown"));
+      } else {
+        output.printf(
+            "Consumer [%s] is paused, with the %s events that it had not acknowledged.%n",
+            getName(consumer), index.countEvents(consumer));
+      }
+      if (index.countEvents(consumer) > 0 && !consumer.has("sink")) {
+        output.println("  Continue with its last cursor, so that it repeats none of them.");
+      }
       if (hasUnfinishedSnapshot(consumer)) {
         output.println(
             "  Its snapshot was not completed. Delete it and create it again for a new one.");
@@ -111,7 +168,7 @@ record ConsumerRestore(Transfer transfer, String indexName, List<JsonNode> consu
     return transfer
         .sendRequest("GET", "/_alias", null)
         .propertyStream()
-        .filter(index -> index.getValue().path("aliases").has(alias))
+        .filter(entry -> entry.getValue().path("aliases").has(alias))
         .map(Map.Entry::getKey)
         .toList();
   }

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.cli.support.ProgressBar;
 import io.cedarline.client.http.ApiClient;
 import io.cedarline.common.id.HashRange;
+import io.cedarline.common.json.Json;
 import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.shard.backup.BackupRows;
 import io.cedarline.storage.disk.Checksums;
@@ -24,10 +25,14 @@ final class IndexBackup {
   private static final int MAX_DESCRIPTION_ATTEMPT_COUNT = 100;
   private static final Duration DESCRIPTION_RETRY_DELAY = Duration.ofMillis(200);
 
+  /** A consumer that does not lag acknowledges an event within this time. */
+  private static final Duration ACKNOWLEDGEMENT_DELAY = Duration.ofSeconds(3);
+
   private final Transfer transfer;
   private final String name;
   private final ProgressBar progress;
   private final Set<Integer> generations = new TreeSet<>();
+  private final PageSequences pageSequences = new PageSequences();
   private long definitionVersion;
   private long documentCount;
   private long pageCount;
@@ -59,7 +64,7 @@ final class IndexBackup {
           part ->
               directory.writePart(
                   indexNumber, part, backup.new PartReader(cursors.get(part).asText())));
-      return backup.createEntry(description, aliases, consumers);
+      return backup.createEntry(description, aliases, consumers, directory, indexNumber);
     }
   }
 
@@ -73,7 +78,13 @@ final class IndexBackup {
         null);
   }
 
-  private synchronized void addPage(JsonNode page) {
+  private synchronized void addPage(JsonNode page) throws IOException {
+    if (page.has("last_hash")) {
+      pageSequences.addPage(
+          page.path("last_hash").asLong(),
+          page.path("last_id").binaryValue(),
+          page.path("next_sequence").asLong());
+    }
     generations.add(page.path("generation").asInt());
     definitionVersion = Math.max(definitionVersion, page.path("definition_version").asLong());
     nextSequence = Math.max(nextSequence, page.path("next_sequence").asLong());
@@ -90,12 +101,19 @@ final class IndexBackup {
   }
 
   private synchronized Manifest.Index createEntry(
-      JsonNode firstDescription, JsonNode aliases, List<JsonNode> consumers)
+      JsonNode firstDescription,
+      JsonNode aliases,
+      List<JsonNode> consumers,
+      BackupDirectory directory,
+      int indexNumber)
       throws IOException, InterruptedException {
     String uuid = firstDescription.path("uuid").asText();
-    JsonNode description =
-        awaitFinalDescription(
-            uuid, firstDescription.path("feature_level").asInt() >= FeatureLevel.SECOND);
+    boolean includesHistories =
+        firstDescription.path("feature_level").asInt() >= FeatureLevel.SECOND;
+    int partCount = firstDescription.path("cursors").size();
+    ObjectNode backlogs =
+        includesHistories ? writeBacklogs(consumers, directory, indexNumber, partCount) : null;
+    JsonNode description = awaitFinalDescription(uuid, includesHistories);
     String indexName = description.path("name").asText();
     return new Manifest.Index(
         indexName,
@@ -103,12 +121,44 @@ final class IndexBackup {
         description.withObjectProperty("definition").set("aliases", aliases),
         description.get("mapping_history"),
         description.get("write_histories"),
+        backlogs == null ? null : joinFeeds(backlogs, description.withObjectProperty("feeds")),
         updateStatuses(consumers, indexName),
         documentCount,
-        firstDescription.path("cursors").size(),
+        partCount,
         pageCount,
         nextSequence,
         keyWatermark);
+  }
+
+  /** Writes one part for each consumer, and returns their descriptions by its UUID. */
+  private ObjectNode writeBacklogs(
+      List<JsonNode> consumers, BackupDirectory directory, int indexNumber, int firstPartNumber)
+      throws IOException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + ACKNOWLEDGEMENT_DELAY.toNanos();
+    ObjectNode backlogs = Json.MAPPER.createObjectNode();
+    for (JsonNode consumer : consumers) {
+      String uuid = consumer.path("uuid").asText();
+      while (System.nanoTime() - deadlineNanos < 0
+          && new BacklogReader(transfer, name, uuid, pageSequences).readPage() != null) {
+        Thread.sleep(DESCRIPTION_RETRY_DELAY);
+      }
+      BacklogReader reader = new BacklogReader(transfer, name, uuid, pageSequences);
+      int partNumber = firstPartNumber + backlogs.size();
+      directory.writePart(indexNumber, partNumber, reader);
+      backlogs
+          .putObject(uuid)
+          .put("part_number", partNumber)
+          .put("event_count", reader.getEventCount());
+    }
+    return backlogs;
+  }
+
+  /** Omits a consumer that was deleted during the backup, because its backlog may be incomplete. */
+  private static ObjectNode joinFeeds(ObjectNode backlogs, ObjectNode feeds) {
+    backlogs.retain(feeds.propertyStream().map(Map.Entry::getKey).toList());
+    backlogs.forEachEntry(
+        (uuid, backlog) -> ((ObjectNode) backlog).setAll(feeds.withObjectProperty(uuid)));
+    return backlogs;
   }
 
   /** A consumer's lag must include the writes that the pages gained since the start. */

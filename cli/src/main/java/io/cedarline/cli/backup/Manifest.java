@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies.SnakeCaseStrategy;
 import com.fasterxml.jackson.databind.annotation.JsonNaming;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.common.json.Json;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
@@ -62,6 +63,7 @@ record Manifest(int formatVersion, String startTime, String endTime, List<Index>
         (ObjectNode) json.required("definition"),
         json.get("mapping_history"),
         json.get("write_histories"),
+        json.get("feeds"),
         json.required("consumers").valueStream().toList(),
         json.required("document_count").asLong(),
         json.required("part_count").asInt(),
@@ -76,6 +78,7 @@ record Manifest(int formatVersion, String startTime, String endTime, List<Index>
    * @param definition its settings, mappings and aliases, as in the request that creates an index
    * @param mappingHistory the replaced definitions under which its documents are indexed
    * @param writeHistories by alias, the former write indices that may hold the outcome of a retry
+   * @param feeds by consumer UUID, the part with its undelivered events, and what its status omits
    * @param consumers those of the backup's start, each with its status after the index's last page
    * @param nextSequence above every sequence number in the backup
    * @param keyWatermark the outcome of an idempotency key dated below this may be missing
@@ -87,6 +90,7 @@ record Manifest(int formatVersion, String startTime, String endTime, List<Index>
       ObjectNode definition,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable JsonNode mappingHistory,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable JsonNode writeHistories,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable JsonNode feeds,
       List<JsonNode> consumers,
       long documentCount,
       int partCount,
@@ -95,6 +99,15 @@ record Manifest(int formatVersion, String startTime, String endTime, List<Index>
       long keyWatermark) {
     List<JsonNode> listPeriods() {
       return mappingHistory == null ? List.of() : mappingHistory.valueStream().toList();
+    }
+
+    /** Returns a missing node if the backup does not record the backlog of {@code consumer}. */
+    JsonNode findFeed(JsonNode consumer) {
+      return feeds == null ? Json.MAPPER.missingNode() : feeds.path(consumer.path("uuid").asText());
+    }
+
+    long countEvents(JsonNode consumer) {
+      return findFeed(consumer).path("event_count").asLong();
     }
 
     boolean hasHistory() {

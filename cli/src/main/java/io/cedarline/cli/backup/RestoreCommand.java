@@ -34,8 +34,8 @@ import picocli.CommandLine.Spec;
     name = "restore",
     description = {
       "Verifies a backup, and creates its indices in a cluster of any size.",
-      "An index refuses clients until it is complete. Its feed starts empty, its consumers are"
-          + " paused, and old cursors are refused. The same command replaces an unfinished restore."
+      "An index refuses clients until it is complete. Its consumers are paused, and keep their"
+          + " undelivered events. The same command replaces an unfinished restore."
     })
 public final class RestoreCommand implements Callable<Integer> {
   @Spec private CommandSpec command;
@@ -79,6 +79,7 @@ public final class RestoreCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     BackupDirectory directory = BackupDirectory.open(inputDirectory);
     Manifest manifest = directory.readManifest();
+    ObjectNode allMembers = directory.readAliases();
     SortedMap<Integer, Manifest.Index> indices = selectIndices(manifest);
     for (Map.Entry<Integer, Manifest.Index> entry : indices.entrySet()) {
       verifyIndex(directory, entry.getKey(), entry.getValue());
@@ -88,7 +89,7 @@ public final class RestoreCommand implements Callable<Integer> {
         .getOut()
         .printf("The backup from %s to %s is intact.%n", manifest.startTime(), manifest.endTime());
     if (!verifiesOnly) {
-      restoreIndices(directory, manifest, indices);
+      restoreIndices(directory, manifest, allMembers, indices);
     }
     return 0;
   }
@@ -113,6 +114,11 @@ public final class RestoreCommand implements Callable<Integer> {
 
   private void verifyIndex(BackupDirectory directory, int number, Manifest.Index index)
       throws IOException {
+    if (index.feeds() != null) {
+      for (JsonNode feed : index.feeds()) {
+        directory.verifyPart(number, feed.path("part_number").asInt());
+      }
+    }
     try (ProgressBar progress = createProgressBar("verify " + index.name(), index.partCount())) {
       transfer.runParts(
           index.partCount(),
@@ -126,16 +132,19 @@ public final class RestoreCommand implements Callable<Integer> {
   private ConsumerRestore planConsumers(Manifest manifest, Manifest.Index index) {
     return new ConsumerRestore(
         transfer,
-        index.name(),
+        index,
         skipsConsumers || newName != null ? List.of() : manifest.listConsumers(index));
   }
 
   /** No index opens before all have their aliases and outcomes, because an alias can span them. */
   private void restoreIndices(
-      BackupDirectory directory, Manifest manifest, SortedMap<Integer, Manifest.Index> indices)
+      BackupDirectory directory,
+      Manifest manifest,
+      @Nullable ObjectNode allMembers,
+      SortedMap<Integer, Manifest.Index> indices)
       throws IOException {
-    Instant backupTime = Instant.parse(manifest.endTime());
-    boolean supportsHistories = checkFeatureLevel(indices.values());
+
+    boolean supportsHistories = checkFeatureLevel(manifest, indices.values());
     List<String> consumerNames = new ArrayList<>();
     for (Manifest.Index index : indices.values()) {
       ConsumerRestore consumers = planConsumers(manifest, index);
@@ -145,8 +154,12 @@ public final class RestoreCommand implements Callable<Integer> {
     JsonNode currentAliases = transfer.sendRequest("GET", "/_alias", null);
     AliasRestore aliases =
         new AliasRestore(
+            transfer,
             manifest,
-            indices.values().stream().map(Manifest.Index::name).toList(),
+            allMembers,
+            newName == null
+                ? indices.values().stream().map(Manifest.Index::name).toList()
+                : List.of(),
             currentAliases,
             consumerNames);
     List<IndexRestore> restores = new ArrayList<>();
@@ -158,7 +171,7 @@ public final class RestoreCommand implements Callable<Integer> {
       Manifest.Index index = entry.getValue();
       String name = Objects.requireNonNullElse(newName, index.name());
       ObjectNode request =
-          createRequest(index, backupTime, supportsHistories)
+          createRequest(manifest, index, supportsHistories)
               .set("definition", adaptDefinition(index, aliases));
       JsonNode response =
           transfer.sendRequest("PUT", "/" + ApiClient.encodeComponent(name) + "/_restore", request);
@@ -178,6 +191,7 @@ public final class RestoreCommand implements Callable<Integer> {
       restore.consumers().createConsumers();
       if (supportsHistories && newName == null) {
         restore.restoreReferences();
+        restore.consumers().importEvents(directory, restore.number(), restore.uuid());
       }
     }
     for (IndexRestore restore : restores) {
@@ -186,18 +200,22 @@ public final class RestoreCommand implements Callable<Integer> {
   }
 
   /** Returns whether the cluster can restore histories, and fails if it must but cannot. */
-  private boolean checkFeatureLevel(Collection<Manifest.Index> indices) throws IOException {
+  private boolean checkFeatureLevel(Manifest manifest, Collection<Manifest.Index> indices)
+      throws IOException {
     int level = transfer.sendRequest("GET", "/_cluster/feature_level", null).path("level").asInt();
-    if (level < FeatureLevel.SECOND && indices.stream().anyMatch(Manifest.Index::hasHistory)) {
+    if (level < FeatureLevel.SECOND
+        && indices.stream()
+            .anyMatch(index -> index.hasHistory() || planConsumers(manifest, index).hasEvents())) {
       throw new IOException(
-          "the backup has mapping or alias histories, which need feature level %d, but the cluster is at level %d"
+          "the backup has undelivered events, or mapping or alias histories, which need feature level %d, but the cluster is at level %d"
               .formatted(FeatureLevel.SECOND, level));
     }
     return level >= FeatureLevel.SECOND;
   }
 
   private static ObjectNode createRequest(
-      Manifest.Index index, Instant backupTime, boolean supportsHistories) {
+      Manifest manifest, Manifest.Index index, boolean supportsHistories) {
+    Instant backupTime = Instant.parse(manifest.endTime());
     // The source and earlier restores may have logged events for as long as the backup has existed.
     long ageMillis = Math.max(0, Duration.between(backupTime, Instant.now()).toMillis());
     ObjectNode request =

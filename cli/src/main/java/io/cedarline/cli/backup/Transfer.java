@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.cli.support.ConnectionOptions;
 import io.cedarline.cli.support.Tasks;
 import io.cedarline.client.http.ApiClient;
+import io.cedarline.client.http.ApiException;
 import io.cedarline.client.http.ApiResponse;
 import io.cedarline.client.http.RetryPolicy;
 import io.cedarline.common.error.ErrorType;
@@ -14,6 +15,7 @@ import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
@@ -68,6 +70,19 @@ final class Transfer {
       client = connection.createClient();
     }
     return client;
+  }
+
+  /** Returns the response of {@code GET /{index}/_backup}, or empty during the index's restore. */
+  Optional<JsonNode> findOpenIndex(String indexName) throws IOException {
+    try {
+      return Optional.of(
+          sendRequest("GET", "/" + ApiClient.encodeComponent(indexName) + "/_backup", null));
+    } catch (ApiException e) {
+      if (e.getErrorType().equals("index_restoring_exception")) {
+        return Optional.empty();
+      }
+      throw e;
+    }
   }
 
   /** Returns the status of every consumer of the cluster. */

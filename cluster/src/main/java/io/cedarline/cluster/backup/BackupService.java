@@ -44,6 +44,9 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /** Routes the steps of backups and restores. Each can be repeated. Thread-safe; none blocks. */
@@ -57,7 +60,7 @@ public final class BackupService {
   /** More events than a shard logs between a backup and its restore, whatever the clocks say. */
   private static final long MIN_SEQUENCE_GAP = 1L << 40;
 
-  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  static final Duration TIMEOUT = Duration.ofSeconds(30);
   private static final ShardRpc<ExportCursor, ExportPage> EXPORT =
       new ShardRpc<>("backup.export", Lane.COPY, ExportCursor.CODEC, ExportPage.CODEC);
   private static final ShardRpc<List<Row>, Empty> IMPORT =
@@ -75,6 +78,7 @@ public final class BackupService {
   private final Fences fences;
   private final ShardRouter router;
   private final DocumentCoordinator documents;
+  private final EventTransfer eventTransfer;
 
   /** Registers commands and handlers, so it must be created before the node starts. */
   public BackupService(
@@ -88,6 +92,7 @@ public final class BackupService {
     this.fences = fences;
     this.router = router;
     this.documents = documents;
+    eventTransfer = new EventTransfer(runtime, metadata, router);
     metadata.registerCommand(BeginRestore.class);
     metadata.registerCommand(FinishRestore.class);
     metadata.registerCommand(RestoreReferences.class);
@@ -95,6 +100,10 @@ public final class BackupService {
     router.register(EXPORT, ShardReplica::exportPage);
     router.register(
         IMPORT, (replica, rows) -> replica.importRows(rows).thenApply(_ -> Empty.INSTANCE));
+  }
+
+  public EventTransfer getEventTransfer() {
+    return eventTransfer;
   }
 
   public CompletableFuture<ExportPage> exportPage(ExportCursor cursor) {
@@ -169,6 +178,7 @@ public final class BackupService {
     if (spec.periodCount() > 0) {
       requireSecondLevel(state, "period_count");
     }
+
     if (spec.requestId() == null) {
       return metadata.generateUuid();
     }
@@ -177,7 +187,7 @@ public final class BackupService {
         (state.clusterUuid() + "/" + spec.name() + "/" + spec.requestId()).getBytes(UTF_8));
   }
 
-  private static void requireSecondLevel(ClusterState state, String feature) {
+  static void requireSecondLevel(ClusterState state, String feature) {
     if (state.featureLevel() < FeatureLevel.SECOND) {
       throw new CedarlineException(
           ErrorType.ILLEGAL_ARGUMENT,
@@ -187,11 +197,13 @@ public final class BackupService {
   }
 
   private CompletableFuture<?> createIndex(RestoreSpec spec, UUID indexUuid) {
-    // The source logged more events after the backup, and so may an earlier restore of it have.
+    // Neither the source nor another restore has passed clockSequence, unless a clock was wrong.
+    // A gap in every restore would put this index above the start of a later restore.
+    long clockSequence = runtime.getClock().getEpochMillis() * SEQUENCES_PER_MILLI;
     long firstSequence =
-        Math.max(
-            spec.nextSequence() + MIN_SEQUENCE_GAP,
-            runtime.getClock().getEpochMillis() * SEQUENCES_PER_MILLI);
+        spec.nextSequence() < clockSequence
+            ? Math.max(clockSequence, MIN_SEQUENCE_GAP)
+            : spec.nextSequence() + MIN_SEQUENCE_GAP;
     IndexDefinition definition = spec.createDefinition(indexUuid);
     return metadata
         .submit(new BeginRestore(new CreateIndex(definition, spec.aliases())), TIMEOUT)
@@ -249,37 +261,47 @@ public final class BackupService {
     return metadata
         .resolve(state -> RestoreCommands.getIndex(state, indexUuid))
         .thenApplyAsync(
-            _ -> decodePage(page, indexUuid), runtime.getExecutor(WorkerPool.BACKGROUND))
-        .thenCompose(rows -> sendRows(indexUuid, rows));
+            _ -> decodePage(() -> BackupRows.decode(page, indexUuid)),
+            runtime.getExecutor(WorkerPool.BACKGROUND))
+        .thenCompose(
+            rows ->
+                sendToShards(
+                    router, indexUuid, IMPORT, rows, row -> row.key().key().hash(), part -> part));
   }
 
-  private static List<Row> decodePage(byte[] page, UUID indexUuid) {
+  static <T> T decodePage(Supplier<T> decoder) {
     try {
-      return BackupRows.decode(page, indexUuid);
+      return decoder.get();
     } catch (CorruptDataException | UnsupportedVersionException e) {
       throw new CedarlineException(
           ErrorType.ILLEGAL_ARGUMENT, "invalid [page]: " + e.getMessage(), e);
     }
   }
 
-  private CompletableFuture<Void> sendRows(UUID indexUuid, List<Row> rows) {
-    if (rows.isEmpty()) {
+  /** Sends each shard a request with those {@code items} whose hashes it holds. */
+  static <T, Q> CompletableFuture<Void> sendToShards(
+      ShardRouter router,
+      UUID indexUuid,
+      ShardRpc<Q, Empty> rpc,
+      List<T> items,
+      ToLongFunction<T> hashOfItem,
+      Function<List<T>, Q> requestFactory) {
+    if (items.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
-    LongSummaryStatistics hashes =
-        rows.stream().mapToLong(BackupService::getHash).summaryStatistics();
+    LongSummaryStatistics hashes = items.stream().mapToLong(hashOfItem).summaryStatistics();
     return router
         .callLeaders(
             indexUuid,
             new HashRange(hashes.getMin(), hashes.getMax() + 1),
-            IMPORT,
-            shard -> rows.stream().filter(row -> shard.range().contains(getHash(row))).toList(),
+            rpc,
+            shard ->
+                requestFactory.apply(
+                    items.stream()
+                        .filter(item -> shard.range().contains(hashOfItem.applyAsLong(item)))
+                        .toList()),
             TIMEOUT)
         .thenAccept(_ -> {});
-  }
-
-  private static long getHash(Row row) {
-    return row.key().key().hash();
   }
 
   /** Ends the import in every shard, makes all documents searchable, and then admits clients. */

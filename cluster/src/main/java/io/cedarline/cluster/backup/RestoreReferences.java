@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Restores the parts of an index's aliases and consumers that no other request can set. It changes
@@ -23,8 +24,16 @@ public record RestoreReferences(
     UUID indexUuid, Map<String, WriteHistory> writeHistories, List<ConsumerRequest> consumers)
     implements MetadataCommand {
 
-  /** The index or alias, and the start, in the request that created a consumer in the source. */
-  public record ConsumerRequest(String name, String requestedName, ConsumerStart start) {}
+  /**
+   * The index or alias, and the start, in the request that created a consumer in the source. The
+   * other fields are those of {@link ConsumerConfig}.
+   */
+  public record ConsumerRequest(
+      String name,
+      String requestedName,
+      ConsumerStart start,
+      @Nullable String missedAlias,
+      List<ConsumerConfig.KeyedFeed> formerFeeds) {}
 
   @Override
   public List<CommandTarget> listTargets(ClusterState state) {
@@ -46,7 +55,12 @@ public record RestoreReferences(
       if (consumer != null && consumer.indexUuid().equals(indexUuid)) {
         // The shards have logged the consumer, so it keeps its position under another start.
         builder.putConsumer(
-            consumer.withRequestedName(request.requestedName).withStart(request.start));
+            consumer
+                .withRequestedName(request.requestedName)
+                .withStart(request.start)
+                .withMissedAlias(
+                    request.missedAlias == null ? consumer.missedAlias() : request.missedAlias)
+                .withFormerFeeds(request.formerFeeds));
       }
     }
     return builder.build();

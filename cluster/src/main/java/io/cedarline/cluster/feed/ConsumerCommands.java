@@ -42,7 +42,11 @@ public final class ConsumerCommands {
       if (existing != null) {
         ConsumerConfig requested = spec.toConfig(index, existing.uuid(), existing.cursorKey());
         if (!requested.equals(
-            existing.withPaused(false).withMissedAlias(null).withRequestedName(spec.index()))) {
+            existing
+                .withPaused(false)
+                .withMissedAlias(null)
+                .withFormerFeeds(List.of())
+                .withRequestedName(spec.index()))) {
           throw new CedarlineException(
               FeedErrors.CONSUMER_EXISTS,
               "consumer [" + spec.name() + "] already exists with a different configuration");

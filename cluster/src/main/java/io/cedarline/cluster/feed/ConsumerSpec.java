@@ -34,6 +34,7 @@ public record ConsumerSpec(
         false,
         cursorKey,
         index,
-        null);
+        null,
+        List.of());
   }
 }

@@ -43,6 +43,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -197,8 +198,16 @@ public final class FeedService {
   }
 
   public CompletableFuture<PullResult> readEvents(String name, PullRequest request) {
-    return resolveConsumer(name)
-        .thenCompose(consumer -> pullCoordinator.readEvents(consumer, request));
+    return fences
+        .resolveForRead(state -> getReadableConsumer(state, name), FeedService::getIndexUuids)
+        .thenCompose(consumer -> pullCoordinator.readEvents(consumer.value(), request));
+  }
+
+  /** During a restore, the consumer may still lack its events and refuse its former cursors. */
+  private static ConsumerConfig getReadableConsumer(ClusterState state, String name) {
+    ConsumerConfig consumer = ConsumerCommands.getConsumer(state, name);
+    Objects.requireNonNull(state.indices().get(consumer.indexName())).requireOpen();
+    return consumer;
   }
 
   public CompletableFuture<Void> commitCursor(String name, String cursor, Duration timeout) {
@@ -213,8 +222,7 @@ public final class FeedService {
   public CompletableFuture<Void> commitCursor(
       String name, String cursor, Duration timeout, Runnable credentialCheck) {
     return fences
-        .resolveForWrite(
-            state -> ConsumerCommands.getConsumer(state, name), FeedService::getIndexUuids)
+        .resolveForWrite(state -> getReadableConsumer(state, name), FeedService::getIndexUuids)
         .thenApply(Resolved::value)
         .thenCompose(
             consumer -> {

@@ -9,9 +9,11 @@ import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.runtime.Clock;
 import io.cedarline.common.sink.AppendRequest;
 import io.cedarline.common.sink.BatchResult;
+import io.cedarline.feed.ConsumerConfig;
 import io.cedarline.feed.SinkClient;
 import io.cedarline.feed.SinkConfig;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
@@ -25,7 +27,11 @@ record FencedSinkClient(SinkClient client, MetadataClient metadata, Fences fence
   @Override
   public CompletableFuture<List<BatchResult>> append(SinkConfig sink, AppendRequest request) {
     ClusterState state = metadata.getState();
-    UUID indexUuid = request.feed().indexUuid();
+    Optional<ConsumerConfig> sender =
+        state.consumers().values().stream()
+            .filter(consumer -> consumer.findCursorKey(request.feed()).isPresent())
+            .findFirst();
+    UUID indexUuid = sender.map(ConsumerConfig::indexUuid).orElse(request.feed().indexUuid());
     try {
       fences.checkLocalFence(indexUuid, state.version());
     } catch (CedarlineException _) {
@@ -35,12 +41,7 @@ record FencedSinkClient(SinkClient client, MetadataClient metadata, Fences fence
           .thenCompose(_ -> createRefusal());
     }
     boolean allowed =
-        state.consumers().values().stream()
-            .anyMatch(
-                consumer ->
-                    consumer.uuid().equals(request.feed().consumerUuid())
-                        && !consumer.paused()
-                        && sink.equals(consumer.sink()));
+        sender.filter(consumer -> !consumer.paused() && sink.equals(consumer.sink())).isPresent();
     return allowed ? client.append(sink, request) : createRefusal();
   }
 

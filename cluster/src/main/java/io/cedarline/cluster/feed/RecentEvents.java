@@ -115,11 +115,11 @@ public final class RecentEvents {
   private static Summary summarizeEvent(Event event) {
     byte[] after = event.after();
     return new Summary(
-        event.id().toString(),
+        event.getOriginalId().toString(),
         event.documentId(),
         event.type().getApiName(),
         event.origin().getApiName(),
-        event.id().sequence(),
+        event.getOriginalId().sequence(),
         event.version(),
         event.timestampMillis(),
         after == null ? null : createPreview(after));

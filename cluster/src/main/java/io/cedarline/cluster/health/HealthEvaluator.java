@@ -123,7 +123,7 @@ final class HealthEvaluator {
   private List<ShardHealth> evaluateRange(IndexMetadata index, HashRange range) {
     int copyCount = VoterCounts.computeTarget(state, index);
     return state.getRoutes(index.uuid(), range).stream()
-        .map(route -> evaluateShard(index.name(), route, copyCount))
+        .map(route -> evaluateShard(index, route, copyCount))
         .toList();
   }
 
@@ -139,7 +139,8 @@ final class HealthEvaluator {
     return lagging.isEmpty() ? null : "the voters on nodes " + lagging + " have not caught up";
   }
 
-  private ShardHealth evaluateShard(String indexName, ShardRoute route, int copyCount) {
+  private ShardHealth evaluateShard(IndexMetadata index, ShardRoute route, int copyCount) {
+    String indexName = index.name();
     ShardId shardId = route.shardId();
     Optional<ShardStatus> leaderStatus = groups.findLeaderStatus(shardId);
     ReplicaId leader =
@@ -161,6 +162,11 @@ final class HealthEvaluator {
       return new ShardHealth(indexName, shardId, 0, HealthStatus.RED, copies, outage);
     }
     List<String> problems = new ArrayList<>();
+    if (index.restoring()) {
+      problems.add(
+          "its index refuses clients until its restore finishes; if the restore has stopped, repeat"
+              + " it or delete the index");
+    }
     Optional.ofNullable(leaderStatus.orElseThrow().writeBlockReason()).ifPresent(problems::add);
     long startedCount = copies.stream().filter(copy -> copy.state() == State.STARTED).count();
     if (startedCount < copyCount) {

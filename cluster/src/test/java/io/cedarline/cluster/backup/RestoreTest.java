@@ -9,10 +9,19 @@ import io.cedarline.cluster.index.AliasAction;
 import io.cedarline.cluster.index.CreateIndex;
 import io.cedarline.cluster.metadata.Resolved;
 import io.cedarline.cluster.simulation.SimulatedCluster;
+import io.cedarline.common.id.HashRange;
+import io.cedarline.common.id.RoutingHash;
+import io.cedarline.common.id.ShardId;
+import io.cedarline.common.sink.FeedId;
+import io.cedarline.shard.backup.BackupEvents;
 import io.cedarline.shard.consumer.ConsumerStart;
+import io.cedarline.shard.event.Event;
+import io.cedarline.shard.event.EventId;
+import io.cedarline.shard.event.EventType;
 import io.cedarline.shard.event.Origin;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -114,5 +123,44 @@ class RestoreTest {
 
     cluster.getNetwork().heal();
     assertThat(cluster.await(periods)).isEmpty();
+  }
+
+  @Test
+  void repeatedOrLatePageOfEventsIsLoggedOnce() {
+    UUID indexUuid = beginRestore("first");
+    cluster.await(
+        node.getFeed()
+            .createConsumer(
+                new ConsumerSpec(
+                    "audit", "live", List.of(Origin.CLIENT), ConsumerStart.NOW, false, null),
+                TIMEOUT));
+    UUID consumerUuid = cluster.getState().getConsumers(indexUuid).getFirst().uuid();
+    FeedId source = new FeedId(new UUID(1, 1), new UUID(2, 2));
+    Event event =
+        new Event(
+            new EventId(new ShardId(source.indexUuid(), HashRange.ALL), 7),
+            Origin.CLIENT,
+            EventType.DELETE,
+            RoutingHash.compute("a"),
+            "a",
+            2,
+            0,
+            null,
+            null,
+            null);
+    byte[] page = BackupEvents.encode(List.of(event.exportFrom(source)));
+    EventTransfer transfer = node.getBackups().getEventTransfer();
+
+    for (long pageNumber : List.of(1L, 1L, 2L, 1L)) {
+      cluster.await(transfer.importPage(indexUuid, consumerUuid, pageNumber, page));
+    }
+    cluster.await(node.getBackups().finishRestore(indexUuid));
+
+    assertThatThrownBy(() -> cluster.await(transfer.importPage(indexUuid, consumerUuid, 3, page)))
+        .hasMessageContaining("is not being restored");
+    assertThat(
+            Objects.requireNonNull(cluster.await(node.getFeed().getStatus("audit")).lag())
+                .eventCount())
+        .isEqualTo(2);
   }
 }

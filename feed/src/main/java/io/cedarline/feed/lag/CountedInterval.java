@@ -28,7 +28,9 @@ record CountedInterval(
     counts.putAll(countsByOrigin);
     Map<UUID, Integer> recipientCounts = new HashMap<>(countsByRecipient);
     for (Event event : page.events()) {
-      counts.merge(event.origin(), 1, Integer::sum);
+      if (event.recipients().isEmpty()) {
+        counts.merge(event.origin(), 1, Integer::sum);
+      }
       event.recipients().forEach(uuid -> recipientCounts.merge(uuid, 1, Integer::sum));
     }
     return new CountedInterval(start, page.nextSequence(), counts, Map.copyOf(recipientCounts));

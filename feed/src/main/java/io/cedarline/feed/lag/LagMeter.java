@@ -6,6 +6,7 @@ import io.cedarline.common.id.RangePositions;
 import io.cedarline.common.runtime.Clock;
 import io.cedarline.feed.ConsumerConfig;
 import io.cedarline.feed.EventFilter;
+import io.cedarline.feed.FormerCursors;
 import io.cedarline.feed.ShardLag;
 import io.cedarline.shard.ShardReplica;
 import io.cedarline.shard.consumer.ConsumerPosition;
@@ -62,7 +63,9 @@ public final class LagMeter {
     // Trimmed records cannot be read, so each counts as an event.
     long trimmedCount = Math.max(0, state.floorSequence() - cursor.findMinimum().orElseThrow());
     return measureBacklog(
-            replica, new EventFilter(consumer, cursor.mergeByMaximum(floor)), state.nextSequence())
+            replica,
+            new EventFilter(consumer, cursor.mergeByMaximum(floor), FormerCursors.EMPTY),
+            state.nextSequence())
         .thenCombine(
             replica.measureRetainedBytes(position.getLowestAcknowledged()),
             (lag, retainedBytes) ->

@@ -10,9 +10,11 @@ import io.cedarline.common.id.RangePositions;
 import io.cedarline.common.sink.FeedId;
 import io.cedarline.feed.ConsumerConfig;
 import io.cedarline.feed.FeedErrors;
+import io.cedarline.feed.FormerCursors;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.UUID;
 import org.apache.commons.codec.digest.HmacAlgorithms;
 import org.apache.commons.codec.digest.HmacUtils;
 
@@ -21,7 +23,8 @@ import org.apache.commons.codec.digest.HmacUtils;
  * a read has returned. It is unpadded URL-safe Base64 of:
  *
  * <pre>
- * version (1 byte), index UUID, consumer UUID, scope, positions, from version 2 the epoch ids,
+ * version (1 byte), index UUID, consumer UUID, scope, positions, from version 2 the epoch ids
+ * and the former cursors,
  * the first 16 bytes of the HMAC-SHA256 of all that, keyed by the consumer's cursor key
  * </pre>
  *
@@ -30,26 +33,41 @@ import org.apache.commons.codec.digest.HmacUtils;
  *     for the committed position
  * @param epochIds for each position, the {@code Epochs} id of the event before it; a gap for a
  *     position that was read below feature level 2
+ * @param formerCursors the cursors from before a restore that this one continues
  */
-public record FeedCursor(HashRange scope, RangePositions positions, RangePositions epochIds) {
+public record FeedCursor(
+    HashRange scope,
+    RangePositions positions,
+    RangePositions epochIds,
+    FormerCursors formerCursors) {
   private static final int FORMAT_VERSION = 2;
   private static final int SIGNATURE_BYTES = 16;
   private static final int MAX_TEXT_LENGTH = 1 << 20;
 
+  public FeedCursor(HashRange scope, RangePositions positions, RangePositions epochIds) {
+    this(scope, positions, epochIds, FormerCursors.EMPTY);
+  }
+
   public String encode(ConsumerConfig consumer) {
-    int version = epochIds.entries().isEmpty() ? 1 : FORMAT_VERSION;
+    int version =
+        epochIds.entries().isEmpty() && formerCursors.entries().isEmpty() ? 1 : FORMAT_VERSION;
     BinaryWriter output = new BinaryWriter().writeByte(version);
     consumer.toFeedId().write(output);
     scope.write(output);
     positions.write(output);
     if (version > 1) {
       epochIds.write(output);
+      formerCursors.write(output);
     }
-    output.writeRawBytes(computeSignature(consumer, output.toByteArray()), 0, SIGNATURE_BYTES);
+    output.writeRawBytes(
+        computeSignature(consumer.cursorKey(), output.toByteArray()), 0, SIGNATURE_BYTES);
     return Base64.getUrlEncoder().withoutPadding().encodeToString(output.toByteArray());
   }
 
-  /** Decodes a cursor that was issued for {@code consumer}, or throws a 400 that says why not. */
+  /**
+   * Decodes a cursor that was issued for {@code consumer} or one of its former feeds, or throws a
+   * 400 that says why not.
+   */
   public static FeedCursor decode(String text, ConsumerConfig consumer) {
     if (text.length() > MAX_TEXT_LENGTH) {
       throw createError("it exceeds " + MAX_TEXT_LENGTH + " characters");
@@ -59,25 +77,39 @@ public record FeedCursor(HashRange scope, RangePositions positions, RangePositio
       byte[] content = Arrays.copyOf(bytes, Math.max(0, bytes.length - SIGNATURE_BYTES));
       BinaryReader input = new BinaryReader(content);
       int version = input.readVersion("the cursor", 1, FORMAT_VERSION);
-      if (!FeedId.read(input).equals(consumer.toFeedId())) {
-        throw createError(
-            "it belongs to another consumer, or to an earlier one named [" + consumer.name() + "]");
-      }
+      FeedId feed = FeedId.read(input);
+      UUID cursorKey =
+          consumer
+              .findCursorKey(feed)
+              .orElseThrow(
+                  () ->
+                      createError(
+                          "it belongs to another consumer, or to an earlier one named [%s]"
+                              .formatted(consumer.name())));
       byte[] signature = Arrays.copyOfRange(bytes, content.length, bytes.length);
-      if (!MessageDigest.isEqual(signature, computeSignature(consumer, content))) {
+      if (!MessageDigest.isEqual(signature, computeSignature(cursorKey, content))) {
         throw createError("it was truncated or modified");
       }
-      return new FeedCursor(
-          HashRange.read(input),
-          RangePositions.read(input),
-          version > 1 ? RangePositions.read(input) : RangePositions.EMPTY);
+      FeedCursor cursor =
+          new FeedCursor(
+              HashRange.read(input),
+              RangePositions.read(input),
+              version > 1 ? RangePositions.read(input) : RangePositions.EMPTY,
+              version > 1 ? FormerCursors.read(input) : FormerCursors.EMPTY);
+      return feed.equals(consumer.toFeedId())
+          ? cursor
+          : new FeedCursor(
+              cursor.scope,
+              RangePositions.EMPTY,
+              RangePositions.EMPTY,
+              cursor.formerCursors.withCursor(feed, cursor.positions));
     } catch (IllegalArgumentException | CorruptDataException | UnsupportedVersionException e) {
       throw createError("it is malformed: " + e.getMessage());
     }
   }
 
-  private static byte[] computeSignature(ConsumerConfig consumer, byte[] content) {
-    byte[] key = new BinaryWriter().writeUuid(consumer.cursorKey()).toByteArray();
+  private static byte[] computeSignature(UUID cursorKey, byte[] content) {
+    byte[] key = new BinaryWriter().writeUuid(cursorKey).toByteArray();
     byte[] digest = new HmacUtils(HmacAlgorithms.HMAC_SHA_256, key).hmac(content);
     return Arrays.copyOf(digest, SIGNATURE_BYTES);
   }
@@ -87,7 +119,11 @@ public record FeedCursor(HashRange scope, RangePositions positions, RangePositio
     if (!scope.contains(slice)) {
       throw createError("it covers range [%s], but [slice] is range [%s]".formatted(scope, slice));
     }
-    return new FeedCursor(slice, positions.restrictTo(slice), epochIds.restrictTo(slice));
+    return new FeedCursor(
+        slice,
+        positions.restrictTo(slice),
+        epochIds.restrictTo(slice),
+        formerCursors.restrictTo(slice));
   }
 
   private static CedarlineException createError(String detail) {

@@ -8,6 +8,7 @@ import io.cedarline.common.runtime.EventLoop;
 import io.cedarline.common.runtime.Futures;
 import io.cedarline.feed.ConsumerConfig;
 import io.cedarline.feed.FeedErrors;
+import io.cedarline.feed.FormerCursors;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -41,6 +42,7 @@ final class PullOperation {
 
   private final ConsumerConfig consumer;
   private final HashRange scope;
+  private final FormerCursors formerCursors;
   private final boolean usesEpochs;
   private final Duration maxWait;
   private final EventLoop loop;
@@ -90,6 +92,7 @@ final class PullOperation {
     this.client = client;
     this.unresponsive = unresponsive;
     scope = cursor.scope();
+    formerCursors = cursor.formerCursors();
     maxWait = request.maxWait();
     merger = new PageMerger(cursor, request.maxEventCount());
   }
@@ -168,6 +171,7 @@ final class PullOperation {
             range,
             merger.getPositions().restrictTo(range),
             usesEpochs ? merger.getEpochIds().restrictTo(range) : null,
+            formerCursors.restrictTo(range),
             Math.ceilDiv(merger.getRemainingEventCount(), rangeCount),
             Math.ceilDiv(merger.getRemainingBytes(), rangeCount),
             largeEventRanges.remove(range),
@@ -277,13 +281,19 @@ final class PullOperation {
 
     boolean mayReturn = waitExpired || !merger.getEvents().isEmpty();
     if (merger.isFull() || (mayReturn && (backlogged.isEmpty() || scanExpired))) {
-      String cursor =
-          new FeedCursor(scope, merger.getPositions(), merger.getEpochIds()).encode(consumer);
+
       boolean reachedEnd =
           !merger.isFull()
               && backlogged.isEmpty()
               && unavailable.isEmpty()
               && snapshotPendingRanges.isEmpty();
+      String cursor =
+          new FeedCursor(
+                  scope,
+                  merger.getPositions(),
+                  merger.getEpochIds(),
+                  reachedEnd ? FormerCursors.EMPTY : formerCursors)
+              .encode(consumer);
       result.complete(
           new PullResult(merger.getEvents(), cursor, List.copyOf(unavailable), reachedEnd));
       return;

@@ -6,6 +6,7 @@ import io.cedarline.common.codec.Codec;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.RangePositions;
 import io.cedarline.feed.ConsumerConfig;
+import io.cedarline.feed.FormerCursors;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,7 @@ public record RangeRead(
     HashRange range,
     RangePositions positions,
     @Nullable RangePositions epochIds,
+    FormerCursors formerCursors,
     int maxEventCount,
     int maxByteCount,
     boolean admitsLargeEvent,
@@ -34,6 +36,7 @@ public record RangeRead(
 
   private static final int LONG_POLL_FLAG = 1;
   private static final int EPOCH_IDS_FLAG = 2;
+  private static final int FORMER_CURSORS_FLAG = 4;
 
   public static final Codec<RangeRead> CODEC = new Codec<>(RangeRead::write, RangeRead::read);
 
@@ -42,9 +45,16 @@ public record RangeRead(
     range.write(output);
     positions.write(output);
     output.writeVarLong(maxEventCount).writeVarLong(maxByteCount).writeBoolean(admitsLargeEvent);
-    output.writeByte((longPoll ? LONG_POLL_FLAG : 0) | (epochIds == null ? 0 : EPOCH_IDS_FLAG));
+    boolean hasFormerCursors = !formerCursors.entries().isEmpty();
+    output.writeByte(
+        (longPoll ? LONG_POLL_FLAG : 0)
+            | (epochIds == null ? 0 : EPOCH_IDS_FLAG)
+            | (hasFormerCursors ? FORMER_CURSORS_FLAG : 0));
     if (epochIds != null) {
       epochIds.write(output);
+    }
+    if (hasFormerCursors) {
+      formerCursors.write(output);
     }
   }
 
@@ -61,6 +71,7 @@ public record RangeRead(
         range,
         positions,
         (flags & EPOCH_IDS_FLAG) == 0 ? null : RangePositions.read(input),
+        (flags & FORMER_CURSORS_FLAG) == 0 ? FormerCursors.EMPTY : FormerCursors.read(input),
         maxEventCount,
         maxByteCount,
         admitsLargeEvent,

@@ -35,7 +35,7 @@ public final class RangeReader {
     return resolveStart(replica, read, range)
         .thenCompose(
             start -> {
-              EventFilter filter = new EventFilter(read.consumer(), start);
+              EventFilter filter = new EventFilter(read.consumer(), start, read.formerCursors());
               return read.longPoll()
                   ? waiters
                       .awaitRecord(replica, filter.getFirstSequence(), RangeRead.POLL_DURATION)

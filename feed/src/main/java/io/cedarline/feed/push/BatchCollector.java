@@ -1,7 +1,9 @@
 package io.cedarline.feed.push;
 
+import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.RangePositions;
 import io.cedarline.common.runtime.EventLoop;
+import io.cedarline.common.sink.AppendRequest;
 import io.cedarline.common.sink.SinkBatch;
 import io.cedarline.common.sink.SinkProtocol;
 import io.cedarline.feed.ConsumerConfig;
@@ -9,11 +11,15 @@ import io.cedarline.feed.EventFilter;
 import io.cedarline.feed.EventScan;
 import io.cedarline.feed.FeedErrors;
 import io.cedarline.feed.FeedEvent;
+import io.cedarline.feed.FormerCursors;
 import io.cedarline.feed.RenderingPage;
+import io.cedarline.feed.SinkClient;
+import io.cedarline.feed.SinkConfig;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -33,6 +39,7 @@ final class BatchCollector {
 
   private final ConsumerConfig consumer;
   private final RenderingPage.Source pages;
+  private final SinkClient sinkClient;
   private final EventLoop loop;
   private final Executor renderer;
   private final Queue<Item> candidates;
@@ -45,11 +52,13 @@ final class BatchCollector {
   BatchCollector(
       ConsumerConfig consumer,
       RenderingPage.Source pages,
+      SinkClient sinkClient,
       EventLoop loop,
       Executor renderer,
       List<Item> candidates) {
     this.consumer = consumer;
     this.pages = pages;
+    this.sinkClient = sinkClient;
     this.loop = loop;
     this.renderer = renderer;
     this.candidates = new ArrayDeque<>(candidates);
@@ -93,10 +102,20 @@ final class BatchCollector {
   private void fillBatch(Item candidate, int maxByteCount) {
     ShardDelivery delivery = candidate.delivery();
     SinkBatch empty = candidate.batch();
-    EventFilter filter = new EventFilter(consumer, RangePositions.of(empty.range(), empty.from()));
-    new EventScan(
-            pages, delivery.getReplica(), filter, MAX_BATCH_EVENT_COUNT, maxByteCount, renderer)
-        .start()
+    RangePositions positions = RangePositions.of(empty.range(), empty.from());
+    delivery
+        .loadFormerCursors(consumer.formerFeeds().size(), () -> queryFormerCursors(empty.range()))
+        .thenApply(formerCursors -> new EventFilter(consumer, positions, formerCursors))
+        .thenCompose(
+            filter ->
+                new EventScan(
+                        pages,
+                        delivery.getReplica(),
+                        filter,
+                        MAX_BATCH_EVENT_COUNT,
+                        maxByteCount,
+                        renderer)
+                    .start())
         .whenComplete(
             (scan, failure) ->
                 loop.execute(
@@ -109,6 +128,25 @@ final class BatchCollector {
                       }
                       collectBatches();
                     }));
+  }
+
+  /** The sink may have received restored events from their former index, after the backup. */
+  private CompletableFuture<FormerCursors> queryFormerCursors(HashRange range) {
+    SinkConfig sink = Objects.requireNonNull(consumer.sink());
+    // With [from] above [start], a sink without that cursor refuses the batch and stores none.
+    List<SinkBatch> query = List.of(new SinkBatch(range, 0, 1, 1, List.of()));
+    CompletableFuture<FormerCursors> cursors =
+        CompletableFuture.completedFuture(FormerCursors.EMPTY);
+    for (ConsumerConfig.KeyedFeed feed : consumer.formerFeeds()) {
+      cursors =
+          cursors.thenCompose(
+              known ->
+                  sinkClient
+                      .append(sink, new AppendRequest(feed.id(), query))
+                      .thenApply(
+                          results -> known.withCursor(feed.id(), results.getFirst().cursor())));
+    }
+    return cursors;
   }
 
   private void addBatch(Item candidate, EventScan.Result scan) {

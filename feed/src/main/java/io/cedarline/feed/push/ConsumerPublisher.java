@@ -134,7 +134,7 @@ final class ConsumerPublisher {
   }
 
   private CompletableFuture<BatchCollector> collectBatches(List<Item> candidates) {
-    return new BatchCollector(consumer, rounds, loop, renderer, candidates).start();
+    return new BatchCollector(consumer, rounds, sinkClient, loop, renderer, candidates).start();
   }
 
   private void sendWhenCollected(CompletableFuture<BatchCollector> collection) {

@@ -7,6 +7,7 @@ import io.cedarline.common.id.RangePositions;
 import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.sink.BatchResult;
 import io.cedarline.common.sink.SinkBatch;
+import io.cedarline.feed.FormerCursors;
 import io.cedarline.feed.SinkConfig;
 import io.cedarline.shard.ShardReplica;
 import io.cedarline.shard.command.ShardCommand;
@@ -17,7 +18,10 @@ import io.cedarline.shard.consumer.RefusedCursor;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,6 +45,10 @@ final class ShardDelivery {
 
   /** The last cursor that the sink reported and that a leader can have sent, or empty. */
   private RangePositions delivered = RangePositions.EMPTY;
+
+  /** The sink's cursors for the consumer's former feeds; empty until they are queried. */
+  private CompletableFuture<FormerCursors> formerCursors =
+      CompletableFuture.completedFuture(FormerCursors.EMPTY);
 
   /** False if the sink may have moved since, so that the next batch only queries its cursor. */
   private boolean confirmed;
@@ -126,12 +134,25 @@ final class ShardDelivery {
     return closed;
   }
 
+  /** Runs {@code query} unless an earlier one has returned {@code feedCount} cursors. */
+  CompletableFuture<FormerCursors> loadFormerCursors(
+      int feedCount, Supplier<CompletableFuture<FormerCursors>> query) {
+    if (formerCursors.state() != Future.State.SUCCESS
+        || formerCursors.resultNow().entries().size() != feedCount) {
+      formerCursors = query.get();
+    }
+    return formerCursors;
+  }
+
   void recordSentBatch(SinkBatch batch) {
     idleTickCount = 0;
     maxSentPosition = Math.max(maxSentPosition, batch.to());
   }
 
   void handleResult(BatchResult result, Executor loop) {
+    if (!result.accepted()) {
+      formerCursors = CompletableFuture.completedFuture(FormerCursors.EMPTY);
+    }
     RangePositions cursor = result.cursor();
     long position = cursor.findMaximum().orElseThrow();
     long maxPosition = Math.min(maxSentPosition, getLatestLimit().maxPosition());

@@ -162,7 +162,8 @@ final class ModelCluster {
             false,
             new UUID(5, 5),
             "listings",
-            null);
+            null,
+            List.of());
     startIndexByConsumer.put(name, committedEvents.size());
     updateConsumer(consumer);
     for (ModelReplica leader : leaders.values()) {

@@ -38,6 +38,11 @@ final class FeedResponses {
             ? Instant.ofEpochMilli(start.value()).toString()
             : formatConstant(start.kind()));
     body.put("include_before", config.includeBefore());
+    config
+        .formerFeeds()
+        .forEach(
+            feed ->
+                body.withArrayProperty("former_uuids").add(feed.id().consumerUuid().toString()));
     SinkConfig sink = config.sink();
     if (sink != null) {
       ObjectNode sinkBody =

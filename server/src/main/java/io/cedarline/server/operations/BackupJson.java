@@ -19,7 +19,9 @@ import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.RangePositions;
 import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.common.json.Json;
+import io.cedarline.common.sink.FeedId;
 import io.cedarline.common.text.Utf8;
+import io.cedarline.feed.ConsumerConfig;
 import io.cedarline.search.parse.JsonOptions;
 import io.cedarline.server.feed.FeedRequestParser;
 import io.cedarline.shard.state.RangePeriod;
@@ -100,6 +102,23 @@ final class BackupJson {
           .put("fenced_millis", former.fencedMillis());
     }
     return body;
+  }
+
+  /** Renders what the status of each consumer omits, by its UUID. */
+  static ObjectNode renderFeeds(List<ConsumerConfig> consumers) {
+    ObjectNode rendered = Json.MAPPER.createObjectNode();
+    for (ConsumerConfig consumer : consumers) {
+      ObjectNode body = rendered.putObject(consumer.uuid().toString());
+      ArrayNode feeds = body.put("missed_alias", consumer.missedAlias()).putArray("former_feeds");
+      for (ConsumerConfig.KeyedFeed feed : consumer.listFeeds()) {
+        feeds
+            .addObject()
+            .put("index_uuid", feed.id().indexUuid().toString())
+            .put("consumer_uuid", feed.id().consumerUuid().toString())
+            .put("cursor_key", feed.cursorKey().toString());
+      }
+    }
+    return rendered;
   }
 
   static RestoreSpec parseRestore(String name, JsonNode body) {
@@ -201,9 +220,22 @@ final class BackupJson {
         new RestoreReferences.ConsumerRequest(
             options.requireString("name"),
             options.requireString("index"),
-            FeedRequestParser.parseStart(options));
+            FeedRequestParser.parseStart(options),
+            options.findString("missed_alias"),
+            options.getList("former_feeds", BackupJson::parseFormerFeed));
     options.rejectUnreadKeys();
     return consumer;
+  }
+
+  private static ConsumerConfig.KeyedFeed parseFormerFeed(JsonNode body) {
+    JsonOptions options = new JsonOptions("former_feeds", body);
+    FeedId id =
+        new FeedId(
+            parseUuid(options.requireString("index_uuid")),
+            parseUuid(options.requireString("consumer_uuid")));
+    UUID cursorKey = parseUuid(options.requireString("cursor_key"));
+    options.rejectUnreadKeys();
+    return new ConsumerConfig.KeyedFeed(id, cursorKey);
   }
 
   private static long readPosition(JsonOptions options, String key) {

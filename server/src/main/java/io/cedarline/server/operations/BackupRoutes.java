@@ -37,6 +37,7 @@ import java.util.Base64;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** The endpoints behind {@code cedarline backup} and {@code restore}. None takes a file name. */
 public record BackupRoutes(BackupService backups, Fences fences) {
@@ -49,6 +50,15 @@ public record BackupRoutes(BackupService backups, Fences fences) {
             .at("/{index}/_backup")
             .withParameters("include_histories")
             .handledBy(this::describeIndex));
+    router.add(
+        Route.of(Role.ADMIN, GET)
+            .at("/{index}/_backup/_events/{consumer}/{range}/{from}")
+            .handledBy(this::exportEvents));
+    router.add(
+        Route.of(Role.ADMIN, POST)
+            .at("/_restore/{uuid}/_events")
+            .withBody()
+            .handledBy(this::importEvents));
     router.add(Route.of(Role.ADMIN, GET).at("/_backup/{cursor}").handledBy(this::exportPage));
     router.add(
         Route.of(Role.ADMIN, PUT).at("/{index}/_restore").withBody().handledBy(this::beginRestore));
@@ -91,6 +101,7 @@ public record BackupRoutes(BackupService backups, Fences fences) {
     body.set(
         "write_histories",
         BackupJson.renderWriteHistories(index.state(), index.value(), System.currentTimeMillis()));
+    body.set("feeds", BackupJson.renderFeeds(index.state().getConsumers(index.value().uuid())));
     return backups
         .exportMappings(index)
         .thenApply(
@@ -156,6 +167,10 @@ public record BackupRoutes(BackupService backups, Fences fences) {
         cursor.remainder().range().size() - (next == null ? 0 : next.remainder().range().size());
     ObjectNode body = Json.MAPPER.createObjectNode().put("page", page.rows());
     body.put("cursor", next == null ? null : formatCursor(next));
+    if (cursor.outcomeScan() == null && next != null && next.outcomeScan() != null) {
+      body.put("last_hash", next.outcomeScan().lastHash())
+          .put("last_id", next.outcomeScan().lastId());
+    }
     body.put("documents", page.documentCount()).put("hashes", hashCount);
     body.put("next_sequence", page.nextSequence()).put("key_watermark", page.keyWatermark());
     body.put("generation", page.generation()).put("definition_version", page.definitionVersion());
@@ -188,18 +203,61 @@ public record BackupRoutes(BackupService backups, Fences fences) {
 
   private CompletableFuture<RestResponse> importPage(RestRequest request) {
     UUID indexUuid = parseUuid(request);
+    return backups
+        .importPage(indexUuid, readPage(parsePageBody(request)))
+        .thenApply(_ -> RestResponse.ofAcknowledged());
+  }
+
+  private CompletableFuture<RestResponse> exportEvents(RestRequest request) {
+    String name = request.getPathParameter("index");
+    UUID consumerUuid = BackupJson.parseUuid(request.getPathParameter("consumer"));
+    HashRange range = parsePathParameter(request, "range", HashRange::parse);
+    long fromSequence = parsePathParameter(request, "from", Long::parseLong);
+    request.openReadReservation().reserve(2L * Limits.MAX_DOCUMENT_BYTES);
+    return fences
+        .resolveIndex(state -> IndexNames.resolveSingle(state, name))
+        .thenCompose(
+            index ->
+                backups.getEventTransfer().exportPage(index, consumerUuid, range, fromSequence))
+        .thenApplyAsync(page -> RestResponse.ofJson(200, page), request.getExecutor());
+  }
+
+  private static <T> T parsePathParameter(
+      RestRequest request, String name, Function<String, T> parser) {
+    try {
+      return parser.apply(request.getPathParameter(name));
+    } catch (IllegalArgumentException e) {
+      throw new CedarlineException(
+          ErrorType.ILLEGAL_ARGUMENT, "invalid [" + name + "]: " + e.getMessage(), e);
+    }
+  }
+
+  private CompletableFuture<RestResponse> importEvents(RestRequest request) {
+    JsonOptions options = parsePageBody(request);
+    UUID consumerUuid = BackupJson.parseUuid(options.requireString("consumer_uuid"));
+    options.require("number");
+    int pageNumber = options.getInt("number", 1, 1);
+    return backups
+        .getEventTransfer()
+        .importPage(parseUuid(request), consumerUuid, pageNumber, readPage(options))
+        .thenApply(_ -> RestResponse.ofAcknowledged());
+  }
+
+  private static JsonOptions parsePageBody(RestRequest request) {
     // The text, the bytes and the rows of the page are in memory together with the body.
     request.reserveForBody(2L * request.getBody().length);
-    JsonOptions options = new JsonOptions("restore", request.parseJsonBody());
+    return new JsonOptions("restore", request.parseJsonBody());
+  }
+
+  /** Call it last: it refuses every key that has not been read. */
+  private static byte[] readPage(JsonOptions options) {
     String text = options.requireString("page");
     options.rejectUnreadKeys();
-    byte[] page;
     try {
-      page = Base64.getDecoder().decode(text);
+      return Base64.getDecoder().decode(text);
     } catch (IllegalArgumentException _) {
       throw options.createValueError("page", "Base64");
     }
-    return backups.importPage(indexUuid, page).thenApply(_ -> RestResponse.ofAcknowledged());
   }
 
   private CompletableFuture<RestResponse> finishRestore(RestRequest request) {

@@ -94,10 +94,13 @@ public final class BackupRows {
       throw new CorruptDataException("key [" + key.key() + "] does not match its value");
     }
     if (row.value() instanceof StoredValue.Live(Document document)) {
-      String subject = "document [" + key.getDocumentId() + "]";
-      Utf8.validate(document.source(), ErrorType.ILLEGAL_ARGUMENT, subject);
-      Json.parseObject(document.source(), ErrorType.ILLEGAL_ARGUMENT, subject);
+      validateSource(document.source(), "document [" + key.getDocumentId() + "]");
     }
+  }
+
+  static void validateSource(byte[] source, String subject) {
+    Utf8.validate(source, ErrorType.ILLEGAL_ARGUMENT, subject);
+    Json.parseObject(source, ErrorType.ILLEGAL_ARGUMENT, subject);
   }
 
   /** Returns about the encoded size of {@code row}. */

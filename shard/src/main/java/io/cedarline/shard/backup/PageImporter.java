@@ -34,7 +34,8 @@ public final class PageImporter {
         .thenAccept(_ -> requireOpen(leadership.log().getPendingState()));
   }
 
-  private static ShardState requireOpen(ShardState state) {
+  /** Returns {@code state}, or throws a 409 unless its shard is being restored. */
+  public static ShardState requireOpen(ShardState state) {
     if (state.importPhase() != ImportPhase.OPEN) {
       throw new CedarlineException(
           NOT_RESTORING, "shard [" + state.shardId() + "] is not being restored");

@@ -7,8 +7,10 @@ import io.cedarline.common.codec.CorruptDataException;
 import io.cedarline.common.id.RangePositions;
 import io.cedarline.common.id.ReplicaId;
 import io.cedarline.common.index.IndexDefinition;
+import io.cedarline.shard.backup.BackupEvents;
 import io.cedarline.shard.consumer.ConsumerRegistration;
 import io.cedarline.shard.consumer.CursorLimit;
+import io.cedarline.shard.event.Event;
 import io.cedarline.shard.state.RangePeriod;
 import java.util.List;
 import java.util.UUID;
@@ -107,6 +109,13 @@ public sealed interface ShardCommand {
    */
   record ImportMappings(RangePeriod period) implements ShardCommand {}
 
+  /**
+   * Logs a consumer's {@code events} from a backup, if the restore is in progress and {@code
+   * pageNumber} is higher than that of every earlier page. Needs feature level 2.
+   */
+  record ImportEvents(long pageNumber, UUID consumerUuid, List<Event> events)
+      implements ShardCommand {}
+
   /** Ends a restore: the shard refuses imported rows from now on. */
   record FinishImport() implements ShardCommand {}
 
@@ -137,6 +146,11 @@ public sealed interface ShardCommand {
       case 23 -> new BeginEpoch(input.readLong());
       case 24 -> new CommitCursor(Acknowledge.readFields(input), RangePositions.read(input));
       case 25 -> new AcknowledgeDelivery(Acknowledge.readFields(input), input.readVarLong());
+      case 30 ->
+          new ImportEvents(
+              input.readVarLong(),
+              input.readUuid(),
+              input.readList(BackupEvents.EVENT_CODEC.decoder()));
       default -> throw new CorruptDataException("unknown shard command tag " + tag);
     };
   }
@@ -176,6 +190,10 @@ public sealed interface ShardCommand {
       case BeginImport begin ->
           output.writeByte(11).writeVarLong(begin.firstSequence).writeVarLong(begin.keyWatermark);
       case ImportMappings mappings -> mappings.period.write(output.writeByte(20));
+      case ImportEvents page -> {
+        output.writeByte(30).writeVarLong(page.pageNumber).writeUuid(page.consumerUuid);
+        output.writeList(page.events, BackupEvents.EVENT_CODEC.encoder());
+      }
       case FinishImport _ -> output.writeByte(12);
       case Fence fence -> output.writeByte(13).writeVarLong(fence.stateVersion);
     }

@@ -1,5 +1,7 @@
 package io.cedarline.shard.event;
 
+import io.cedarline.common.sink.FeedId;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +17,9 @@ import org.jspecify.annotations.Nullable;
  * @param after the document as a UTF-8 JSON object; null for a delete; for a marker, an object that
  *     describes the operation
  * @param before the document that the event replaced or deleted, or null
- * @param recipients the consumers that receive an event of origin {@code SNAPSHOT}; otherwise empty
+ * @param recipients the only consumers that receive a restored event, or one of origin {@code
+ *     SNAPSHOT}; otherwise empty
+ * @param source null unless the event is in a backup or comes from one
  */
 public record Event(
     EventId id,
@@ -28,7 +32,8 @@ public record Event(
     @Nullable String idempotencyKey,
     byte @Nullable [] after,
     byte @Nullable [] before,
-    List<UUID> recipients) {
+    List<UUID> recipients,
+    @Nullable EventSource source) {
   /** Creates an event for every consumer of {@code origin}. */
   public Event(
       EventId id,
@@ -52,6 +57,37 @@ public record Event(
         idempotencyKey,
         after,
         before,
-        List.of());
+        List.of(),
+        null);
+  }
+
+  /** Returns the id that clients see. For a restored event, {@code id} is only a log position. */
+  public EventId getOriginalId() {
+    return source == null ? id : source.id();
+  }
+
+  public Event withIdentity(
+      EventId newId, List<UUID> newRecipients, @Nullable EventSource newSource) {
+    return new Event(
+        newId,
+        origin,
+        type,
+        hash,
+        documentId,
+        version,
+        timestampMillis,
+        idempotencyKey,
+        after,
+        before,
+        newRecipients,
+        newSource);
+  }
+
+  /** Returns this event as a backup of {@code feed} stores it. */
+  public Event exportFrom(FeedId feed) {
+    List<EventSource.Position> positions =
+        new ArrayList<>(source == null ? List.of() : source.positions());
+    positions.add(new EventSource.Position(feed, id.sequence()));
+    return withIdentity(getOriginalId(), List.of(), new EventSource(getOriginalId(), positions));
   }
 }

@@ -3,6 +3,7 @@ package io.cedarline.shard.log;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.shard.Document;
 import io.cedarline.shard.command.ShardCommand;
+import io.cedarline.shard.event.Event;
 import io.cedarline.shard.event.EventType;
 import io.cedarline.shard.event.Origin;
 import io.cedarline.shard.mutation.WriteOutcome;
@@ -91,6 +92,14 @@ public sealed interface LogRecord {
     @Override
     public Origin origin() {
       return Origin.SNAPSHOT;
+    }
+  }
+
+  /** An event of a backup that {@code recipient} had not acknowledged. It changes no document. */
+  record RestoredEvent(UUID recipient, Event event) implements EventRecord {
+    @Override
+    public Origin origin() {
+      return event.origin();
     }
   }
 

@@ -5,6 +5,7 @@ import io.cedarline.common.codec.BinaryWriter;
 import io.cedarline.common.codec.CorruptDataException;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.shard.Document;
+import io.cedarline.shard.backup.BackupEvents;
 import io.cedarline.shard.command.ShardCommand;
 import io.cedarline.shard.event.EventType;
 import io.cedarline.shard.event.Origin;
@@ -71,6 +72,10 @@ final class LogRecordCodec {
         output.writeByte(13).writeList(copy.recipients(), (uuid, out) -> out.writeUuid(uuid));
         Document.CODEC.encoder().accept(copy.document(), output.writeString(copy.documentId()));
       }
+      case LogRecord.RestoredEvent restored ->
+          BackupEvents.EVENT_CODEC
+              .encoder()
+              .accept(restored.event(), output.writeByte(30).writeUuid(restored.recipient()));
       case SnapshotProgress progress ->
           output.writeByte(14).writeUuid(progress.consumerUuid()).writeVarLong(progress.nextHash());
       case RepairProgress progress -> {
@@ -111,6 +116,9 @@ final class LogRecordCodec {
               input.readString(),
               Document.CODEC.decoder().apply(input));
       case 14 -> new SnapshotProgress(input.readUuid(), input.readVarLong());
+      case 30 ->
+          new LogRecord.RestoredEvent(
+              input.readUuid(), BackupEvents.EVENT_CODEC.decoder().apply(input));
       default -> throw new CorruptDataException("unknown log record tag " + tag);
     };
   }

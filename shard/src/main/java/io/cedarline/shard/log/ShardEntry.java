@@ -27,6 +27,7 @@ import io.cedarline.shard.store.TableKey;
 import io.cedarline.storage.disk.Checksums;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -161,7 +162,10 @@ public record ShardEntry(
               null,
               copy.document().source(),
               null,
-              copy.recipients());
+              copy.recipients(),
+              null);
+      case LogRecord.RestoredEvent(UUID recipient, Event event) ->
+          event.withIdentity(id, List.of(recipient), event.source());
       case DocumentEvent event -> {
         RequestKey request = event.request();
         yield new Event(

@@ -24,18 +24,26 @@ import java.util.function.UnaryOperator;
 /**
  * The trim floor, and the consumers that hold it back. A consumer is below the floor only if its
  * start was trimmed before it was logged; every read of it then fails.
+ *
+ * @param importedPageNumber the last page of events that a restore has logged, or 0
  */
 public record FeedHistory(
-    Position floor, long consumerSetVersion, List<ConsumerPosition> consumers, Epochs epochs) {
+    Position floor,
+    long consumerSetVersion,
+    List<ConsumerPosition> consumers,
+    Epochs epochs,
+    long importedPageNumber) {
 
-  static final FeedHistory EMPTY = new FeedHistory(new Position(1, 0), 0, List.of(), Epochs.EMPTY);
+  static final FeedHistory EMPTY =
+      new FeedHistory(new Position(1, 0), 0, List.of(), Epochs.EMPTY, 0);
 
   static FeedHistory read(BinaryReader input, int formatVersion) {
     return new FeedHistory(
         new Position(input.readVarLong(), input.readVarLong()),
         input.readVarLong(),
         input.readList(in -> ConsumerPosition.read(in, formatVersion)),
-        formatVersion >= 4 ? Epochs.read(input) : Epochs.EMPTY);
+        formatVersion >= 4 ? Epochs.read(input) : Epochs.EMPTY,
+        formatVersion >= 4 ? input.readVarLong() : 0);
   }
 
   void write(BinaryWriter output, int formatVersion) {
@@ -44,12 +52,14 @@ public record FeedHistory(
     output.writeList(consumers, (consumer, out) -> consumer.write(out, formatVersion));
     if (formatVersion >= 4) {
       epochs.write(output);
+      output.writeVarLong(importedPageNumber);
     }
   }
 
   /** Returns whether this holds data that a leader logs only from feature level 2 on. */
   boolean needsFormatVersion4() {
     return !epochs.entries().isEmpty()
+        || importedPageNumber > 0
         || consumers.stream().anyMatch(each -> !each.cursorLimit().refusedCursors().isEmpty());
   }
 
@@ -97,13 +107,18 @@ public record FeedHistory(
         new Position(position.index(), sequence),
         consumerSetVersion,
         consumers,
-        epochs.retainFrom(sequence));
+        epochs.retainFrom(sequence),
+        importedPageNumber);
   }
 
   /** Makes {@code sequence} the first that can be read. There must be no consumer. */
   FeedHistory skipTo(long sequence) {
     return new FeedHistory(
-        new Position(floor.index(), sequence), consumerSetVersion, consumers, epochs);
+        new Position(floor.index(), sequence),
+        consumerSetVersion,
+        consumers,
+        epochs,
+        importedPageNumber);
   }
 
   FeedHistory setConsumers(
@@ -123,7 +138,7 @@ public record FeedHistory(
                       ConsumerPosition.startAt(
                           registration, range, getStartSequence(registration, nextSequence))));
     }
-    return new FeedHistory(floor, version, List.copyOf(updated), epochs);
+    return new FeedHistory(floor, version, List.copyOf(updated), epochs, importedPageNumber);
   }
 
   private long getStartSequence(ConsumerRegistration registration, long nextSequence) {
@@ -156,7 +171,15 @@ public record FeedHistory(
 
   FeedHistory beginEpoch(long id, long firstSequence) {
     return new FeedHistory(
-        floor, consumerSetVersion, consumers, epochs.beginEpoch(id, firstSequence));
+        floor,
+        consumerSetVersion,
+        consumers,
+        epochs.beginEpoch(id, firstSequence),
+        importedPageNumber);
+  }
+
+  FeedHistory withImportedPageNumber(long pageNumber) {
+    return new FeedHistory(floor, consumerSetVersion, consumers, epochs, pageNumber);
   }
 
   private FeedHistory updateConsumer(UUID uuid, UnaryOperator<ConsumerPosition> update) {
@@ -174,6 +197,10 @@ public record FeedHistory(
 
   private FeedHistory mapConsumers(UnaryOperator<ConsumerPosition> mapper) {
     return new FeedHistory(
-        floor, consumerSetVersion, consumers.stream().map(mapper).toList(), epochs);
+        floor,
+        consumerSetVersion,
+        consumers.stream().map(mapper).toList(),
+        epochs,
+        importedPageNumber);
   }
 }

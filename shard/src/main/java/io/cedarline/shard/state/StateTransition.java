@@ -130,6 +130,8 @@ final class StateTransition {
           generations = generations.importPeriod(mappings.period().restrictTo(range));
         }
       }
+      case ShardCommand.ImportEvents page ->
+          history = history.withImportedPageNumber(page.pageNumber());
       case ShardCommand.FinishImport _ -> importPhase = ImportPhase.CLOSED;
       case ShardCommand.Fence fence -> fenceVersion = Math.max(fenceVersion, fence.stateVersion());
     }

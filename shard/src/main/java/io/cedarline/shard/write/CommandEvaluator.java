@@ -7,11 +7,13 @@ import io.cedarline.common.id.RangePositions;
 import io.cedarline.common.json.Json;
 import io.cedarline.replication.ReplicatedGroup;
 import io.cedarline.shard.backup.ImportPhase;
+import io.cedarline.shard.backup.PageImporter;
 import io.cedarline.shard.command.ShardCommand;
 import io.cedarline.shard.event.Origin;
 import io.cedarline.shard.log.LogRecord;
 import io.cedarline.shard.log.ShardEntry;
 import io.cedarline.shard.state.ShardState;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -33,8 +35,27 @@ public final class CommandEvaluator {
           isSuperseded(delivery, state)
               ? List.of()
               : createRecords(delivery.acknowledgement(), state, group);
+      case ShardCommand.ImportEvents page -> createEventRecords(page, state);
       default -> createRecords(command, state, group);
     };
+  }
+
+  /** The logged command has no events; it records the page number in the same entry as they. */
+  private static List<LogRecord> createEventRecords(
+      ShardCommand.ImportEvents page, ShardState state) {
+    if (PageImporter.requireOpen(state).history().importedPageNumber() >= page.pageNumber()) {
+      return List.of();
+    }
+    if (state.toFeedState().findConsumer(page.consumerUuid()).isEmpty()) {
+      throw createBusy(state, "it has not logged consumer [" + page.consumerUuid() + "]");
+    }
+    List<LogRecord> records = new ArrayList<>();
+    page.events()
+        .forEach(event -> records.add(new LogRecord.RestoredEvent(page.consumerUuid(), event)));
+    records.add(
+        new LogRecord.Command(
+            new ShardCommand.ImportEvents(page.pageNumber(), page.consumerUuid(), List.of())));
+    return records;
   }
 
   private static List<LogRecord> createRecords(

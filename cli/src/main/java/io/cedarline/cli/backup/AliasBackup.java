@@ -1,0 +1,53 @@
+package io.cedarline.cli.backup;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.client.http.ApiClient;
+import java.io.IOException;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * The aliases of a backup at one moment, in the form of {@code GET /_alias}.
+ *
+ * @param selectedIndices has exactly the indices of the backup
+ * @param allMembers also has the other members of their aliases
+ */
+record AliasBackup(JsonNode selectedIndices, ObjectNode allMembers) {
+  private static final int MAX_ATTEMPT_COUNT = 10;
+
+  static AliasBackup read(Transfer transfer, String indexExpression) throws IOException {
+    String path =
+        "/" + ApiClient.encodeComponent(indexExpression) + "/_alias?allow_no_indices=false";
+    // One response has the aliases of all indices, so that no switch is recorded in part.
+    JsonNode selectedIndices = transfer.sendRequest("GET", path, null);
+    if (indexExpression.equals("*")) {
+      return new AliasBackup(selectedIndices, selectedIndices.deepCopy());
+    }
+    for (int i = 0; i < MAX_ATTEMPT_COUNT; i++) {
+      ObjectNode allMembers = readMembers(transfer, selectedIndices);
+      JsonNode latest = transfer.sendRequest("GET", path, null);
+      if (latest.equals(selectedIndices)) {
+        return new AliasBackup(selectedIndices, allMembers);
+      }
+      selectedIndices = latest;
+    }
+    throw new IOException(
+        "the aliases of [%s] changed during each of %d attempts to read them; repeat the backup"
+            .formatted(indexExpression, MAX_ATTEMPT_COUNT));
+  }
+
+  /** Requests each alias by its name, because a listing needs a metadata majority. */
+  private static ObjectNode readMembers(Transfer transfer, JsonNode selectedIndices)
+      throws IOException {
+    Set<String> aliases = new TreeSet<>();
+    selectedIndices.forEach(
+        index -> index.path("aliases").fieldNames().forEachRemaining(aliases::add));
+    ObjectNode members = selectedIndices.deepCopy();
+    for (String alias : aliases) {
+      String path = "/" + ApiClient.encodeComponent(alias) + "/_alias?ignore_unavailable=true";
+      transfer.sendRequest("GET", path, null).forEachEntry(members::putIfAbsent);
+    }
+    return members;
+  }
+}

@@ -1,0 +1,85 @@
+package io.cedarline.cli.backup;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cedarline.client.http.ApiClient;
+import io.cedarline.client.http.ApiException;
+import io.cedarline.common.id.HashRange;
+import io.cedarline.common.id.RangePositions;
+import io.cedarline.feed.FeedErrors;
+import io.cedarline.shard.backup.BackupEvents;
+import io.cedarline.shard.event.Event;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the events that a consumer has not acknowledged, and whose writes are in the backup. One
+ * thread owns an instance.
+ */
+final class BacklogReader implements BackupDirectory.PageSource {
+  private final Transfer transfer;
+  private final String path;
+  private final PageSequences pageSequences;
+
+  /** The ranges that are not completely read, each with its next sequence number. */
+  private final Deque<RangePositions.Entry> remainder = new ArrayDeque<>();
+
+  private long eventCount;
+
+  BacklogReader(
+      Transfer transfer, String indexName, String consumerUuid, PageSequences pageSequences) {
+    this.transfer = transfer;
+    this.pageSequences = pageSequences;
+    path = "/" + ApiClient.encodeComponent(indexName) + "/_backup/_events/" + consumerUuid;
+    remainder.add(new RangePositions.Entry(HashRange.ALL, 0));
+  }
+
+  long getEventCount() {
+    return eventCount;
+  }
+
+  @Override
+  public byte @Nullable [] readPage() throws IOException {
+    while (!remainder.isEmpty()) {
+      List<Event> events = readEvents(remainder.removeFirst());
+      if (!events.isEmpty()) {
+        eventCount += events.size();
+        return BackupEvents.encode(events);
+      }
+    }
+    return null;
+  }
+
+  private List<Event> readEvents(RangePositions.Entry start) throws IOException {
+    JsonNode response;
+    try {
+      response =
+          transfer.sendRequest("GET", path + "/" + start.range() + "/" + start.position(), null);
+    } catch (ApiException e) {
+      if (e.getErrorType().equals(FeedErrors.CONSUMER_NOT_FOUND.name())) {
+        return List.of();
+      }
+      throw e;
+    }
+    HashRange range = new HashRange(start.range().start(), response.path("end_hash").asLong());
+    if (range.end() < start.range().end()) {
+      remainder.addFirst(
+          new RangePositions.Entry(
+              new HashRange(range.end(), start.range().end()), start.position()));
+    }
+    long nextSequence = response.path("next_sequence").asLong();
+    if (nextSequence < pageSequences.findEndSequence(range)) {
+      if (nextSequence == start.position()) {
+        throw new IOException(
+            "the log of range [%s] ends at sequence number %d, before the documents of the backup; repeat the backup"
+                .formatted(range, nextSequence));
+      }
+      remainder.addFirst(new RangePositions.Entry(range, nextSequence));
+    }
+    return BackupEvents.decode(response.path("page").binaryValue()).stream()
+        .filter(pageSequences::includesEvent)
+        .toList();
+  }
+}

@@ -1,0 +1,55 @@
+# J6: a restore dropped the events that a consumer had not received
+
+Known from the design in [backup.md](backup.md). `j06_restore_drops_undelivered_events.py` showed it: after a restore, a consumer
+that had lagged by 10 events was `running` and `caught_up` with none of them.
+
+## Cause
+
+A backup held documents and outcomes, but no part of the log.
+
+## Invariant
+
+A restored consumer receives each event that it has not received and whose write is in the backup, once, with its original fields,
+and before any new event of that document.
+
+## Options
+
+Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| Only report the gap | The events exist at the time of the backup, so they can be kept. |
+| Keep the sequence numbers as log positions | A restore can have any number of shards, and each log must be dense. |
+| Replay the whole backlog | Most consumers catch up between the backup and the disaster. They would get duplicates, where 0.2.0 gave none. |
+| Let `restore` ask the sink what it has | The sink may be down, the backup lacks its credentials, and a pull client cannot be asked. |
+| Log the backlog again, and filter it at delivery by the consumer's old cursor | Chosen. |
+
+## Fix
+
+`backup` exports each consumer's unacknowledged events after the documents. `PageSequences` omits those of writes that followed their
+document's page, because a retry applies such a write again. `restore` logs the rest as `RestoredEvent` records, which name one consumer and change
+no document. A page number in the shard state makes a repeated page harmless.
+
+Each record has its position in every earlier feed. A publisher queries the sink's cursors for those feeds, and `_read` accepts their
+pull cursors, whose keys are in the backup. The first plan refused to commit such a cursor, but `FeedProcessor` commits its start cursor, so that is now a no-op.
+
+## Tests
+
+`RestoreIT.cursorContinuesThroughTwoRestoresOfItsBacklog`, `sinkReceivesOnlyTheRestoredEventsThatItLacks`, and
+`RestoreTest.repeatedOrLatePageOfEventsIsLoggedOnce`. Two tests asserted the bug, and were changed:
+
+- `BackupIT` expected a lag of 0 and a refused cursor for a consumer that had never committed. It now expects exactly the source's events of the
+  restored writes, in order, from that cursor. The refusal of an old cursor is checked in `RestoreIT`, on a consumer without a backlog.
+- `RestoreIT.consumersKeepTheirStartAndGetOnlyLaterWrites` expected two consumers to miss a write that they had not read. It now expects that write too.
+
+## Cost
+
+- It needs feature level 2: a log record, a shard command, two RPCs, and a field each in the shard state, the consumer, the cursor and `feed.read`.
+- A backup grows by each consumer's backlog, and waits up to 3 s for each index that has one. Events are copied one page at a time.
+- A publisher of such a consumer sends one more query per shard and term. A backup has the keys that sign cursors.
+
+## Remaining cases
+
+- A backup from feature level 1 has no events. `restore` prints the lag, but the consumer's status shows no gap.
+- A second restore of one backup repeats the restored events that the first delivered, because it cannot know that consumer's UUID.
+- A pull client without a stored cursor gets the events again that it committed after the backup. That commit is lost with the cluster.
