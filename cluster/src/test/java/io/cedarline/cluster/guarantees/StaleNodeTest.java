@@ -39,6 +39,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -434,13 +435,14 @@ class StaleNodeTest {
   }
 
   @Test
-  void refusesANewFieldWhileNoNodeReachesTheMetadataLeader() {
-    cluster.getNetwork().setDropFilter(packet -> packet.rpcName().startsWith("metadata."));
+  void refusesNewFieldsOnTheShardsThatItLeads() {
+    dropMetadataMessages(false);
     cluster.runFor(Duration.ofSeconds(5));
 
-    for (int i = 0; i < 10; i++) {
-      assertThat(TestDocuments.getStatus(fixture.write("n" + i, "n" + i, "{'color': 1}")))
-          .isEqualTo(503);
-    }
+    assertThat(
+            IntStream.range(0, 20)
+                .mapToObj(i -> fixture.write("n" + i, "n" + i, "{'field" + i + "': 1}")))
+        .extracting(TestDocuments::getStatus)
+        .containsOnly(200, 503);
   }
 }
