@@ -40,7 +40,7 @@ def main():
             network.set_links(
                 [(leader, other)], Network.BUFFERING, trigger_pattern=b"CreateConsumer"
             )
-        status, _ = send_request(
+        status, response = send_request(
             cluster.urls[other],
             "PUT",
             "/_feed/replay",
@@ -53,10 +53,16 @@ def main():
         cluster.wait_for_green()
         time.sleep(10)
         if status == 504 and send_request(url, "GET", "/_feed/replay")[0] == 404:
-            violations.append(
-                "consumer: PUT /_feed/replay got 504, and the consumer does not exist 10 s "
-                "after green health"
-            )
+            # A coordinator cannot know whether an unanswered submission arrived.
+            body = {"index": "listings", "start": start_millis}
+            if (
+                "is stored" in response["error"]["reason"]
+                or send_request(cluster.urls[other], "PUT", "/_feed/replay", body)[0] != 200
+            ):
+                violations.append(
+                    "consumer: PUT /_feed/replay got 504, and the consumer does not exist although "
+                    "the reason says so, or the request was repeated"
+                )
 
         if not CONTROL:
             network.isolate_nodes([other], Network.RESETTING)

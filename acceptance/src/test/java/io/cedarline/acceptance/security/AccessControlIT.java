@@ -438,6 +438,13 @@ class AccessControlIT {
                       .contains("status 500: " + expected + "\""));
         }
       }
+      StringBuilder logs = new StringBuilder();
+      for (ManagedProcess node : cluster.getNodes()) {
+        logs.append(Files.readString(node.getLogFile()));
+      }
+      assertThat(logs)
+          .contains("status 500: [requires role read]")
+          .doesNotContain("status 500: secret-value");
       assertStatus(sendAsAdmin("DELETE", "/_feed/failing", null), 200);
     } finally {
       sink.stop(0);

@@ -129,8 +129,8 @@ public final class FeedService {
             failure -> {
               throw new CedarlineException(
                   ErrorType.OUTCOME_UNKNOWN,
-                  ("consumer [%s] is not yet logged by every shard, and may miss writes until it"
-                          + " is; repeat the request to wait for that: %s")
+                  ("consumer [%s] is stored, but not yet logged by every shard, and may miss writes"
+                          + " until it is; repeat the request to wait for that: %s")
                       .formatted(name, FeedErrors.describeFailure(failure)));
             });
   }

@@ -229,7 +229,10 @@ final class ConsumerPublisher {
     runtime.getCounters().add(NodeCounter.SINK_FAILURES, 1);
     String description = FeedErrors.describeFailure(failure);
     if (sinkError == null) {
-      logger.warn("the sink of consumer [{}] failed: {}", consumer.name(), description);
+      logger.warn(
+          "the sink of consumer [{}] failed: {}",
+          consumer.name(),
+          HttpSinkClient.redactSinkText(description));
     }
     sinkError = description;
     resumeAfter(backoff.takeDelay());
