@@ -10,6 +10,6 @@
 
 **Cost.** A replica reads its whole search index once before it serves searches. This was not timed.
 
-**Still open.** A bit that changes while the index is open is found only by a merge, a failed search, a repair round or the next start. Lucene has one checksum for each file, so no single read can be checked. No fix was tried.
+**Still open.** A bit that changes while the index is open is found only by a merge, a failed search, a repair round or the next start. Lucene has one checksum for each file, so no single read can be checked. No fix was built. A checksum for each block would have to be verified at every read, because the kernel can load a mapped page again at any time; it needs a new file format, and gives up reading from the mapping. More frequent repair rounds only shorten the time.
 
 `open_search_file_bit_flip.py` shows the remaining case, and is an expected failure.

@@ -1,7 +1,12 @@
-# search-12: point in time refuses later field
+# search-12: a point in time refused a field that was mapped after its opening
 
-Found by a model tester of search, on real processes. **Open**. The fix of [search-5](search-5-scroll-after-analyzer-change.md) caused it.
+**Found by** a model tester of search, on real processes: a sort got a 400. The fix of [search-5](search-5-scroll-after-analyzer-change.md) caused it.
 
-- **Symptom.** A field is mapped after a point in time was opened: a sort of that point in time by the field gets a 400.
-- **Cause**, read in the code. `PinnedViews` pins the whole schema, although only the existing fields need it.
-- **Test.** `point_in_time_refuses_later_field.py` is an expected failure.
+**Cause.** `PinnedViews` pinned the whole schema, although only the existing fields need it.
+
+**Fix.** `IndexSchema.keepFieldsOf` lays the pinned fields over the latest mappings of the generation.
+
+**Test.** `PointInTimeTest.knowsFieldsThatWereMappedAfterItsOpening` fails without the fix.
+
+**Cost.** After a change of the index, each query of the point in time parses both mappings. After a rollover, only the fields of the opening
+are known; 0.2.0 then knew those of the views.

@@ -414,3 +414,10 @@ Each verdict is from a model that had not written the change.
 | `RestartMarkerTest.runThatOutlastsStartsOnACopyStaysCurrent` | Removed with the marker renewal that caused cluster-1. | Justified: it asserted the unsafe behavior. |
 | `InputTest.aDateKeepsItsTimeAndZoneOrIsRejected` | It expects the spelling of 0.2.0 for `UTC` and `GMT`. | As strict. |
 | `MemoryBoundsIT.retriedUpdatesCannotMultiplyALargeSource` | It required the 413 of [leads-4](leads-4-stored-outcome-before-limits.md), and failed after that fix. It requires 200, and bounds the returned bytes. | The old assertion was wrong, and the new bound is stricter. Such a retry still lacks the `get` of its original body. |
+
+## J15 and J21
+
+| Test | Change |
+|---|---|
+| `ScoreRoundingTest` | It asserted that Lucene's scores depend on segments, and now asserts that they do not. |
+| `j15_expansions_differ_from_opensearch.py` | It required answers that [differ within OpenSearch itself](J15-expansions-differ.md), so no server could pass. It now merges OpenSearch's segments, and compares only the ids of two fuzzy words. `j15_fuzzy_scores_change_at_restart.py` and `SharedFuzzyTermTest` check those scores. |

@@ -24,7 +24,10 @@ ROOT = Path(__file__).resolve().parent
 MODULE_DIRECTORIES = [ROOT, ROOT / "core", ROOT / "operations"]
 PORTS_PER_JOB = 100
 TIMEOUT_SECONDS = 1200
-PASSING_CI_SCRIPTS = ["operations/rollback_to_previous_release.py"]
+PASSING_CI_SCRIPTS = [
+    "operations/rollback_to_previous_release.py",
+    "writes/j22_shards_total_omits_third_voter.py",
+]
 
 
 class ExpectedFailure(NamedTuple):

@@ -1,5 +1,8 @@
 """J15 (S4): match_phrase_prefix and two similar fuzzy words give other answers than OpenSearch.
 
+OpenSearch's expansion of a prefix depends on its segments, so its index is merged. Its score of a
+term that two fuzzy words share differs between its own processes, so only those ids are compared.
+
 OPENSEARCH_PREFIX is a conda environment with OpenSearch. --control raises max_expansions above the
 number of terms, and searches for one fuzzy word.
 """
@@ -37,7 +40,7 @@ def run_opensearch():
         subprocess.run(["bin/opensearch-peer", "stop", data_directory], check=True)
 
 
-def collect_answers(url):
+def collect_answers(url, merges_segments):
     """Returns the sorted (id, rounded score) pairs of each query's hits."""
     send_checked(
         url,
@@ -58,6 +61,9 @@ def collect_answers(url):
             f"/listings/_doc/{number}" + "?refresh=true" * (number < 2),
             {"title": title},
         )
+    if merges_segments:
+        send_checked(url, "POST", "/listings/_refresh")
+        send_checked(url, "POST", "/listings/_forcemerge?max_num_segments=1")
     send_checked(url, "POST", "/listings/_refresh")
     queries = {
         "phrase prefix": {
@@ -71,7 +77,7 @@ def collect_answers(url):
         queries[f"fuzzy {text}"] = {"match": {"title": {"query": text, "fuzziness": 1}}}
     return {
         name: sorted(
-            (hit["_id"], round(hit["_score"], 3))
+            (hit["_id"], None if " z" in name else round(hit["_score"], 3))
             for hit in send_checked(
                 url, "POST", "/listings/_search", {"query": query, "size": 100}
             )["hits"]["hits"]
@@ -82,9 +88,9 @@ def collect_answers(url):
 
 def main():
     with Cluster(1, memory="1gb", cores=2) as cluster:
-        actual = collect_answers(cluster.urls[0])
+        actual = collect_answers(cluster.urls[0], merges_segments=False)
     with run_opensearch() as url:
-        expected = collect_answers(url)
+        expected = collect_answers(url, merges_segments=True)
     if names := [name for name in expected if actual[name] != expected[name]]:
         for name in names:
             print(f"{name}: {actual[name]}, expected {expected[name]}")

@@ -316,6 +316,74 @@ class StorefrontIT {
   }
 
   @Test
+  void searchAfterIsRoundedBesideAnUnmappedFieldAndAfterARollover() throws Exception {
+    send(
+            "PUT",
+            "/rounded-a",
+            "{'mappings':{'properties':{'price':{'type':'scaled_float','scaling_factor':10}}}}")
+        .requireSuccess();
+    post("/rounded-a/_doc/first", "{'price':2.54}");
+    post("/rounded-a/_doc/second?refresh=true", "{'price':2.54}");
+    post("/rounded-b/_doc/unpriced?refresh=true", "{}");
+    String search = "{'sort':[{'price':{'unmapped_type':'long'}},'_id'],'search_after':%s%s}";
+    JsonNode id = post("/rounded-*/_search/point_in_time?keep_alive=5m", "").get("pit_id");
+    post("/rounded-a/_rollover?wait_for_completion=true", "{}");
+
+    for (String pointInTime : List.of("", ",'pit':{'id':" + id + "}")) {
+      String path = pointInTime.isEmpty() ? "/rounded-*/_search" : "/_search";
+      JsonNode page = post(path, search.formatted("[2.54,'first']", pointInTime));
+      assertThat(page.findValuesAsText("_id")).as(path).containsExactly("second", "unpriced");
+      JsonNode lastPage = post(path, search.formatted(page.at("/hits/hits/1/sort"), pointInTime));
+      assertThat(lastPage.findValuesAsText("_id")).as(path).isEmpty();
+    }
+    send("DELETE", "/_search/point_in_time", "{'pit_id':[" + id + "]}").requireSuccess();
+  }
+
+  @Test
+  void wholeNumberIsOneValueInALongAndAFloatField() throws Exception {
+    for (String size : List.of("40", "41", "40.0", "40.5")) {
+      String index = size.contains(".") ? "sizes-float" : "sizes-long";
+      post("/%s/_doc/%s?refresh=true".formatted(index, size), "{'size':%s}".formatted(size));
+    }
+
+    JsonNode response =
+        post(
+            "/sizes-*/_search",
+            """
+            {'sort':'size','collapse':{'field':'size','inner_hits':{'name':'all','sort':'_id'}},
+             'aggs':{'sizes':{'cardinality':{'field':'size'}}}}
+            """);
+
+    assertThat(response.at("/aggregations/sizes/value").asInt()).isEqualTo(3);
+    assertThat(response.findValues("all"))
+        .map(group -> group.findValuesAsText("_id"))
+        .containsExactly(List.of("40", "40.0"), List.of("40.5"), List.of("41"));
+  }
+
+  @Test
+  void keyThatIsRareInEachIndexHasItsSubAggregations() throws Exception {
+    for (String id : List.of("a1", "a2", "a9", "b3", "b4", "b9")) {
+      post(
+          "/rare-%s/_doc/%s?refresh=true".formatted(id.charAt(0), id),
+          "{'sku':%s}".formatted(id.charAt(1)));
+    }
+    String search =
+        """
+        {'aggs':{'duplicates':{
+          'terms':{'field':'sku','size':1,'shard_size':1,'min_doc_count':2,'order':{'_key':'asc'}},
+          'aggs':{'sample':{'top_hits':{'sort':'_id'}}}}}}
+        """;
+
+    JsonNode page = post("/rare-*/_search?scroll=1m", search);
+    send("DELETE", "/_search/scroll", "{'scroll_id':%s}".formatted(page.get("_scroll_id")))
+        .requireSuccess();
+
+    for (JsonNode response : List.of(page, post("/rare-*/_search", search))) {
+      assertThat(response.get("aggregations").findValuesAsText("_id")).containsExactly("a9", "b9");
+    }
+  }
+
+  @Test
   void pagesThroughALongAndAFloatFieldReturnEachDocumentOnce() throws Exception {
     List<String> prices = List.of("3", "2.9", "2.5", "2", "1.5", "1");
     for (String price : prices) {

@@ -194,7 +194,7 @@ public final class ClusterNode {
             router,
             replication,
             shards,
-            metadata::getState,
+            metadata,
             search::revokeCachedResults);
     indices =
         new MetadataIndexAdministration(clock, editor, router, fenceWaiter, refreshes::refresh);

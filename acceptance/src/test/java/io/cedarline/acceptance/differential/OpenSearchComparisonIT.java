@@ -21,6 +21,7 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Runs with {@code -Dopensearch.url=http://127.0.0.1:9200}, where it creates and deletes indices
@@ -127,6 +128,17 @@ class OpenSearchComparisonIT {
       compareTwoPages(searches.createSortedSearch());
     }
     assertThat(differences).as("in %s", index.createDefinition(1, 0)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void answersRandomEdgeCasesAlike(long seed) throws Exception {
+    RandomChoices random = new RandomChoices(seed);
+    RandomQueries queries = new RandomQueries(random, loadIndex("edges-" + seed, random, 2));
+    for (int i = 0; i < SEARCH_COUNT; i++) {
+      compareSearch(RandomChoices.createObject("size", 0, "query", queries.createEdgeCase()));
+    }
+    assertThat(differences).isEmpty();
   }
 
   @Test

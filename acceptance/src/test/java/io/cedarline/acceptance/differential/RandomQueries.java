@@ -59,6 +59,45 @@ final class RandomQueries {
         type, createObject(random.isOneIn(40) ? "unmapped" : field.name(), options));
   }
 
+  /** Returns a query with an empty part, or with a bound that no value of its field can equal. */
+  ObjectNode createEdgeCase() {
+    return switch (random.nextInt(0, 3)) {
+      case 0 ->
+          createObject(
+              "bool",
+              createObject(
+                  "should",
+                  List.of(),
+                  "must_not",
+                  createRange(index.pickField(Kind.INTEGER)),
+                  "minimum_should_match",
+                  random.pick(1, 2, "50%")));
+      case 1 ->
+          createObject(
+              "multi_match",
+              createObject("query", "", "type", random.pick("best_fields", "most_fields")));
+      case 2 ->
+          createObject(
+              "simple_query_string",
+              createObject(
+                  "query",
+                  random.pick("oak", "-oak", "elm -oak", "-\"oak elm\""),
+                  "fields",
+                  List.of(random.pick("unmapped", "unmapped*"))));
+      default -> {
+        Field field = index.pickField(Kind.DECIMAL);
+        yield field.mapping().has("scaling_factor")
+            ? wrapField(
+                "range",
+                field,
+                createObject(
+                    random.pick("gt", "gte", "lt", "lte"),
+                    random.nextInt(-30, 120) / 4.0 + random.nextInt(-4, 4) / 1000.0))
+            : createRange(field);
+      }
+    };
+  }
+
   private ObjectNode createBool(int depth) {
     ObjectNode options = createObject();
     for (String occur : List.of("must", "filter", "must_not")) {

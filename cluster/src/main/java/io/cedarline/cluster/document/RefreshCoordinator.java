@@ -3,6 +3,7 @@ package io.cedarline.cluster.document;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.cedarline.cluster.metadata.MetadataClient;
 import io.cedarline.cluster.routing.Deadline;
 import io.cedarline.cluster.routing.ShardResult;
 import io.cedarline.cluster.routing.ShardRouter;
@@ -32,11 +33,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /**
  * Makes acknowledged writes searchable. Each leader logs a refresh and names its members; each
@@ -81,7 +82,7 @@ public final class RefreshCoordinator {
   private final ShardRouter router;
   private final ReplicationHost replication;
   private final LocalShards localShards;
-  private final Supplier<ClusterState> clusterState;
+  private final MetadataClient metadata;
   private final Function<UUID, CompletableFuture<?>> cacheRevoker;
 
   public RefreshCoordinator(
@@ -91,10 +92,10 @@ public final class RefreshCoordinator {
       ShardRouter router,
       ReplicationHost replication,
       LocalShards localShards,
-      Supplier<ClusterState> clusterState,
+      MetadataClient metadata,
       Function<UUID, CompletableFuture<?>> cacheRevoker) {
     this.cacheRevoker = cacheRevoker;
-    this.clusterState = clusterState;
+    this.metadata = metadata;
     this.clock = clock;
     this.timers = timers;
     this.transport = transport;
@@ -132,6 +133,10 @@ public final class RefreshCoordinator {
 
     boolean immediate = policy == RefreshPolicy.IMMEDIATE;
     List<CompletableFuture<Boolean>> confirmations = new ArrayList<>();
+    CompletableFuture<ClusterState> latestState =
+        shards.stream().anyMatch(shard -> shard.value().mayHaveChanged)
+            ? metadata.readLatestState(deadline.getRemaining())
+            : completedFuture(metadata.getState());
     for (ShardResult<Members> shard : shards) {
       Confirmation request =
           new Confirmation(shard.shardId(), index.definition().generation(), immediate);
@@ -144,7 +149,9 @@ public final class RefreshCoordinator {
       List<NodeId> memberNodes = List.copyOf(leases.keySet());
       if (shard.value().mayHaveChanged) {
         // A removed replica is not told, and serves its view until its lease ends.
-        clusterState.get().nodes().keySet().forEach(node -> leases.putIfAbsent(node, staleness));
+        metadata.getState().nodes().keySet().forEach(node -> leases.putIfAbsent(node, staleness));
+        confirmations.add(
+            confirmUnknownNodes(leases.keySet(), latestState, request, staleness, deadline));
       }
       for (Map.Entry<NodeId, Duration> lease : leases.entrySet()) {
         NodeId node = lease.getKey();
@@ -162,6 +169,46 @@ public final class RefreshCoordinator {
     }
     return Futures.collectAll(confirmations)
         .thenApply(results -> (int) results.stream().filter(confirmed -> confirmed).count());
+  }
+
+  /**
+   * Covers the nodes that joined after this node's cluster state, or else waits out their leases.
+   * Completes with false, because none of them is a member.
+   */
+  private CompletableFuture<Boolean> confirmUnknownNodes(
+      Set<NodeId> knownNodes,
+      CompletableFuture<ClusterState> latestState,
+      Confirmation request,
+      Duration lease,
+      Deadline deadline) {
+    Deadline lapse = Deadline.after(clock, lease);
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    latestState.thenAccept(
+        state ->
+            Futures.forward(
+                Futures.collectAll(
+                        state.nodes().keySet().stream()
+                            .filter(node -> !knownNodes.contains(node))
+                            .map(node -> confirmNode(node, request, lapse, deadline))
+                            .toList())
+                    .thenApply(_ -> false),
+                result));
+    Duration delay = deadline.limit(lease);
+    EventLoop.Timer timer =
+        timers.schedule(
+            delay,
+            () -> {
+              if (delay.equals(lease)) {
+                result.complete(false);
+              } else {
+                result.completeExceptionally(
+                    new CedarlineException(
+                        ErrorType.OUTCOME_UNKNOWN,
+                        "the metadata leader did not list the nodes before the timeout of the"
+                            + " refresh"));
+              }
+            });
+    return result.whenComplete((_, _) -> timer.cancel());
   }
 
   private CompletableFuture<Boolean> confirmNode(

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param documentId null only if the item had none and failed before one was derived
  * @param outcome {@code Failed} and {@code Refused} carry the status and error for the client;
  *     {@code Refused} also carries 429, 500, 503 and 504
- * @param copyCount {@code number_of_replicas} plus one, for {@code _shards.total}
+ * @param copyCount the voters, but at least {@code number_of_replicas} plus one, for {@code
+ *     _shards.total}
  * @param quorumSize the replicas that must log a write, for {@code _shards.successful}
  * @param refreshed whether the requested refresh was confirmed
  */

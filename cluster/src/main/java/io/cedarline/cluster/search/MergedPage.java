@@ -1,6 +1,7 @@
 package io.cedarline.cluster.search;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.LongNode;
 import io.cedarline.cluster.search.NodeAnswer.Candidate;
 import io.cedarline.search.execution.Hit;
 import io.cedarline.search.request.SearchRequest;
@@ -8,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Set;
 
@@ -30,7 +32,7 @@ record MergedPage(List<Candidate> hits, List<NodeAnswer> exhaustedAnswers) {
     List<NodeAnswer> exhausted = new ArrayList<>();
     while (!heads.isEmpty() && best.size() < request.getTopHitCount()) {
       Candidate next = heads.remove();
-      if (request.collapse() == null || groups.add(next.getHit().collapseKey())) {
+      if (request.collapse() == null || groups.add(normalizeGroupKey(next.getHit()))) {
         best.add(next);
       }
       if (!addCandidate(next.answer(), next.rank() + 1, heads)
@@ -41,6 +43,14 @@ record MergedPage(List<Candidate> hits, List<NodeAnswer> exhaustedAnswers) {
     }
     return new MergedPage(
         best.subList(Math.min(request.from(), best.size()), best.size()), exhausted);
+  }
+
+  /** A whole number is one key, whatever the type of its field in each index. */
+  private static JsonNode normalizeGroupKey(Hit hit) {
+    JsonNode key = Objects.requireNonNull(hit.collapseKey());
+    return key.canConvertToExactIntegral() && key.canConvertToLong()
+        ? LongNode.valueOf(key.longValue())
+        : key;
   }
 
   private static boolean addCandidate(NodeAnswer answer, int rank, PriorityQueue<Candidate> heads) {

@@ -174,15 +174,19 @@ final class NodeSearcher {
     PointInTimeReference pointInTime = search.pointInTime();
     return pointInTime == null
         ? schemas.findLatestSchema(views)
-        : pinnedViews.getSchema(pointInTime, views.getFirst().getShardId().indexUuid());
+        : schemas.addLaterFields(
+            pinnedViews.getSchema(pointInTime, views.getFirst().getShardId().indexUuid()));
   }
 
   /** The id of a point in time names its indices, so it needs no flag from the coordinator. */
   private SearchRequest createLocalSearch(QueryRequest request) {
     SearchRequest search = request.search().withTopHitCount(request.hitPlan().hitCount());
     PointInTimeReference pointInTime = search.pointInTime();
-    return pointInTime != null
-            && schemas.mayRoundDifferently(search, PointInTimeId.decode(pointInTime.id()))
+    if (pointInTime == null || search.searchAfter().isEmpty()) {
+      return search;
+    }
+    return SortFieldTypes.mayRoundDifferently(
+            search, PointInTimeId.decode(pointInTime.id()), pinnedViews.getDefinitions(pointInTime))
         ? search.withExactSearchAfter()
         : search;
   }

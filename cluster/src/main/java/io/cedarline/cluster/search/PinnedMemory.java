@@ -2,6 +2,7 @@ package io.cedarline.cluster.search;
 
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.common.runtime.MemoryAccount;
 import io.cedarline.common.runtime.MemoryPool;
 import io.cedarline.search.mapping.IndexSchema;
@@ -41,8 +42,14 @@ final class PinnedMemory {
   }
 
   /** Current segments count too, because a merge can replace them at any time. */
-  static Set<Item> listItems(List<ShardView> views, Collection<IndexSchema> searchSchemas) {
+  static Set<Item> listItems(
+      List<ShardView> views,
+      Collection<IndexSchema> searchSchemas,
+      List<IndexDefinition> definitions) {
     Set<Item> items = new HashSet<>();
+    definitions.stream()
+        .flatMap(definition -> Stream.of(definition.settingsJson(), definition.mappingsJson()))
+        .forEach(json -> items.add(new Item(json, 2L * json.length())));
     Stream.concat(searchSchemas.stream(), views.stream().map(ShardView::getSchema))
         .map(IndexSchema::getDefinition)
         .forEach(

@@ -4,6 +4,7 @@ import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.NodeId;
+import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.common.runtime.Clock;
 import io.cedarline.common.runtime.EventLoop;
 import io.cedarline.search.mapping.IndexSchema;
@@ -39,6 +40,9 @@ final class PinnedViews {
     /** By index, as of the opening: a later search analyzer would change the matches. */
     private final Map<UUID, IndexSchema> schemas;
 
+    /** Of all its indices, on any node, because a rollover removes them from the cluster state. */
+    private final List<IndexDefinition> definitions;
+
     private final Set<PinnedMemory.Item> items;
     private final long finalExpiryNanos;
     private Duration keepAlive;
@@ -48,10 +52,12 @@ final class PinnedViews {
     Entry(
         List<Pin> pins,
         Map<UUID, IndexSchema> schemas,
+        List<IndexDefinition> definitions,
         Set<PinnedMemory.Item> items,
         Duration keepAlive,
         long nowNanos) {
       this.schemas = schemas;
+      this.definitions = definitions;
       this.items = items;
       this.pins = pins;
       this.keepAlive = keepAlive;
@@ -102,18 +108,21 @@ final class PinnedViews {
     }
     List<Pin> pins = new ArrayList<>();
     try {
-      for (PointInTimeId.Part part : PointInTimeId.decode(reference.id()).parts()) {
+      PointInTimeId id = PointInTimeId.decode(reference.id());
+      for (PointInTimeId.Part part : id.parts()) {
         if (part.node().equals(localNode) && !pinRanges(part, pins)) {
           throw SearchErrors.createStaleError(localNode);
         }
       }
       Map<UUID, IndexSchema> schemas = findLatestSchemas(pins);
+      List<IndexDefinition> definitions = viewSchemas.findDefinitions(id);
       Set<PinnedMemory.Item> items =
-          PinnedMemory.listItems(pins.stream().map(Pin::view).toList(), schemas.values());
+          PinnedMemory.listItems(
+              pins.stream().map(Pin::view).toList(), schemas.values(), definitions);
       memory.retainItems(items);
       entries.put(
           reference.id(),
-          new Entry(pins, schemas, items, reference.keepAlive(), clock.getNanoTime()));
+          new Entry(pins, schemas, definitions, items, reference.keepAlive(), clock.getNanoTime()));
     } catch (RuntimeException e) {
       release(pins);
       throw e;
@@ -158,6 +167,10 @@ final class PinnedViews {
 
   synchronized IndexSchema getSchema(PointInTimeReference reference, UUID indexUuid) {
     return Objects.requireNonNull(requireEntry(reference.id()).schemas.get(indexUuid));
+  }
+
+  synchronized List<IndexDefinition> getDefinitions(PointInTimeReference reference) {
+    return requireEntry(reference.id()).definitions;
   }
 
   private Entry requireEntry(String id) {

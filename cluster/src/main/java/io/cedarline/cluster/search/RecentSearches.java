@@ -22,6 +22,7 @@ public final class RecentSearches {
     SearchRequest request = context.request();
     if (indices.size() == 1
         && request.pointInTime() == null
+        && !request.hasInternalOptions()
         && request.json().length <= MAX_BODY_BYTES
         && context.getElapsedTime().compareTo(MAX_LATENCY) <= 0) {
       samples.setRelease(

@@ -134,7 +134,8 @@ final class SearchOperation {
                   coverage.failures().size(),
                   first.range(),
                   first.indexName(),
-                  first.cause().getReason()));
+                  first.cause().getReason()),
+          new SearchOutcomes.FailedIndicesException(coverage.failures()));
     }
     if (!partialAccepted && isTimedOut(coverage)) {
       throw SearchErrors.createTimeoutError(request.timeout());

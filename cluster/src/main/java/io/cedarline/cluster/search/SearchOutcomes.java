@@ -1,5 +1,6 @@
 package io.cedarline.cluster.search;
 
+import io.cedarline.cluster.routing.Failures;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.index.IndexDefinition;
@@ -7,12 +8,14 @@ import io.cedarline.common.runtime.Futures;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** Counts the searches that this node coordinated, by index and outcome. Thread-safe. */
 public final class SearchOutcomes {
@@ -32,6 +35,17 @@ public final class SearchOutcomes {
     }
   }
 
+  /** The cause of a search's error, which names the indices that did not answer. */
+  static final class FailedIndicesException extends RuntimeException {
+    private final Set<String> indexNames;
+
+    FailedIndicesException(List<SearchResponse.Failure> failures) {
+      super(null, null, false, false);
+      indexNames =
+          failures.stream().map(SearchResponse.Failure::indexName).collect(Collectors.toSet());
+    }
+  }
+
   private record Adders(LongAdder successes, LongAdder failures) {}
 
   private final Map<UUID, Adders> addersByIndex = new ConcurrentHashMap<>();
@@ -47,6 +61,11 @@ public final class SearchOutcomes {
             indices.forEach(index -> getAdders(index).successes.increment());
           } else if (isClusterFailure(failure, context.getElapsedTime(), indices.size())) {
             indices.forEach(this::countFailure);
+          } else if (Failures.hasType(failure, SearchErrors.UNAVAILABLE)
+              && Futures.unwrap(failure).getCause() instanceof FailedIndicesException failed) {
+            indices.stream()
+                .filter(index -> failed.indexNames.contains(index.name()))
+                .forEach(this::countFailure);
           }
         });
   }

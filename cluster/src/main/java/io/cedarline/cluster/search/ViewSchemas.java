@@ -1,14 +1,13 @@
 package io.cedarline.cluster.search;
 
 import io.cedarline.cluster.metadata.MetadataClient;
-import io.cedarline.cluster.state.ClusterState;
 import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.search.mapping.IndexSchema;
-import io.cedarline.search.request.SearchRequest;
 import io.cedarline.shard.ShardView;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 
 /** Chooses the schema by which the views of one index are searched. */
 record ViewSchemas(MetadataClient metadata) {
@@ -22,36 +21,33 @@ record ViewSchemas(MetadataClient metadata) {
             .map(ShardView::getSchema)
             .max(Comparator.comparingLong(schema -> schema.getDefinition().version()))
             .orElseThrow();
-    return metadata
-        .getState()
-        .findIndex(latest.getDefinition().uuid())
-        .flatMap(index -> index.findDefinition(latest.getDefinition().generation()))
-        .filter(definition -> definition.version() > latest.getDefinition().version())
-        .map(IndexSchema::of)
-        .orElse(latest);
+    return findLaterSchema(latest).orElse(latest);
   }
 
-  /**
-   * The types of a generation that a rollover has replaced are unknown, so they may differ. A
-   * scroll passes only exact sort values, so it never needs rounding.
-   */
-  boolean mayRoundDifferently(SearchRequest search, PointInTimeId pointInTime) {
-    if (pointInTime.getIndexUuids().size() < 2) {
-      return false;
-    }
-    ClusterState state = metadata.getState();
-    List<Optional<IndexDefinition>> definitions =
-        pointInTime.parts().stream()
-            .map(
-                part ->
-                    state
-                        .findIndex(part.indexUuid())
-                        .flatMap(index -> index.findDefinition(part.generation())))
-            .distinct()
-            .toList();
-    return pointInTime.scroll()
-        || definitions.stream().anyMatch(Optional::isEmpty)
-        || SortFieldTypes.haveDifferentRounding(
-            search, definitions.stream().map(Optional::orElseThrow).toList());
+  /** Adds the fields that were mapped since, which no pinned document has, to {@code pinned}. */
+  IndexSchema addLaterFields(IndexSchema pinned) {
+    return findLaterSchema(pinned).map(later -> later.keepFieldsOf(pinned)).orElse(pinned);
+  }
+
+  private Optional<IndexSchema> findLaterSchema(IndexSchema schema) {
+    IndexDefinition known = schema.getDefinition();
+    return findDefinition(known.uuid(), known.generation())
+        .filter(definition -> definition.version() > known.version())
+        .map(IndexSchema::of);
+  }
+
+  private Optional<IndexDefinition> findDefinition(UUID indexUuid, int generation) {
+    return metadata
+        .getState()
+        .findIndex(indexUuid)
+        .flatMap(index -> index.findDefinition(generation));
+  }
+
+  /** Omits the generations that this node's cluster state does not have. */
+  List<IndexDefinition> findDefinitions(PointInTimeId pointInTime) {
+    return pointInTime.parts().stream()
+        .flatMap(part -> findDefinition(part.indexUuid(), part.generation()).stream())
+        .distinct()
+        .toList();
   }
 }

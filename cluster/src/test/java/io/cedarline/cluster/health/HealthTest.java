@@ -11,7 +11,6 @@ import io.cedarline.cluster.simulation.TestSearches;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.runtime.WorkerPool;
-import io.cedarline.common.simulation.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -159,7 +158,6 @@ class HealthTest {
   }
 
   @Test
-  @KnownIssue(id = "J18", message = "health after the failed searches")
   void failingSearchesOfSeveralIndicesAreNotGreen() {
     cluster.createIndex(
         "other", "{\"settings\": {\"number_of_shards\": 3, \"number_of_replicas\": 0}}");

@@ -10,7 +10,6 @@ import io.cedarline.cluster.simulation.TestDocuments;
 import io.cedarline.cluster.state.IndexMetadata;
 import io.cedarline.common.id.ReplicaId;
 import io.cedarline.common.id.ShardId;
-import io.cedarline.common.simulation.KnownIssue;
 import io.cedarline.raft.Membership;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -18,7 +17,6 @@ import org.junit.jupiter.api.Test;
 /** A refresh must also cover the replicas on nodes that its coordinator does not know. */
 class StaleCoordinatorRefreshTest {
   @Test
-  @KnownIssue(id = "J17", message = "views of the removed replica")
   void refreshCoversAReplicaThatJoinedAndLeftMeanwhile() {
     PlacementFixture fixture = new PlacementFixture(1, 4, 1);
     SimulatedCluster cluster = fixture.cluster;

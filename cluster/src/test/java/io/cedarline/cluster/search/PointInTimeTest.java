@@ -100,6 +100,26 @@ class PointInTimeTest {
     assertThat(countUppercaseMatches(open())).isZero();
   }
 
+  @Test
+  void knowsFieldsThatWereMappedAfterItsOpening() {
+    PointInTimeId id = open();
+    cluster.publishMappings(
+        2,
+        "{'properties':{'rank':{'type':'long'},'later':{'type':'long'},'parts':{'type':'nested'}}}");
+    String body =
+        """
+        {'sort':['later','rank'],'pit':{'id':'%s'},
+         'query':{'bool':{'must_not':{'nested':{'path':'parts','query':{'match_all':{}}}}}}}
+        """
+            .formatted(id.encode());
+
+    SearchResponse response =
+        cluster.scheduler.awaitResult(
+            cluster.startSearch(cluster.nodes.getLast(), body, SearchOptions.DEFAULT));
+
+    assertThat(response.matchCount()).isEqualTo(SearchCluster.DOCUMENT_COUNT);
+  }
+
   private long countUppercaseMatches(PointInTimeId id) {
     String body =
         "{'size':0,'query':{'match':{'tag':'OAK'}},'pit':{'id':'%s'}}".formatted(id.encode());

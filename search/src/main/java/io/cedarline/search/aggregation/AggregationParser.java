@@ -13,10 +13,11 @@ final class AggregationParser {
   private static final Set<String> COMMON_KEYS = Set.of("aggs", "aggregations", "meta");
 
   private int aggregationCount;
-  private boolean hasTopHits;
+  private final List<Aggregation> aggregations = new ArrayList<>();
 
-  boolean hasTopHits() {
-    return hasTopHits;
+  /** Returns the aggregations of all levels. */
+  List<Aggregation> listAggregations() {
+    return List.copyOf(aggregations);
   }
 
   AggregationGroup parseGroup(JsonNode definitions, boolean isTopLevel) {
@@ -36,7 +37,7 @@ final class AggregationParser {
         throw group.createError(
             "[" + member.name() + "] is [global], which cannot be a sub-aggregation");
       }
-      hasTopHits |= member.aggregation() instanceof TopHitsAggregation;
+      aggregations.add(member.aggregation());
       members.add(member);
     }
     return new AggregationGroup(List.copyOf(members));

@@ -4,10 +4,13 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.common.json.Json;
 import io.cedarline.common.runtime.MemoryReservation;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import org.apache.lucene.search.Query;
 
 /**
@@ -17,23 +20,42 @@ import org.apache.lucene.search.Query;
 public final class Aggregations {
   private final AggregationGroup group;
   private final long nowMillis;
-  private final boolean hasTopHits;
+  private final List<Aggregation> allAggregations;
+  private final CollectionOptions options;
 
-  private Aggregations(AggregationGroup group, long nowMillis, boolean hasTopHits) {
-    this.hasTopHits = hasTopHits;
+  private Aggregations(
+      AggregationGroup group,
+      long nowMillis,
+      List<Aggregation> allAggregations,
+      CollectionOptions options) {
+    this.allAggregations = allAggregations;
+    this.options = options;
     this.group = group;
     this.nowMillis = nowMillis;
   }
 
   /** {@code nowMillis} is the value of {@code now} in date math, the same on every node. */
-  public static Aggregations parse(JsonNode aggregations, long nowMillis) {
+  public static Aggregations parse(
+      JsonNode aggregations, long nowMillis, CollectionOptions options) {
     AggregationParser parser = new AggregationParser();
     AggregationGroup group = parser.parseGroup(aggregations, true);
-    return new Aggregations(group, nowMillis, parser.hasTopHits());
+    return new Aggregations(group, nowMillis, parser.listAggregations(), options);
   }
 
   public boolean hasTopHits() {
-    return hasTopHits;
+    return allAggregations.stream().anyMatch(TopHitsAggregation.class::isInstance);
+  }
+
+  public boolean hasCardinality() {
+    return allAggregations.stream().anyMatch(CardinalityAggregation.class::isInstance);
+  }
+
+  /** Returns whether nodes can report buckets without their sub-aggregations. */
+  public boolean canOmitChildren() {
+    return allAggregations.stream()
+        .anyMatch(
+            aggregation ->
+                aggregation instanceof TermsAggregation terms && terms.canOmitChildren());
   }
 
   /**
@@ -42,12 +64,41 @@ public final class Aggregations {
    */
   public AggregationCollector createCollector(
       SearchScope scope, BiFunction<JsonNode, String, Query> queryParser) {
-    return new AggregationCollector(group, new CollectionContext(scope, nowMillis, queryParser));
+    return new AggregationCollector(
+        group, new CollectionContext(scope, nowMillis, options, queryParser));
   }
 
   /** Merges results of {@link AggregationCollector#finish} into the response's object. */
   public ObjectNode render(
       List<byte[]> encodedResults, ResponseStyle style, MemoryReservation memory) {
+    return render(
+        encodedResults,
+        style,
+        memory,
+        key -> {
+          throw new IllegalStateException("bucket [" + key + "] lacks its sub-aggregations");
+        });
+  }
+
+  /**
+   * Returns the keys of the response's buckets for which a node has omitted the sub-aggregations.
+   * The results can be rendered only if there is none.
+   */
+  public Set<String> findIncompleteKeys(List<byte[]> encodedResults, MemoryReservation memory) {
+    Set<String> keys = new HashSet<>();
+    render(
+        encodedResults,
+        new ResponseStyle(false, false),
+        memory,
+        key -> keys.add(CollectionOptions.encodeKey(key)));
+    return keys;
+  }
+
+  private ObjectNode render(
+      List<byte[]> encodedResults,
+      ResponseStyle style,
+      MemoryReservation memory,
+      Consumer<BucketKey> incompleteKeyListener) {
     List<NodeResult> results =
         encodedResults.stream().map(bytes -> NodeResult.decode(bytes, memory)).toList();
     Map<String, FieldSummary> fields = new TreeMap<>();
@@ -57,7 +108,7 @@ public final class Aggregations {
     ObjectNode output = Json.MAPPER.createObjectNode();
     group.render(
         results.stream().map(NodeResult::partials).toList(),
-        new RenderContext(fields, nowMillis, style, memory),
+        new RenderContext(fields, nowMillis, style, memory, incompleteKeyListener),
         output);
     return output;
   }

@@ -64,6 +64,10 @@ final class BucketOrder {
     }
 
     startsWithKey = isKeyPath(criteria.isEmpty() ? defaultPath : criteria.getFirst().getKey());
+    if (startsWithKey) {
+      // Keys are distinct, so no later criterion is compared.
+      valueFunctions.clear();
+    }
     startsWithHighestCount =
         criteria.isEmpty()
             ? !startsWithKey

@@ -115,10 +115,19 @@ final class BucketTable {
     }
 
     Bucket buildBucket() {
+      reserveReport(children.members().size());
+      return new Bucket(key, getDocumentCount(), children.buildPartials(ordinal));
+    }
+
+    Bucket buildBucketWithoutChildren() {
+      reserveReport(0);
+      return new Bucket(key, getDocumentCount(), List.of());
+    }
+
+    private void reserveReport(int childCount) {
       // Each report of a term is a copy, and every owner may report the same long term.
       int keyBytes = key instanceof BucketKey.TermKey term ? term.value().length : 0;
-      context.reserveBytes(keyBytes + BYTES_PER_REPORTED_OBJECT * (1L + children.members().size()));
-      return new Bucket(key, getDocumentCount(), children.buildPartials(ordinal));
+      context.reserveBytes(keyBytes + BYTES_PER_REPORTED_OBJECT * (1L + childCount));
     }
   }
 

@@ -11,6 +11,7 @@ import java.util.function.ToDoubleFunction;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.internal.hppc.IntLongHashMap;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.NumericUtils;
 import org.jspecify.annotations.Nullable;
 
 /** {@code cardinality}: the number of distinct values, exact up to {@code threshold}. */
@@ -34,6 +35,9 @@ record CardinalityAggregation(ValueOptions values, int threshold) implements Agg
             context,
             BYTES_PER_COUNTER,
             () -> new DistinctCounter(threshold, context::reserveBytes));
+    boolean convertsDoubles =
+        context.getOptions().hashesNumbersByValue()
+            && source.getFormat().getKind() == ValueKind.DOUBLE;
     return new Aggregator() {
       private final IntLongHashMap termHashesByCode = new IntLongHashMap();
 
@@ -68,7 +72,9 @@ record CardinalityAggregation(ValueOptions values, int threshold) implements Agg
           value = hashTerm(keywords.getTerm(code));
           termHashesByCode.put((int) code, value);
         }
-        counters.getOrCreate(owner).add(HASHER.hashLongToLong(value));
+        counters
+            .getOrCreate(owner)
+            .add(HASHER.hashLongToLong(convertsDoubles ? convertDoubleCode(value) : value));
       }
 
       @Override
@@ -78,6 +84,16 @@ record CardinalityAggregation(ValueOptions values, int threshold) implements Agg
         return counter.toPartial();
       }
     };
+  }
+
+  /**
+   * Returns a whole double as the equal long, and any other as a hash that no likely long equals.
+   */
+  private static long convertDoubleCode(long code) {
+    double number = NumericUtils.sortableLongToDouble(code);
+    return number == Math.rint(number) && number >= -0x1p63 && number < 0x1p63
+        ? (long) number
+        : HASHER.hashLongToLong(code);
   }
 
   private static long hashTerm(BytesRef term) {

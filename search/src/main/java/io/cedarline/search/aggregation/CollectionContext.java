@@ -21,6 +21,7 @@ final class CollectionContext {
 
   private final IndexSchema schema;
   private final long nowMillis;
+  private final CollectionOptions options;
   private final BiFunction<JsonNode, String, Query> queryParser;
   private final Map<String, FieldSummary> fields = new TreeMap<>();
   private final long initialSearchBytes;
@@ -32,11 +33,15 @@ final class CollectionContext {
   private String level = NestedPaths.ROOT;
 
   CollectionContext(
-      SearchScope scope, long nowMillis, BiFunction<JsonNode, String, Query> queryParser) {
+      SearchScope scope,
+      long nowMillis,
+      CollectionOptions options,
+      BiFunction<JsonNode, String, Query> queryParser) {
     this.scope = scope;
     schema = scope.context().schema();
     initialSearchBytes = scope.memory().getReservedBytes();
     this.nowMillis = nowMillis;
+    this.options = options;
     this.queryParser = queryParser;
   }
 
@@ -67,6 +72,10 @@ final class CollectionContext {
 
   List<FieldSummary> getFields() {
     return List.copyOf(fields.values());
+  }
+
+  CollectionOptions getOptions() {
+    return options;
   }
 
   long getNowMillis() {

@@ -17,6 +17,7 @@ import java.util.function.UnaryOperator;
 final class MergedBucket implements BucketOrder.Candidate {
   private final BucketKey key;
   private final List<List<Partial>> childResults = new ArrayList<>();
+  private final List<BucketKey> incompleteKeys = new ArrayList<>();
   private long documentCount;
   private long excludedError;
 
@@ -26,6 +27,12 @@ final class MergedBucket implements BucketOrder.Candidate {
 
   static NavigableMap<BucketKey, MergedBucket> mergeAll(
       List<Partial> partials, UnaryOperator<BucketKey> keyConverter) {
+    return mergeAll(partials, keyConverter, 0);
+  }
+
+  /** A report with fewer than {@code childCount} sub-aggregations makes its bucket incomplete. */
+  static NavigableMap<BucketKey, MergedBucket> mergeAll(
+      List<Partial> partials, UnaryOperator<BucketKey> keyConverter, int childCount) {
     NavigableMap<BucketKey, MergedBucket> merged = new TreeMap<>();
     for (Buckets report : Partial.castAll(partials, Buckets.class)) {
       for (Bucket bucket : report.buckets()) {
@@ -34,6 +41,9 @@ final class MergedBucket implements BucketOrder.Candidate {
         target.documentCount += bucket.documentCount();
         target.excludedError += report.maxOmittedCount();
         target.childResults.add(bucket.children());
+        if (bucket.children().size() < childCount) {
+          target.incompleteKeys.add(bucket.key());
+        }
       }
     }
     return merged;
@@ -74,7 +84,11 @@ final class MergedBucket implements BucketOrder.Candidate {
     context.countBucket();
     output.put("doc_count", documentCount);
     context.reserveOutput(output);
-    children.render(childResults, context, output);
+    if (incompleteKeys.isEmpty()) {
+      children.render(childResults, context, output);
+    } else {
+      incompleteKeys.forEach(context::reportIncompleteKey);
+    }
   }
 
   /** Returns the object for the next bucket of {@code output}, an array or an object. */

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.common.runtime.MemoryReservation;
 import java.util.IdentityHashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /** The state of rendering one response. One thread owns an instance. */
 final class RenderContext {
@@ -14,6 +15,7 @@ final class RenderContext {
   private final long nowMillis;
   private final ResponseStyle style;
   private final MemoryReservation memory;
+  private final Consumer<BucketKey> incompleteKeyListener;
   private final IdentityHashMap<ValueOptions, ValueFormat> formats = new IdentityHashMap<>();
   private int bucketCount;
   private int objectCount;
@@ -22,7 +24,9 @@ final class RenderContext {
       Map<String, FieldSummary> fields,
       long nowMillis,
       ResponseStyle style,
-      MemoryReservation memory) {
+      MemoryReservation memory,
+      Consumer<BucketKey> incompleteKeyListener) {
+    this.incompleteKeyListener = incompleteKeyListener;
     this.fields = fields;
     this.nowMillis = nowMillis;
     this.style = style;
@@ -36,6 +40,10 @@ final class RenderContext {
   ValueFormat getFormat(ValueOptions options) {
     return formats.computeIfAbsent(
         options, _ -> new ValueFormat(options, fields.get(options.field()), nowMillis));
+  }
+
+  void reportIncompleteKey(BucketKey key) {
+    incompleteKeyListener.accept(key);
   }
 
   void countBucket() {

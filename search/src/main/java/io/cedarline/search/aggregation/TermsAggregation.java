@@ -57,6 +57,15 @@ record TermsAggregation(
         children);
   }
 
+  /** Returns whether a node must report more than {@code nodeSize} keys for an exact response. */
+  boolean reportsRareKeys() {
+    return order.startsWithKey() && minDocumentCount > 1;
+  }
+
+  boolean canOmitChildren() {
+    return reportsRareKeys() && !children.members().isEmpty();
+  }
+
   @Override
   public Aggregator createAggregator(CollectionContext context) {
     return new TermsAggregator(this, context);
@@ -76,7 +85,9 @@ record TermsAggregation(
     ValueFormat format = context.getFormat(values);
     List<Buckets> reports = Partial.castAll(partials, Buckets.class);
     List<MergedBucket> candidates =
-        MergedBucket.mergeAll(partials, format::convertKey).values().stream()
+        MergedBucket.mergeAll(partials, format::convertKey, children.members().size())
+            .values()
+            .stream()
             .filter(bucket -> bucket.getDocumentCount() >= minDocumentCount)
             .toList();
     List<MergedBucket> selected = order.selectFirst(candidates, size);

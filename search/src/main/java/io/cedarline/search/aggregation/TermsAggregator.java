@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.internal.hppc.IntArrayList;
@@ -233,7 +234,7 @@ final class TermsAggregator implements Aggregator {
    * min_doc_count} on this node alone. The response cannot have a later key, so it is exact.
    */
   private int countReportedBuckets(List<Entry> entries) {
-    if (!aggregation.order().startsWithKey() || aggregation.minDocumentCount() <= 1) {
+    if (!aggregation.reportsRareKeys()) {
       return aggregation.nodeSize();
     }
     List<Entry> sorted = aggregation.order().selectFirst(entries, entries.size());
@@ -248,11 +249,11 @@ final class TermsAggregator implements Aggregator {
   }
 
   private Buckets reportFirstBuckets(List<Entry> entries, long unlistedCount) {
-    int reportedCount = countReportedBuckets(entries);
-    if (entries.size() <= reportedCount) {
+
+    if (entries.size() <= aggregation.nodeSize()) {
       return new Buckets(entries.stream().map(Entry::buildBucket).toList(), unlistedCount, 0);
     }
-    List<Entry> selected = aggregation.order().selectFirst(entries, reportedCount);
+    List<Entry> selected = aggregation.order().selectFirst(entries, countReportedBuckets(entries));
     Set<Entry> selectedSet = new HashSet<>(selected);
     LongSummaryStatistics omitted =
         entries.stream()
@@ -260,8 +261,17 @@ final class TermsAggregator implements Aggregator {
             .mapToLong(Entry::getDocumentCount)
             .summaryStatistics();
     return new Buckets(
-        selected.stream().map(Entry::buildBucket).toList(),
+        IntStream.range(0, selected.size()).mapToObj(i -> buildBucket(selected.get(i), i)).toList(),
         omitted.getSum() + unlistedCount,
         Math.max(0, omitted.getMax()));
+  }
+
+  /** Few rare keys reach the response, so the coordinator asks for their sub-aggregations. */
+  private Partial.Bucket buildBucket(Entry entry, int rank) {
+    return rank < aggregation.nodeSize()
+            || entry.getDocumentCount() >= aggregation.minDocumentCount()
+            || context.getOptions().requiresChildren(entry.getKey())
+        ? entry.buildBucket()
+        : entry.buildBucketWithoutChildren();
   }
 }

@@ -1,5 +1,7 @@
 package io.cedarline.search.analysis;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -33,26 +35,57 @@ final class PatternProbes {
   private static final Pattern CLASS_TOKEN =
       Pattern.compile("\\[\\^?]?|\\\\[pPxN]\\{[^}]*+}|\\\\c?.|.", Pattern.DOTALL);
 
+  /** A shorter list of words stays far below the limit of {@link MeteredText}. */
+  private static final int MIN_TRIE_WORD_COUNT = 64;
+
   private final String expression;
+  private final boolean createsTries;
   private final StringBuilder output = new StringBuilder();
   private int position;
   private int captureCount;
   private boolean followsAtom;
 
-  private PatternProbes(String expression) {
+  private PatternProbes(String expression, boolean createsTries) {
+    this.createsTries = createsTries;
     this.expression = expression;
   }
 
   /** The result has no comments, and the same groups. */
   static String insertProbes(String expression, boolean hasComments) {
     String unquoted = QUOTE_OR_ESCAPE.matcher(expression).replaceAll(PatternProbes::expandQuote);
-    PatternProbes probes =
-        new PatternProbes(
-            hasComments ? ESCAPE_OR_COMMENT.matcher(unquoted).replaceAll("$1") : unquoted);
-    while (probes.position < probes.expression.length()) {
-      probes.rewriteToken();
+    return new PatternProbes(
+            hasComments ? ESCAPE_OR_COMMENT.matcher(unquoted).replaceAll("$1") : unquoted, true)
+        .rewriteExpression();
+  }
+
+  private String rewriteExpression() {
+    while (position < expression.length()) {
+      rewriteToken();
     }
-    return probes.output.toString();
+    return output.toString();
+  }
+
+  /** Rewrites the literal alternatives from {@code position} on, if they are many. */
+  private void rewriteWordList() {
+    List<String> words = new ArrayList<>();
+    Matcher atom = WordLists.ATOM.matcher(expression);
+    int start = position;
+    int end = position;
+    while (true) {
+      if (expression.startsWith("|", end)) {
+        words.add(expression.substring(start, end));
+        start = ++end;
+      } else if (atom.region(end, expression.length()).lookingAt()) {
+        end = atom.end();
+      } else {
+        break;
+      }
+    }
+    if (words.size() >= MIN_TRIE_WORD_COUNT) {
+      output.append(
+          new PatternProbes(WordLists.createTrie(words) + "|", false).rewriteExpression());
+      position = start;
+    }
   }
 
   private static String expandQuote(MatchResult match) {
@@ -87,6 +120,9 @@ final class PatternProbes {
     if (startsAlternative) {
       captureCount += token.group("capture") != null ? 1 : 0;
       output.append(text).append(PROBE);
+      if (createsTries) {
+        rewriteWordList();
+      }
     } else if (token.group("anchor") != null) {
       output.append("(?:").append(PROBE).append(text).append(')');
     } else if (token.group("reference") != null) {

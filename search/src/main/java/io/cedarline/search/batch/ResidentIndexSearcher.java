@@ -1,6 +1,7 @@
 package io.cedarline.search.batch;
 
 import io.cedarline.common.runtime.MemoryReservation;
+import io.cedarline.search.compile.DeterministicSearcher;
 import io.cedarline.search.compile.FuzzyRewrite;
 import io.cedarline.search.compile.PrefixExpander;
 import io.cedarline.search.compile.TermStatisticsSource;
@@ -25,7 +26,6 @@ import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.BoostQuery;
 import org.apache.lucene.search.FuzzyQuery;
-import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.ScoreMode;
 import org.apache.lucene.search.TermQuery;
@@ -37,7 +37,7 @@ import org.apache.lucene.util.BytesRef;
  * build. The expanded terms are looked up in the segments only if Lucene has to evaluate them, so
  * no other searcher may run a query that this one rewrote.
  */
-public final class ResidentIndexSearcher extends IndexSearcher
+public final class ResidentIndexSearcher extends DeterministicSearcher
     implements FuzzyRewrite.Expander, PrefixExpander, TermStatisticsSource {
   private final ResidentView view;
   private final FilterPlanner filters;

@@ -75,7 +75,7 @@ final class MatchCompiler {
             .map(field -> compiler.compileTerms(List.of(field)))
             .filter(Objects::nonNull)
             .toList();
-    return queries.isEmpty() ? null : combineAlternatives(queries, tieBreaker);
+    return queries.isEmpty() && !fields.isEmpty() ? null : combineAlternatives(queries, tieBreaker);
   }
 
   static boolean includesAllFields(List<QueryNode.FieldBoost> patterns) {

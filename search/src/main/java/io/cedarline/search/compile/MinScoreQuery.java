@@ -62,7 +62,8 @@ public final class MinScoreQuery extends ScoreWrapperQuery {
   @Override
   public Weight createWeight(IndexSearcher searcher, ScoreMode scoreMode, float boost)
       throws IOException {
-    if (minScore <= 0 && !scoreMode.needsScores()) {
+    // Without scores, a block join would drop the boosts that decide its children's matches.
+    if (minScore <= 0 && !scoreMode.needsScores() && !occursIn(innerQuery)) {
       return searcher.createWeight(innerQuery, scoreMode, boost);
     }
     return wrapWeight(

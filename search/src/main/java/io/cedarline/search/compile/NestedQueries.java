@@ -15,8 +15,15 @@ final class NestedQueries {
     if (nested.ignoreUnmapped() && !context.schema().getNestedPaths().isNested(nested.path())) {
       return MatchNoDocsQuery.INSTANCE;
     }
+    return createJoin(
+        new QueryCompiler(context.enterNested(nested.path())).compileRestricted(nested.query()),
+        context.level(),
+        nested.scoreMode());
+  }
+
+  static Query createJoin(Query childQuery, String parentLevel, QueryNode.NestedScoreMode mode) {
     ScoreMode scoreMode =
-        switch (nested.scoreMode()) {
+        switch (mode) {
           case AVG -> ScoreMode.Avg;
           case MAX -> ScoreMode.Max;
           case MIN -> ScoreMode.Min;
@@ -24,11 +31,8 @@ final class NestedQueries {
           case NONE -> ScoreMode.None;
         };
     return new ParentJoinQuery(
-        new ToParentBlockJoinQuery(
-            new QueryCompiler(context.enterNested(nested.path())).compileRestricted(nested.query()),
-            new LevelDocuments(context.level()),
-            scoreMode),
-        context.level(),
-        nested.scoreMode());
+        new ToParentBlockJoinQuery(childQuery, new LevelDocuments(parentLevel), scoreMode),
+        parentLevel,
+        mode);
   }
 }

@@ -7,6 +7,7 @@ import org.apache.lucene.search.BulkScorer;
 import org.apache.lucene.search.FilterWeight;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.LeafCollector;
+import org.apache.lucene.search.MatchNoDocsQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.Scorable;
 import org.apache.lucene.search.ScoreMode;
@@ -55,6 +56,18 @@ public final class ParentJoinQuery extends ScoreWrapperQuery {
     return newInnerQuery instanceof ToParentBlockJoinQuery blockJoin
         ? new ParentJoinQuery(blockJoin, parentLevel, joinScoreMode)
         : newInnerQuery;
+  }
+
+  /** Lucene's join would rewrite its child without {@link DeterministicSearcher#rewrite}. */
+  @Override
+  public Query rewrite(IndexSearcher searcher) throws IOException {
+    Query rewritten = searcher.rewrite(childQuery);
+    if (rewritten instanceof MatchNoDocsQuery) {
+      return rewritten;
+    }
+    return rewritten.equals(childQuery)
+        ? this
+        : NestedQueries.createJoin(rewritten, parentLevel, joinScoreMode);
   }
 
   @Override

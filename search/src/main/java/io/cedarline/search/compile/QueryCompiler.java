@@ -7,6 +7,7 @@ import io.cedarline.search.mapping.FieldType;
 import io.cedarline.search.mapping.GeoPointFieldType;
 import io.cedarline.search.mapping.MetadataFields;
 import io.cedarline.search.mapping.NestedPaths;
+import io.cedarline.search.mapping.NumberFieldType;
 import io.cedarline.search.mapping.TextFieldType;
 import io.cedarline.search.nested.NestedLevelQuery;
 import io.cedarline.search.query.Fuzziness;
@@ -220,7 +221,8 @@ public final class QueryCompiler {
     bool.should().forEach(clause -> builder.add(compile(clause), Occur.SHOULD));
     bool.mustNot().forEach(clause -> builder.add(compile(clause), Occur.MUST_NOT));
     if (!hasPositiveClause) {
-      builder.add(MatchAllDocsQuery.INSTANCE, Occur.FILTER);
+      // As in OpenSearch, a purely negative query ignores minimum_should_match.
+      return builder.add(MatchAllDocsQuery.INSTANCE, Occur.FILTER).build();
     }
     return applyMinimumShouldMatch(builder.build(), bool.minimumShouldMatch());
   }
@@ -278,6 +280,13 @@ public final class QueryCompiler {
   }
 
   private Query compileCollapseGroup(FieldType field, JsonNode key) {
+    // A term query would round the key of an index with another type to a key of this one.
+    if (key.isNumber() != field instanceof NumberFieldType
+        || (field instanceof NumberFieldType number
+            && !number.isIntegral()
+            && number.decode(number.parseSortValue(key, 0)) != key.doubleValue())) {
+      return MatchNoDocsQuery.INSTANCE;
+    }
     return new BooleanQuery.Builder()
         .add(field.createTermQuery(key, context.nowMillis()), Occur.FILTER)
         .add(new LowerValueQuery(field, key), Occur.MUST_NOT)

@@ -33,7 +33,7 @@ public abstract class ScoreWrapperQuery extends Query {
   abstract Query withInnerQuery(Query newInnerQuery);
 
   @Override
-  public final Query rewrite(IndexSearcher searcher) throws IOException {
+  public Query rewrite(IndexSearcher searcher) throws IOException {
     Query rewritten = searcher.rewrite(innerQuery);
     return rewritten.equals(innerQuery) ? this : withInnerQuery(rewritten);
   }

@@ -3,6 +3,7 @@ package io.cedarline.search.compile;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.search.analysis.IndexAnalyzers;
+import io.cedarline.search.mapping.BooleanFieldType;
 import io.cedarline.search.mapping.FieldType;
 import io.cedarline.search.mapping.StringFieldType;
 import io.cedarline.search.mapping.TextFieldType;
@@ -140,6 +141,10 @@ class TextQueryBuilder extends QueryBuilder {
           if (target instanceof TextFieldType textField) {
             textField.requireIndexed();
             return new TermQuery(new Term(target.getName(), term));
+          }
+          // Empty text is false only in a document, or if the query is not lenient.
+          if (lenient && term.length == 0 && target instanceof BooleanFieldType) {
+            return MatchNoDocsQuery.INSTANCE;
           }
           return target.createTermQuery(TextNode.valueOf(term.utf8ToString()), context.nowMillis());
         });

@@ -7,6 +7,7 @@ import io.cedarline.search.aggregation.AggregationCache;
 import io.cedarline.search.batch.BatchSearcher;
 import io.cedarline.search.batch.ResidentIndexSearcher;
 import io.cedarline.search.compile.CompileContext;
+import io.cedarline.search.compile.DeterministicSearcher;
 import io.cedarline.search.detail.HitRenderer;
 import io.cedarline.search.index.SearchIndexId;
 import io.cedarline.search.index.SegmentWarmer;
@@ -104,7 +105,7 @@ public final class SearchExecutor implements SegmentWarmer {
           IndexSearcher searcher =
               request.pointInTime() == null
                   ? new ResidentIndexSearcher(view, schema, memory)
-                  : new IndexSearcher(view.getReader());
+                  : new DeterministicSearcher(view.getReader());
           searcher.setQueryCache(null);
           CompileContext context = new CompileContext(schema, searcher, request.nowMillis());
           return action.apply(new HitRenderer(details, context, readers, view.getUnion(), memory));
@@ -133,7 +134,7 @@ public final class SearchExecutor implements SegmentWarmer {
       MemoryAccount memory)
       throws IOException {
     LuceneEvaluator lucene =
-        LuceneEvaluator.create(new IndexSearcher(union.getReader()), timeout, memory);
+        LuceneEvaluator.create(new DeterministicSearcher(union.getReader()), timeout, memory);
     CompileContext context = new CompileContext(schema, lucene.searcher(), request.nowMillis());
     return new SearchExecution(request, targets, union, context, lucene, memory).search();
   }

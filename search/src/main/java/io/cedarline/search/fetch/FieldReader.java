@@ -39,7 +39,7 @@ public final class FieldReader {
         // Only the source has the values of other nesting levels.
         boolean isAvailable =
             item.style() == Style.PARSED
-                || (schema.getNestedPaths().findLevel(field.getName()).equals(level)
+                || (schema.getNestedPaths().isIndexedAt(field.getName(), level)
                     && (item.style() == Style.DOC_VALUES || field.isStored()));
         if (isAvailable) {
           formats.put(field.getName(), new FieldValueFormat(field, item.style(), item.format()));

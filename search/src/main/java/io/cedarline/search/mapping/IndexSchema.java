@@ -171,6 +171,22 @@ public final class IndexSchema {
     return new DefinitionValidator(this).validateMappings(settings, canonicalMappings);
   }
 
+  /** Returns this schema, but with the fields of {@code earlier} as that version defines them. */
+  public IndexSchema keepFieldsOf(IndexSchema earlier) {
+    if (defect != null || earlier.defect != null) {
+      return earlier;
+    }
+    return of(
+        new IndexDefinition(
+            definition.name(),
+            definition.uuid(),
+            definition.version(),
+            definition.generation(),
+            definition.settingsJson(),
+            MappingOverlay.applyUpdate(parseMappingsJson(), earlier.parseMappingsJson())
+                .toString()));
+  }
+
   /** Returns whether a source that {@code previous} accepted may now be indexed differently. */
   public boolean changesIndexingOf(IndexSchema previous) {
     return defect != null

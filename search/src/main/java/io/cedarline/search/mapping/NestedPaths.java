@@ -80,6 +80,16 @@ public final class NestedPaths {
     return ROOT;
   }
 
+  /** Returns whether documents of {@code level} hold the values of {@code field}, or copies. */
+  public boolean isIndexedAt(String field, String level) {
+    String ownLevel = findLevel(field);
+    Nesting nesting = nestings.get(ownLevel);
+    return ownLevel.equals(level)
+        || (nesting != null
+            && ((nesting.includeInRoot() && level.equals(ROOT))
+                || (nesting.includeInParent() && isIndexedAt(ownLevel, level))));
+  }
+
   /** Returns whether only documents of {@code level} can have a value in {@code field}. */
   public boolean isExclusiveTo(String field, String level) {
     Nesting nesting = nestings.get(level);

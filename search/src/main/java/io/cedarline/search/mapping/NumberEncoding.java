@@ -80,7 +80,7 @@ sealed interface NumberEncoding {
     }
   }
 
-  /** Numbers multiplied by {@code factor} and rounded to a whole number. */
+  /** Values and bounds multiplied by {@code factor} and rounded to a whole number. */
   record Scaled(BigDecimal factor) implements NumberEncoding {
     @Override
     public long encode(BigDecimal value) {
@@ -109,9 +109,9 @@ sealed interface NumberEncoding {
         @Nullable BigDecimal upper,
         boolean includeUpper) {
       return Integral.LONG.encodeRange(
-          lower == null ? null : lower.multiply(factor),
+          lower == null ? null : BigDecimal.valueOf(encode(lower)),
           includeLower,
-          upper == null ? null : upper.multiply(factor),
+          upper == null ? null : BigDecimal.valueOf(encode(upper)),
           includeUpper);
     }
   }

@@ -99,15 +99,6 @@ public sealed class NumberFieldType extends NumericFieldType permits RankFeature
   }
 
   @Override
-  EncodedRange encodeTerm(JsonNode value, long nowMillis) {
-    if (encoding instanceof Scaled) {
-      long encoded = encoding.encode(parseDecimal(value));
-      return new EncodedRange(encoded, encoded);
-    }
-    return super.encodeTerm(value, nowMillis);
-  }
-
-  @Override
   EncodedRange encodeRange(RangeBounds bounds, long nowMillis) {
     return encoding.encodeRange(
         bounds.lower() == null ? null : parseDecimal(bounds.lower()),

@@ -56,7 +56,7 @@ public abstract sealed class NumericFieldType extends FieldType
   abstract EncodedRange encodeRange(RangeBounds bounds, long nowMillis);
 
   /** Returns the encoded values that a term query for {@code value} matches. */
-  EncodedRange encodeTerm(JsonNode value, long nowMillis) {
+  private EncodedRange encodeTerm(JsonNode value, long nowMillis) {
     return encodeRange(RangeBounds.ofSingleValue(value), nowMillis);
   }
 

@@ -75,10 +75,7 @@ public sealed interface QueryNode {
   record Exists(String fieldPattern) implements QueryNode {}
 
   /** The documents whose lowest value of {@code field} is {@code key}. */
-  record CollapseGroup(String field, JsonNode key) implements QueryNode {
-    /** The name of this query, which only a coordinator writes, from feature level 2. */
-    public static final String TYPE = "_collapse_group";
-  }
+  record CollapseGroup(String field, JsonNode key) implements QueryNode {}
 
   record Prefix(String field, String prefix, boolean caseInsensitive) implements QueryNode {}
 

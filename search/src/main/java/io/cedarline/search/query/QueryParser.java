@@ -62,13 +62,7 @@ public final class QueryParser {
       case "ids" -> parseOptions(type, body, TermLevelParser::parseIds);
       case "range" -> parseField(type, body, "", TermLevelParser::parseRange);
       case "exists" -> parseOptions(type, body, TermLevelParser::parseExists);
-      case QueryNode.CollapseGroup.TYPE ->
-          parseField(
-              type,
-              body,
-              "value",
-              (field, options) ->
-                  new QueryNode.CollapseGroup(field, options.requireScalar("value")));
+
       case "prefix" -> parseField(type, body, "value", TermLevelParser::parsePrefix);
       case "wildcard" -> parseField(type, body, "value", TermLevelParser::parseWildcard);
       case "regexp" -> parseField(type, body, "value", TermLevelParser::parseRegexp);

@@ -53,18 +53,19 @@ public record SearchRequest(
     @Nullable Rescore rescore,
     @Nullable Collapse collapse,
     @Nullable HitDetails details,
-    @Nullable PointInTimeReference pointInTime) {
+    @Nullable PointInTimeReference pointInTime,
+    boolean hasInternalOptions) {
   public static final int NO_TOTAL_HITS = -1;
   public static final int EXACT_TOTAL_HITS = Integer.MAX_VALUE;
   public static final int MAX_BODY_BYTES = 8 << 20;
 
   public static SearchRequest parse(ObjectNode body, long nowMillis) {
-    return SearchRequestParser.parse(body, Json.toBytes(body), nowMillis);
+    return parse(body, Json.toBytes(body), nowMillis);
   }
 
   /** {@code json} is the text of {@code body}, which need not be written again. */
   public static SearchRequest parse(ObjectNode body, byte[] json, long nowMillis) {
-    return SearchRequestParser.parse(body, json, nowMillis);
+    return SearchRequestParser.parse(body, json, nowMillis, /* isFromClient= */ true);
   }
 
   public static SearchRequest read(BinaryReader input) {
@@ -72,7 +73,7 @@ public record SearchRequest(
     byte[] json = input.readBytes();
     try {
       ObjectNode body = Json.parseObject(json, ErrorType.PARSING, "search request");
-      return SearchRequestParser.parse(body, json, nowMillis);
+      return SearchRequestParser.parse(body, json, nowMillis, /* isFromClient= */ false);
     } catch (CedarlineException e) {
       throw new CorruptDataException("invalid search request: " + e.getReason(), e);
     }
@@ -80,6 +81,14 @@ public record SearchRequest(
 
   public void write(BinaryWriter output) {
     output.writeLong(nowMillis).writeBytes(json);
+  }
+
+  /** Returns the search of {@code json} with {@code options}, which become part of it. */
+  public SearchRequest withInternalOptions(InternalOptions options) {
+    ObjectNode body = Json.parseObject(json, ErrorType.INTERNAL, "search request");
+    body.set(InternalOptions.KEY, options.toJson());
+    return SearchRequestParser.parse(
+        body, Json.toBytes(body), nowMillis, /* isFromClient= */ false);
   }
 
   /** Returns how many of its best hits each node must return. */
@@ -121,7 +130,8 @@ public record SearchRequest(
         rescore,
         collapse,
         details,
-        pointInTime);
+        pointInTime,
+        hasInternalOptions);
   }
 
   /** Returns the index of the first {@code _score} in {@code sort}, or -1. */

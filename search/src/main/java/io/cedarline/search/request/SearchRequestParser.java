@@ -6,6 +6,7 @@ import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.runtime.TimeValues;
 import io.cedarline.search.aggregation.Aggregations;
+import io.cedarline.search.aggregation.CollectionOptions;
 import io.cedarline.search.parse.JsonOptions;
 import io.cedarline.search.query.QueryLimits;
 import io.cedarline.search.query.QueryNode;
@@ -28,18 +29,24 @@ final class SearchRequestParser {
 
   private SearchRequestParser() {}
 
-  static SearchRequest parse(ObjectNode body, byte[] json, long nowMillis) {
+  static SearchRequest parse(ObjectNode body, byte[] json, long nowMillis, boolean isFromClient) {
     QueryLimits.checkLimit(
         "the size of the search in bytes", json.length, SearchRequest.MAX_BODY_BYTES);
     JsonOptions options = new JsonOptions("search", body);
     rejectEnabledFlags(options, DISABLED_FLAGS);
+    InternalOptions internal =
+        isFromClient
+            ? InternalOptions.NONE
+            : Objects.requireNonNullElse(
+                options.find(InternalOptions.KEY, InternalOptions::parse), InternalOptions.NONE);
     int from = options.getInt("from", 0, 0);
     int size = options.getInt("size", DEFAULT_SIZE, 0);
     QueryLimits.checkLimit("[from] + [size]", (long) from + size, Integer.MAX_VALUE);
     List<SortClause> sort = parseSort(options);
     QueryNode query =
-        Objects.requireNonNullElse(
-            options.find("query", QueryParser::parse), new QueryNode.MatchAll());
+        internal.restrictQuery(
+            Objects.requireNonNullElse(
+                options.find("query", QueryParser::parse), new QueryNode.MatchAll()));
     QueryNode postFilter = options.find("post_filter", QueryParser::parse);
     HitDetails details = HitDetails.parse(options, query, postFilter);
     Collapse collapse = options.find("collapse", value -> Collapse.parse(value, size, nowMillis));
@@ -53,7 +60,7 @@ final class SearchRequestParser {
             ClockUse.mayReadClock(body),
             postFilter,
             minScore == null ? null : minScore.floatValue(),
-            parseAggregations(options, nowMillis),
+            parseAggregations(options, nowMillis, internal.collection()),
             sort,
             parseSearchAfter(options, sort, from),
             /* hasExactSearchAfter= */ false,
@@ -70,7 +77,8 @@ final class SearchRequestParser {
             details.isSourceOnly() && (collapse == null || collapse.innerHits().isEmpty())
                 ? null
                 : details,
-            options.find("pit", PointInTimeReference::parse));
+            options.find("pit", PointInTimeReference::parse),
+            !internal.equals(InternalOptions.NONE));
     options.rejectUnreadKeys();
     Aggregations aggregations = request.aggregations();
     if (aggregations != null && aggregations.hasTopHits() && !details.nestedHits().isEmpty()) {
@@ -101,7 +109,8 @@ final class SearchRequestParser {
     return sort == null || sort.isEmpty() ? SortClause.BY_RELEVANCE : sort;
   }
 
-  private static @Nullable Aggregations parseAggregations(JsonOptions options, long nowMillis) {
+  private static @Nullable Aggregations parseAggregations(
+      JsonOptions options, long nowMillis, CollectionOptions collection) {
     JsonNode shortForm = options.find("aggs");
     JsonNode longForm = options.find("aggregations");
     if (shortForm != null && longForm != null) {
@@ -110,7 +119,7 @@ final class SearchRequestParser {
     JsonNode aggregations = shortForm != null ? shortForm : longForm;
     return aggregations == null || (aggregations.isObject() && aggregations.isEmpty())
         ? null
-        : Aggregations.parse(aggregations, nowMillis);
+        : Aggregations.parse(aggregations, nowMillis, collection);
   }
 
   private static List<JsonNode> parseSearchAfter(

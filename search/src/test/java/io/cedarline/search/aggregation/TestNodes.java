@@ -60,12 +60,17 @@ final class TestNodes {
 
   /** Returns the response as a client would parse it. */
   ObjectNode aggregate(String request, boolean typedKeys) {
-    Aggregations aggregations = Aggregations.parse(TestSchemas.parseJson(request), 0);
-    List<byte[]> results = nodes.stream().map(node -> collect(aggregations, node)).toList();
+    Aggregations aggregations =
+        Aggregations.parse(TestSchemas.parseJson(request), 0, CollectionOptions.FIRST_LEVEL);
+    List<byte[]> results = collectResults(aggregations);
     return TestSchemas.parseJson(
         aggregations
             .render(results, new ResponseStyle(typedKeys, false), TestMemory.openUnlimitedAccount())
             .toString());
+  }
+
+  List<byte[]> collectResults(Aggregations aggregations) {
+    return nodes.stream().map(node -> collect(aggregations, node)).toList();
   }
 
   private static byte[] collect(Aggregations aggregations, Node node) {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.search.mapping.TestSchemas;
+import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,5 +63,30 @@ class TruncatedTermsTest {
                  'buckets': [{'key': %d, 'doc_count': 2}, {'key': %d, 'doc_count': 5}]}
                 """
                     .formatted(4 * sign, 6 * sign)));
+  }
+
+  @Test
+  void rareKeysHaveSubAggregationsOnlyOnRequest() {
+    TestNodes nodes =
+        new TestNodes()
+            .addNode(MAPPINGS, createSources(1, IntStream.rangeClosed(0, 1000).toArray()))
+            .addNode(MAPPINGS, createSources(1, IntStream.rangeClosed(1000, 2000).toArray()));
+    JsonNode request =
+        TestSchemas.parseJson(
+            """
+            {'brands': {'terms': {'field': 'brand', 'min_doc_count': 2,
+                                  'order': [{'_key': 'asc'}, {'highest': 'asc'}]},
+                        'aggs': {'sample': {'top_hits': {}}, 'highest': {'max': {'field': 'brand'}}}}}
+            """);
+    Aggregations first = Aggregations.parse(request, 0, new CollectionOptions(true, Set.of()));
+
+    Set<String> keys = first.findIncompleteKeys(nodes.collectResults(first), _ -> {});
+    List<byte[]> results =
+        nodes.collectResults(Aggregations.parse(request, 0, new CollectionOptions(true, keys)));
+
+    assertThat(results).allSatisfy(bytes -> assertThat(bytes.length).isLessThan(20_000));
+    assertThat(keys).hasSize(1);
+    assertThat(first.render(results, new ResponseStyle(false, false), _ -> {}).toString())
+        .isEqualTo(nodes.aggregate(request.toString(), false).toString());
   }
 }

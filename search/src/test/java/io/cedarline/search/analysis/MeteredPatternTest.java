@@ -8,10 +8,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -79,5 +81,47 @@ class MeteredPatternTest {
     assertThatThrownBy(() -> new MeteredPattern(expression, 0).createMatcher("").find())
         .isInstanceOf(CedarlineException.class)
         .hasMessageContaining("backtracks");
+  }
+
+  private static String joinRandomPieces(RandomGenerator random, List<String> pieces, int count) {
+    return random.ints(count, 0, pieces.size()).mapToObj(pieces::get).collect(Collectors.joining());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"%s", "(%s)b", "(?i)\\b(?:%s)\\b", "(?iu)(%s)", "(?>%s)a", "[%s]"})
+  void randomWordListsMatchAsWithoutATrie(String template) {
+    RandomGenerator random = new SplittableRandom(1);
+    List<String> characters = List.of("a", "A", "b", "k", "K", "\u212A", "ä", "Ä", " ", "😀");
+    List<String> atoms = new ArrayList<>(characters.subList(0, characters.size() - 1));
+    atoms.addAll(List.of("\\b", "\\.", "\\|"));
+    if (template.startsWith("[")) {
+      atoms.remove("\\b");
+    }
+    for (int i = 0; i < 200; i++) {
+      List<String> words = new ArrayList<>();
+      random.ints(200, 1 + i % 3, 5).forEach(n -> words.add(joinRandomPieces(random, atoms, n)));
+      words.add(random.nextInt(200), joinRandomPieces(random, List.of("", "ab?", "(b)", "😀"), 1));
+      String expression = template.formatted(String.join("|", words));
+      String text = joinRandomPieces(random, characters, 100) + "a.|b";
+
+      assertThat(listMatches(new MeteredPattern(expression, 0).createMatcher(text)))
+          .as("[%s] on [%s]", expression, text)
+          .isEqualTo(listMatches(Pattern.compile(expression).matcher(text)));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"%s", "\\b%s\\b", "\\Q%s\\E"})
+  void longWordListStaysWithinTheReadLimit(String template) {
+    RandomGenerator random = new SplittableRandom(1);
+    List<String> letters =
+        List.of("abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLM".split("(?<=.)(?=.)", -1));
+    List<String> words =
+        Stream.generate(() -> joinRandomPieces(random, letters, 7)).limit(12_000).toList();
+    String expression = words.stream().map(template::formatted).collect(Collectors.joining("|"));
+
+    Matcher matcher = new MeteredPattern(expression, 0).createMatcher(String.join(" ", words));
+
+    assertThat(matcher.results().map(MatchResult::group)).isEqualTo(words);
   }
 }

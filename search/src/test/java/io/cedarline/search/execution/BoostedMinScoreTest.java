@@ -12,7 +12,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class BoostedMinScoreTest {
   private static final IndexSchema SCHEMA =
-      TestSchemas.createSchema("{'properties': {'rank': {'type': 'long'}}}");
+      TestSchemas.createSchema(
+          "{'properties': {'rank': {'type': 'long'}, 'offers': {'type': 'nested', 'properties':"
+              + " {'rank': {'type': 'long'}}}}}");
   private static final String FUNCTION =
       "'field_value_factor': {'field': 'rank'}, 'min_score': 120";
 
@@ -30,12 +32,29 @@ class BoostedMinScoreTest {
             + " {'rank': 99}}, 'negative_boost': 0.5, 'boost': 3}}"
       })
   void everyPassHasTheSameMatches(String template, @TempDir Path directory) {
+    assertSameMatches(template.formatted(FUNCTION), directory);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'nested': {'path': 'offers', 'query': {'function_score': {%s, 'boost': 2}}}}",
+        "{'nested': {'path': 'offers', 'query': {'function_score': {%s}}, 'boost': 2}}",
+        "{'bool': {'must': {'nested': {'path': 'offers', 'score_mode': 'max', 'query':"
+            + " {'function_score': {%s}}}}, 'filter': {'exists': {'field': 'rank'}}, 'boost': 2}}"
+      })
+  void everyPassHasTheSameNestedMatches(String template, @TempDir Path directory) {
+    assertSameMatches(template.formatted(FUNCTION.replace("rank", "offers.rank")), directory);
+  }
+
+  private static void assertSameMatches(String query, Path directory) {
     try (TestShards shards = new TestShards(directory, SCHEMA, 1)) {
       for (int rank = 0; rank < 100; rank++) {
-        shards.upsert("item" + rank, TestSchemas.parseJson("{}").put("rank", rank));
+        shards.upsert(
+            "item" + rank,
+            TestSchemas.parseJson("{'rank': %d, 'offers': {'rank': %d}}".formatted(rank, rank)));
       }
       shards.refresh();
-      String query = template.formatted(FUNCTION);
 
       assertThat(shards.search("{'size': 100, 'query': %s}".formatted(query)).hits()).hasSize(40);
       for (String option :

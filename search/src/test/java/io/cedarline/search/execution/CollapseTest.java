@@ -1,12 +1,19 @@
 package io.cedarline.search.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.LongNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.json.Json;
 import io.cedarline.search.mapping.IndexSchema;
+import io.cedarline.search.mapping.NumberFieldType;
 import io.cedarline.search.mapping.TestSchemas;
+import io.cedarline.search.request.InternalOptions;
+import io.cedarline.search.request.SearchRequest;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -65,9 +72,16 @@ class CollapseTest {
         index.upsert(values, TestSchemas.parseJson("{'%s': %s}".formatted(field, values)));
         index.refresh();
       }
-      String body = "{'query': {'_collapse_group': {'%s': 2}}}".formatted(field);
+      SearchRequest request =
+          SearchRequest.parse(TestSchemas.parseJson("{'query': {'bool': {}}}"), 0)
+              .withInternalOptions(
+                  InternalOptions.ofCollapseGroup(
+                      field,
+                      SCHEMA.findField(field) instanceof NumberFieldType
+                          ? LongNode.valueOf(2)
+                          : TextNode.valueOf("2")));
 
-      assertThat(index.search(body).hits())
+      assertThat(index.search(request, index.getTargets()).hits())
           .extracting(Hit::id)
           .containsExactlyInAnyOrder("[2]", "[3, 2]");
     }
@@ -103,5 +117,17 @@ class CollapseTest {
         }
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'query': {'_collapse_group': {'kind': 2}}}",
+        "{'query': {'bool': {}}, '_internal': {'collapse_field': 'kind', 'collapse_key': 2}}"
+      })
+  void clientCannotSendTheSearchOfAGroup(String body) {
+    assertThatThrownBy(() -> SearchRequest.parse(TestSchemas.parseJson(body), 0))
+        .isInstanceOf(CedarlineException.class)
+        .hasMessageFindingMatch("_collapse_group|_internal");
   }
 }

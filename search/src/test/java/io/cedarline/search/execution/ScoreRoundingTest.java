@@ -10,7 +10,7 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Shows why the batch engine cannot equal Lucene in a bool with {@code minimum_should_match}. */
+/** Both engines round alike in a bool with {@code minimum_should_match}. */
 class ScoreRoundingTest {
   private static final String REQUEST =
       """
@@ -23,11 +23,11 @@ class ScoreRoundingTest {
   @TempDir Path directory;
 
   @Test
-  void onlyLuceneScoresDependOnSegmentBoundaries() {
+  void scoresDoNotDependOnSegmentBoundaries() {
     Scores oneSegment = computeScores(false);
     Scores twoSegments = computeScores(true);
 
-    assertThat(twoSegments.lucene).hasSize(50).isNotEqualTo(oneSegment.lucene);
+    assertThat(twoSegments.lucene).hasSize(50).isEqualTo(oneSegment.lucene);
     assertThat(twoSegments.engine).isEqualTo(oneSegment.engine).isEqualTo(oneSegment.lucene);
   }
 

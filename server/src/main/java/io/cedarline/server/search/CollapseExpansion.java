@@ -8,8 +8,8 @@ import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.json.Json;
 import io.cedarline.common.json.JsonMemory;
 import io.cedarline.common.runtime.FeatureLevel;
-import io.cedarline.search.query.QueryNode;
 import io.cedarline.search.request.Collapse;
+import io.cedarline.search.request.InternalOptions;
 import io.cedarline.search.request.SearchRequest;
 import java.util.Arrays;
 import java.util.List;
@@ -25,7 +25,7 @@ import java.util.function.Function;
 final class CollapseExpansion {
   private final SearchRequest request;
   private final Collapse collapse;
-  private final String groupQueryType;
+  private final int featureLevel;
   private final Function<SearchRequest, CompletableFuture<SearchResponse>> searcher;
   private final ObjectNode body;
   private final ResponseRenderer renderer;
@@ -41,8 +41,7 @@ final class CollapseExpansion {
       Function<SearchRequest, CompletableFuture<SearchResponse>> searcher) {
     this.request = request;
     this.collapse = collapse;
-    // A term also matches the documents of other groups that have the key as a further value.
-    groupQueryType = featureLevel >= FeatureLevel.SECOND ? QueryNode.CollapseGroup.TYPE : "term";
+    this.featureLevel = featureLevel;
     this.searcher = searcher;
     this.hits = hits.toArray(FetchedHit[]::new);
     this.renderer = renderer;
@@ -131,8 +130,12 @@ final class CollapseExpansion {
     bool.set("must", body.get("query"));
     if (key.isNull()) {
       bool.putObject("must_not").putObject("exists").put("field", collapse.field());
+    } else if (featureLevel < FeatureLevel.SECOND) {
+      // A term also matches the documents of other groups that have the key as a further value.
+      bool.putObject("filter").putObject("term").set(collapse.field(), key);
     } else {
-      bool.putObject("filter").putObject(groupQueryType).set(collapse.field(), key);
+      return SearchRequest.parse(search, request.nowMillis())
+          .withInternalOptions(InternalOptions.ofCollapseGroup(collapse.field(), key));
     }
     return SearchRequest.parse(search, request.nowMillis());
   }

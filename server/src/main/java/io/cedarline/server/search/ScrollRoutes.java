@@ -174,8 +174,13 @@ final class ScrollRoutes {
     ScrollPage page = new ScrollPage(id, keepAlive);
     ResponseRenderer renderer =
         new ResponseRenderer(searches.getMemoryPool(), request.openReadReservation());
-    return searches
-        .search(_ -> List.of(), page.getRequest(), SearchOptions.DEFAULT, renderer.reservation())
+    return new AggregationRounds(
+            searches,
+            renderer,
+            search ->
+                searches.search(
+                    _ -> List.of(), search, SearchOptions.DEFAULT, renderer.reservation()))
+        .runSearch(page.getRequest())
         .thenCompose(
             response ->
                 searches.finishSearch(

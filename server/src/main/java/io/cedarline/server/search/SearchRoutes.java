@@ -128,8 +128,13 @@ public final class SearchRoutes {
             call.request(),
             searches.getFeatureLevel(),
             responses,
-            search ->
-                searches.search(call.indices().createOpenLookup(), search, call.options(), memory));
+            new AggregationRounds(
+                    searches,
+                    responses,
+                    search ->
+                        searches.search(
+                            call.indices().createOpenLookup(), search, call.options(), memory))
+                ::runSearch);
     if (call.request().aggregations() != null) {
       return result.thenCompose(response -> searches.finishSearch(() -> renderer.apply(response)));
     }

@@ -4,6 +4,7 @@ import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.runtime.FeatureLevel;
+import io.cedarline.raft.Membership;
 import io.cedarline.shard.command.ShardCommand;
 import io.cedarline.shard.consumer.ConsumerPosition;
 import io.cedarline.shard.consumer.CursorLimit;
@@ -69,9 +70,10 @@ public final class LeaderLog {
 
   /** Returns the counts of an entry that is appended in this turn of the event loop. */
   ReplicaCounts getReplicaCounts() {
+    Membership membership = context.group().getMembership();
+    int requestedCount = pendingState.generations().getSettings().getReplicaCount() + 1;
     return new ReplicaCounts(
-        pendingState.generations().getSettings().getReplicaCount() + 1,
-        context.group().getMembership().getQuorumSize());
+        Math.max(requestedCount, membership.voters().size()), membership.getQuorumSize());
   }
 
   long getPendingByteCount() {

@@ -1,0 +1,29 @@
+package io.cedarline.search.aggregation;
+
+import io.cedarline.common.codec.BinaryWriter;
+import java.util.Base64;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How all nodes must collect the aggregations of one search. Its coordinator chooses, because nodes
+ * of feature level 1 know only {@link #FIRST_LEVEL}.
+ *
+ * @param hashesNumbersByValue whether {@code cardinality} hashes a whole double like the equal long
+ * @param requiredKeys the results of {@link Aggregations#findIncompleteKeys} so far. If it is null,
+ *     every reported bucket has its sub-aggregations.
+ */
+public record CollectionOptions(boolean hashesNumbersByValue, @Nullable Set<String> requiredKeys) {
+  public static final CollectionOptions FIRST_LEVEL = new CollectionOptions(false, null);
+
+  static String encodeKey(BucketKey key) {
+    BinaryWriter output = new BinaryWriter();
+    key.write(output);
+    return Base64.getEncoder().encodeToString(output.toByteArray());
+  }
+
+  boolean requiresChildren(BucketKey key) {
+    return requiredKeys == null
+        || (!requiredKeys.isEmpty() && requiredKeys.contains(encodeKey(key)));
+  }
+}

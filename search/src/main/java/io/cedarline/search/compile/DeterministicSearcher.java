@@ -1,0 +1,137 @@
+package io.cedarline.search.compile;
+
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.search.BooleanClause;
+import org.apache.lucene.search.BooleanClause.Occur;
+import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.BoostQuery;
+import org.apache.lucene.search.DisjunctionMaxQuery;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.QueryVisitor;
+import org.apache.lucene.search.ScoreMode;
+import org.apache.lucene.search.Weight;
+import org.jspecify.annotations.Nullable;
+
+/** A Lucene searcher whose scores depend neither on the process nor on segment boundaries. */
+public class DeterministicSearcher extends IndexSearcher {
+  public DeterministicSearcher(IndexReader reader) {
+    super(reader);
+  }
+
+  /**
+   * Lucene merges equal clauses in the order of a hash table, whose seed differs for each process.
+   * Equal term queries can have different document frequencies, so this keeps the first instead.
+   */
+  @Override
+  public Query rewrite(Query original) throws IOException {
+    return ((RewriteStep) super.rewrite(new RewriteStep(original))).query;
+  }
+
+  /** A {@link ScoreWrapperQuery} passes its inner query to {@link #rewrite} itself. */
+  private static Query mergeEqualClauses(Query query) {
+    return switch (query) {
+      case BoostQuery boosted ->
+          new BoostQuery(mergeEqualClauses(boosted.getQuery()), boosted.getBoost());
+      case DisjunctionMaxQuery disMax ->
+          new DisjunctionMaxQuery(
+              disMax.getDisjuncts().stream().map(DeterministicSearcher::mergeEqualClauses).toList(),
+              disMax.getTieBreakerMultiplier());
+      case BooleanQuery bool -> mergeBooleanClauses(bool);
+      default -> query;
+    };
+  }
+
+  private static Query mergeBooleanClauses(BooleanQuery bool) {
+    BooleanQuery.Builder builder =
+        new BooleanQuery.Builder().setMinimumNumberShouldMatch(bool.getMinimumNumberShouldMatch());
+    Map<BooleanClause, Double> boosts = new LinkedHashMap<>();
+    for (BooleanClause clause : bool) {
+      Query query = clause.isScoring() ? mergeEqualClauses(clause.query()) : clause.query();
+      if (clause.occur() == Occur.MUST
+          || (clause.occur() == Occur.SHOULD && bool.getMinimumNumberShouldMatch() <= 1)) {
+        double boost = 1;
+        while (query instanceof BoostQuery boosted) {
+          boost *= boosted.getBoost();
+          query = boosted.getQuery();
+        }
+        boosts.merge(new BooleanClause(query, clause.occur()), boost, Double::sum);
+      } else {
+        builder.add(query, clause.occur());
+      }
+    }
+    boosts.forEach(
+        (clause, boost) ->
+            builder.add(
+                QueryCompiler.applyBoost(clause.query(), boost.floatValue()), clause.occur()));
+    return builder.build();
+  }
+
+  @Override
+  public Weight createWeight(Query query, ScoreMode scoreMode, float boost) throws IOException {
+    return super.createWeight(
+        scoreMode.needsScores() ? separateSums(query) : query, scoreMode, boost);
+  }
+
+  /**
+   * Lucene rounds the sums of the required and the optional clauses separately, except in a segment
+   * in which only the minimum number of optional clauses has a match.
+   */
+  private static Query separateSums(Query query) {
+    if (query instanceof BoostQuery boosted) {
+      return new BoostQuery(separateSums(boosted.getQuery()), boosted.getBoost());
+    }
+    if (!(query instanceof BooleanQuery bool)
+        || bool.getMinimumNumberShouldMatch() == 0
+        || bool.getClauses(Occur.MUST).isEmpty()) {
+      return query;
+    }
+    BooleanQuery.Builder required = new BooleanQuery.Builder();
+    BooleanQuery.Builder optional =
+        new BooleanQuery.Builder().setMinimumNumberShouldMatch(bool.getMinimumNumberShouldMatch());
+    bool.forEach(clause -> (clause.occur() == Occur.SHOULD ? optional : required).add(clause));
+    return new BooleanQuery.Builder()
+        .add(required.build(), Occur.MUST)
+        .add(optional.build(), Occur.MUST)
+        .build();
+  }
+
+  /** Merges equal clauses before each pass of Lucene's rewriting. */
+  private static final class RewriteStep extends Query {
+    private final Query query;
+
+    RewriteStep(Query query) {
+      this.query = mergeEqualClauses(query);
+    }
+
+    @Override
+    @SuppressWarnings("ReferenceEquality") // A query that needs no rewriting returns itself.
+    public Query rewrite(IndexSearcher searcher) throws IOException {
+      Query rewritten = query.rewrite(searcher);
+      return rewritten == query ? this : new RewriteStep(rewritten);
+    }
+
+    @Override
+    public void visit(QueryVisitor visitor) {
+      query.visit(visitor);
+    }
+
+    @Override
+    public String toString(String field) {
+      return query.toString(field);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof RewriteStep step && query.equals(step.query);
+    }
+
+    @Override
+    public int hashCode() {
+      return query.hashCode();
+    }
+  }
+}

@@ -1,0 +1,65 @@
+package io.cedarline.search.request;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.common.json.Json;
+import io.cedarline.search.aggregation.CollectionOptions;
+import io.cedarline.search.parse.JsonOptions;
+import io.cedarline.search.query.QueryNode;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a coordinator adds to the body of a search, from feature level 2. A client cannot send it.
+ *
+ * @param collapseGroup restricts the query to one group
+ */
+public record InternalOptions(
+    QueryNode.@Nullable CollapseGroup collapseGroup, CollectionOptions collection) {
+  static final String KEY = "_internal";
+  static final InternalOptions NONE = new InternalOptions(null, CollectionOptions.FIRST_LEVEL);
+
+  public static InternalOptions ofCollapseGroup(String field, JsonNode key) {
+    return new InternalOptions(
+        new QueryNode.CollapseGroup(field, key), CollectionOptions.FIRST_LEVEL);
+  }
+
+  static InternalOptions parse(JsonNode json) {
+    JsonOptions options = new JsonOptions(KEY, json);
+    String field = options.findString("collapse_field");
+    InternalOptions result =
+        new InternalOptions(
+            field == null
+                ? null
+                : new QueryNode.CollapseGroup(field, options.requireScalar("collapse_key")),
+            new CollectionOptions(
+                options.getBoolean("hash_numbers_by_value", false),
+                json.has("required_keys")
+                    ? new HashSet<>(options.getStrings("required_keys"))
+                    : null));
+    options.rejectUnreadKeys();
+    return result;
+  }
+
+  ObjectNode toJson() {
+    ObjectNode json = Json.MAPPER.createObjectNode();
+    if (collapseGroup != null) {
+      json.put("collapse_field", collapseGroup.field()).set("collapse_key", collapseGroup.key());
+    }
+    Set<String> requiredKeys = collection.requiredKeys();
+    if (requiredKeys != null) {
+      requiredKeys.stream().sorted().forEach(json.putArray("required_keys")::add);
+    }
+    return json.put("hash_numbers_by_value", collection.hashesNumbersByValue());
+  }
+
+  /** The query of a group's search is a {@code bool} with at most one {@code must} clause. */
+  QueryNode restrictQuery(QueryNode query) {
+    return collapseGroup == null
+        ? query
+        : new QueryNode.Bool(
+            ((QueryNode.Bool) query).must(), List.of(collapseGroup), List.of(), List.of(), null);
+  }
+}
