@@ -44,8 +44,19 @@ succeed. The case with a restarted leader also fails if a new leader assumes no 
 No format changes. Concurrent commands for one object take further commits, and a delayed one can get a 503. The check needs a metadata
 leader of this release. A coordinator of 0.2.0 does not resubmit, so during an upgrade it passes the 503 on.
 
-The check starts when the coordinator submits. An HTTP request that waits in the socket of a paused node counts as new.
+The check starts when the coordinator submits.
 [metadata-1](metadata-1-delayed-setting.md) extends the check to commands that read the latest state first, and
 [metadata-2](metadata-2-identical-requests.md) exempts those that change nothing.
 
-`paused_node_applies_abandoned_change.py` shows the paused node, and is an expected failure.
+## Requests that wait before their submission
+
+A request in the socket of a paused node got the state version of the node's resumption, so the check passed
+(`paused_node_applies_abandoned_change.py`). The node cannot know the request's age, but the client's FIN waits directly behind it.
+`HttpConnection` now polls the socket once more before any administrative change, after its authentication, and refuses the change
+at the end of input. Detecting pauses instead was rejected: it misses a request that TCP delivers after a partition. The cost is 2 ms
+for each change, and a 400 for a client that half-closes on purpose. Test: `HttpServerTest.refusesAChangeWhoseClientLeftBeforeTheServerReadIt`.
+
+A creation that waited for a pending deletion was resubmitted as new. The wait now counts as its preparation. Test:
+`PendingFenceTest.aCreationThatWaitedForADeletionDoesNotFollowALaterDeletion`.
+
+A client that keeps its connection open has a request in progress, which may take effect at any time before its response.

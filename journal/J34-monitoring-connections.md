@@ -1,0 +1,24 @@
+# J34: search clients took the connections that monitoring needs
+
+Found by a benchmark.
+
+## Symptom
+
+Once clients held all connections, health and `/_metrics` got no response. In the same overload, edits took up to 9 s to be found.
+
+## Cause
+
+One limit covered all connections, and was applied before any request was read.
+
+## Fix
+
+A quarter as many further connections are accepted for one request and 10 s. They serve routes of the role `monitor`, and answer others with
+429. The slow visibility of edits was not reproduced, and is still listed.
+
+## Test
+
+`HttpServerTest.servesOnlyMonitoringBeyondTheConnectionLimit`.
+
+## Cost and limits
+
+Up to a quarter more sockets. Clients that connect and send nothing can still fill the reserve for 10 s at a time.

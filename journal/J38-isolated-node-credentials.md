@@ -1,0 +1,32 @@
+# J38: an isolated node served its own state to a deleted credential
+
+Found by a review.
+
+## Symptom
+
+A node that missed the deletion of a credential answered it for health, metrics, tasks, statistics and `local=true`.
+
+## Cause
+
+These requests reach no shard, so no fence told the node about the deletion.
+
+## Fix
+
+Confirmation is now the default for a stored credential: a node without the metadata lease asks the leader, or a shard of any index, and
+otherwise answers 503. Only routes that declare it are exempt: gets, searches and feed reads, which check fences themselves, and health and
+metrics.
+
+## Failed attempts and rejected options
+
+The first version also refused health and metrics. That breaks the promise that they answer without a quorum: the documented Prometheus
+set-up has a stored key, so `CedarlineNoQuorum` would have lost its data when the quorum was lost. An isolated node has the same state
+whether or not the key was deleted, so no implementation keeps both promises. Monitoring was preferred.
+
+## Test
+
+`StaleNodeTest.confirmsItsCredentialsByAShardOnlyIfNoneHasChanged`, `FenceIT.isolatedNodeServesItsOwnStateOnlyToAConfiguredKey`.
+`leads/j38_isolated_node_accepts_deleted_user.py` remains an expected failure for health.
+
+## Cost and limits
+
+On an isolated node, the console, `_cat` and `_tasks` need a key from `api-keys.txt`.
