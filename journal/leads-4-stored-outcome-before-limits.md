@@ -10,3 +10,5 @@
 - **Read in the code.** `ReturnedSources` refuses a shard's items on the coordinator if their sources do not fit its heap, before any
   lookup. `document.find_outcomes` returns sources, so it would need that same memory; such items now get a 429
   ([limits-14](limits-14-source-estimate.md)).
+- **Fix of that remainder.** Each identical retry got that 429. With [an allowance](writes-2-returned-sources.md#fix-an-allowance-with-each-request), the lookup comes first, and an outcome whose source never fits is returned without it.
+  `WriteMemoryTest.retryReservesTheStoredSourcesOfDeletedDocumentsAndOmitsThoseThatNeverFit` shows it.

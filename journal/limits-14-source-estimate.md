@@ -7,12 +7,14 @@
 **Cause.** The estimate is an upper bound that is quadratic in the updates of one document. The estimates of all shards were held
 together until the response, and a refusal preceded any lookup of the key.
 
-**Fix.** A shard whose estimate does not fit waits for the request's other shards, and reuses what they did not return. An upsert's
+**First fix.** A shard whose estimate does not fit waits for the request's other shards, and reuses what they did not return. An upsert's
 body counts once. An item with a client's key gets 429 from the estimate, never 413.
 
 **Tests.** `shardsReuseTheSurplusOfEarlierEstimates` and `retryOfSavedItemsWithoutMemoryGetsARetryableRefusal` in `WriteMemoryTest`.
 
 **Cost.** Such a bulk reaches its shards in several rounds.
 
-**Not covered.** If the body, the returned sources and one shard's estimate of at most 12 MiB exceed 1/16 of the heap, every
+**Its remainder.** If the body, the returned sources and one shard's estimate of at most 12 MiB exceed 1/16 of the heap, every
 identical retry gets 429 for some items. The client has to send fewer at once.
+
+**Fix.** The estimate is replaced by [an allowance](writes-2-returned-sources.md#fix-an-allowance-with-each-request). The first test above is now `repeatedUpdatesOfADocumentReserveOnlyWhatTheyReturn`, with a tenth of the memory.

@@ -1,20 +1,20 @@
 # writes-6 and clients-3: a keyed write without an id is applied twice
 
-Model testers of the areas `writes` and `clients` found them. Both are open on the server.
+Model testers of the areas `writes` and `clients` found them. Fixed from feature level 2.
 
 ## Cause
 
 A single write derives its id from the key. A bulk item derives it from the key, the fingerprint and an occurrence number, also if the key is its
 own. Outcomes are stored under the document's id, so each form has its own outcome, usually on another shard.
 
-## Fixed part
+## The Java client
 
 The Java client removed duplicates from a bulk by identity. `Write` now has value equality, so a redelivery with the same key and bytes is sent once.
 `WriteRetryTest.sendsWritesWithEqualKeyAndContentOnce` fails without that. It costs one hash of each body.
 
 ## Options for the server
 
-None was built.
+The last was built, with a fence.
 
 | Option | Defect |
 |---|---|
@@ -23,12 +23,23 @@ None was built.
 | Keep both ids, and look up the other first | Two attempts in flight both miss. A retry with other bytes is still a new write. |
 | The single write's id from level 2, after a lookup of the old id | Nodes learn the level at different times. An attempt under the old id can commit after that lookup, which doubles an ordinary retry. |
 
-The last one is correct with a fence:
+## Fix
 
-1. Raising the level fences every index, as an alias switch does. A shard then refuses mutations that were resolved under an older state.
-2. A coordinator chooses the derivation by the level in the state that resolved the name, anew in each attempt.
-3. At the new level it awaits that fence. It then looks up the old id, with its occurrence number, in the current and the former write indices,
-   and writes under the new id only if there is no outcome.
-4. The lookup ends after `index.idempotency.retention`. A restore of an older backup must start it again.
+1. From level 2, a write with its own key and no id gets the single write's id. Each attempt chooses by the level of the state that resolved its name.
+2. The raise marks every index (`IndexMetadata.legacyIds`) and raises its fence. A restore marks its index too.
+3. In each marked current or former write index, the coordinator first looks up the id of level 1: with the item's occurrence number, then with 0.
+   The shard logs the fence before it answers, so no attempt of level 1 commits after the lookup. The first design awaited a pending fence of the
+   whole index, with which one unavailable shard would have stopped all such writes.
+4. The mark ends after twice the retention, in monotonic time. A shard then refuses a UUIDv7 key from before the raise by its date, so no wall-clock floor is stored.
 
-That costs a read on a second shard for each such item during the retention. A retry with other bytes of an item from before the fence stays undetectable.
+## Tests
+
+`DerivedIdTest`. `keyed_write_without_id_is_doubled.py` and `java_create_without_id_doubles_under_one_key.py` pass.
+The first draft of the test of step 4 failed, because a running measurement does not count for a mark that is set during it.
+
+## Cost and limits
+
+- While an index is marked, each such write takes a read on a second shard, and gets a 503 if that shard is unavailable.
+- Items without an id can no longer share one `idempotency_key`: other content gets a 422, and equal content is one write.
+- A retry with other bytes of a bulk item that was saved at level 1 stays undetectable, because only its bytes lead to its id.
+- A bulk's header key still derives ids from the content, because a partial resend changes the items' positions.

@@ -35,8 +35,15 @@ public interface ShardReplica {
    * <p>Fails with a {@code CedarlineException} of type {@code OUTCOME_UNKNOWN} if the replica
    * stopped leading or split after it appended some: retry with the same keys. Any other {@code
    * CedarlineException}, such as 429, means that nothing was appended.
+   *
+   * @param sourceAllowance the bytes of sources to return; a document that exceeds it is deferred
    */
-  CompletableFuture<List<WriteOutcome>> write(List<ClientMutation> mutations);
+  CompletableFuture<List<WriteOutcome>> write(List<ClientMutation> mutations, long sourceAllowance);
+
+  /** Defers no document. */
+  default CompletableFuture<List<WriteOutcome>> write(List<ClientMutation> mutations) {
+    return write(mutations, Long.MAX_VALUE);
+  }
 
   /** Completes once the leader has applied {@code command}. Fails as {@link #write} does. */
   CompletableFuture<Void> execute(ShardCommand command);
@@ -48,7 +55,13 @@ public interface ShardReplica {
   CompletableFuture<List<DocumentRead>> getDocuments(List<String> documentIds, long maxBytes);
 
   /** Reads stored outcomes linearizably, as {@code StoredOutcomes.findAll} describes. */
-  CompletableFuture<List<Optional<WriteOutcome>>> findOutcomes(List<OutcomeQuery> queries);
+  CompletableFuture<List<Optional<WriteOutcome>>> findOutcomes(
+      List<OutcomeQuery> queries, long sourceAllowance);
+
+  /** Defers no document. */
+  default CompletableFuture<List<Optional<WriteOutcome>>> findOutcomes(List<OutcomeQuery> queries) {
+    return findOutcomes(queries, Long.MAX_VALUE);
+  }
 
   /**
    * Completes once this replica has applied everything that was committed before the call, so that

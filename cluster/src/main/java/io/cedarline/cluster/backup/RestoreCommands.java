@@ -13,6 +13,7 @@ import io.cedarline.cluster.state.ClusterStateBuilder;
 import io.cedarline.cluster.state.IndexMetadata;
 import io.cedarline.cluster.state.NodeInfo;
 import io.cedarline.common.index.IndexDefinition;
+import io.cedarline.common.runtime.FeatureLevel;
 import java.util.List;
 import java.util.UUID;
 
@@ -56,6 +57,14 @@ public final class RestoreCommands {
       ClusterState created =
           new CreateIndex(definition, List.of(), creation.respondingNodes())
               .apply(builder.build(), epochMillis);
+      if (state.featureLevel() >= FeatureLevel.SECOND) {
+        // The backup may hold outcomes of any feature level.
+        IndexMetadata.LegacyIds legacyIds = new IndexMetadata.LegacyIds(0, state.version() + 1);
+        created =
+            created.toBuilder()
+                .putIndex(getIndex(created, definition.uuid()).withLegacyIds(legacyIds))
+                .build();
+      }
       return setRestoring(
           UpdateAliases.addAll(created, creation.aliases()), definition.uuid(), true);
     }

@@ -1,5 +1,6 @@
 package io.cedarline.cluster.document;
 
+import io.cedarline.cluster.document.ReturnedSources.Allowance;
 import io.cedarline.cluster.fence.Fences;
 import io.cedarline.cluster.routing.ShardRouter;
 import io.cedarline.cluster.routing.ShardRpc;
@@ -7,6 +8,7 @@ import io.cedarline.common.codec.Codec;
 import io.cedarline.common.transport.Lane;
 import io.cedarline.shard.DocumentRead;
 import io.cedarline.shard.ShardReplica;
+import io.cedarline.shard.command.ShardCommand;
 import io.cedarline.shard.mutation.ClientMutation;
 import io.cedarline.shard.mutation.OutcomeQuery;
 import io.cedarline.shard.mutation.WriteOutcome;
@@ -45,11 +47,50 @@ final class DocumentProtocol {
           (outcome, output) -> output.writeNullable(outcome.orElse(null), WriteOutcome::write),
           input -> Optional.ofNullable(input.readNullable(WriteOutcome::read)));
 
-  static final ShardRpc<List<OutcomeQuery>, List<Optional<WriteOutcome>>> FIND_OUTCOMES =
+  /** Needs feature level 2. */
+  static final ReturnedSources.Rpc<ClientMutation, WriteOutcome> WRITE_WITH_ALLOWANCE =
+      ReturnedSources.Rpc.create(
+          "document.write_with_allowance",
+          ClientMutation.CODEC,
+          WriteOutcome.CODEC,
+          Optional::of,
+          outcome -> outcome);
+
+  /**
+   * The shard logs {@code fenceVersion} first, so that no older attempt commits after the lookup.
+   */
+  record FencedQuery(OutcomeQuery query, long fenceVersion) {}
+
+  private static final Codec<FencedQuery> FENCED_QUERY_CODEC =
+      new Codec<>(
+          (fenced, output) ->
+              OutcomeQuery.CODEC
+                  .encoder()
+                  .accept(fenced.query(), output.writeVarLong(fenced.fenceVersion())),
+          input -> {
+            long fenceVersion = input.readVarLong();
+            return new FencedQuery(OutcomeQuery.CODEC.decoder().apply(input), fenceVersion);
+          });
+
+  /** Needs feature level 2. */
+  static final ReturnedSources.Rpc<FencedQuery, Optional<WriteOutcome>> FIND_OUTCOMES =
+      ReturnedSources.Rpc.create(
+          "document.find_outcomes_with_allowance",
+          FENCED_QUERY_CODEC,
+          OPTIONAL_OUTCOME_CODEC,
+          outcome -> outcome,
+          Optional::of);
+
+  private static final Codec<FencedQuery> UNFENCED_QUERY_CODEC =
+      new Codec<>(
+          (fenced, output) -> OutcomeQuery.CODEC.encoder().accept(fenced.query(), output),
+          input -> new FencedQuery(OutcomeQuery.CODEC.decoder().apply(input), 0));
+
+  static final ShardRpc<List<FencedQuery>, List<Optional<WriteOutcome>>> FIND_OUTCOMES_AT_LEVEL_1 =
       new ShardRpc<>(
           "document.find_outcomes",
           Lane.WRITE,
-          OutcomeQuery.CODEC.toListCodec(),
+          UNFENCED_QUERY_CODEC.toListCodec(),
           OPTIONAL_OUTCOME_CODEC.toListCodec());
 
   static final ShardRpc<List<Get>, List<DocumentRead>> GET =
@@ -60,8 +101,31 @@ final class DocumentProtocol {
 
   static void registerHandlers(ShardRouter router, Fences fences) {
     router.register(WRITE, ShardReplica::write);
-    router.register(FIND_OUTCOMES, ShardReplica::findOutcomes);
+    router.register(
+        WRITE_WITH_ALLOWANCE.shardRpc(),
+        (replica, writes) ->
+            replica.write(Allowance.listRequests(writes), Allowance.sumBytes(writes)));
+    router.register(
+        FIND_OUTCOMES.shardRpc(),
+        (replica, queries) ->
+            findOutcomes(replica, Allowance.listRequests(queries), Allowance.sumBytes(queries)));
+    router.register(
+        FIND_OUTCOMES_AT_LEVEL_1,
+        (replica, queries) -> findOutcomes(replica, queries, Long.MAX_VALUE));
     router.register(GET, (replica, gets) -> readDocuments(replica, gets, fences));
+  }
+
+  private static CompletableFuture<List<Optional<WriteOutcome>>> findOutcomes(
+      ShardReplica replica, List<FencedQuery> queries, long sourceAllowance) {
+    long fenceVersion = queries.stream().mapToLong(FencedQuery::fenceVersion).max().orElse(0);
+    CompletableFuture<Void> fenced =
+        replica.getStatus().fenceVersion() < fenceVersion
+            ? replica.execute(new ShardCommand.Fence(fenceVersion))
+            : CompletableFuture.completedFuture(null);
+    return fenced.thenCompose(
+        _ ->
+            replica.findOutcomes(
+                queries.stream().map(FencedQuery::query).toList(), sourceAllowance));
   }
 
   private static CompletableFuture<List<DocumentRead>> readDocuments(

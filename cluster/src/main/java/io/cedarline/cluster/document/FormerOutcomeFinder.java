@@ -1,12 +1,12 @@
 package io.cedarline.cluster.document;
 
+import io.cedarline.cluster.document.DocumentProtocol.FencedQuery;
 import io.cedarline.cluster.routing.Deadline;
 import io.cedarline.cluster.routing.LeaderDirectory;
-import io.cedarline.cluster.state.WriteHistory.FormerIndex;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.id.RoutingHash;
 import io.cedarline.shard.ShardBudget;
-import io.cedarline.shard.mutation.OutcomeQuery;
+import io.cedarline.shard.mutation.ClientMutation;
 import io.cedarline.shard.mutation.WriteOutcome;
 import io.cedarline.shard.write.StoredOutcomes;
 import java.util.ArrayList;
@@ -19,35 +19,37 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers the retries among a request's writes from the former write indices of their names. Those
- * indices are fenced, so a key without an outcome there never gets one. Thread-safe.
+ * Answers the retries among a request's writes from the former write indices of their names, and
+ * from the ids that feature level 1 derived. Both are fenced, so a key without an outcome there
+ * never gets one. Thread-safe.
  */
 record FormerOutcomeFinder(LeaderDirectory directory, ShardBudget budget) {
-  private record Lookup(PendingWrite write, FormerIndex index, OutcomeQuery query)
-      implements ShardBatches.Part<OutcomeQuery, Optional<WriteOutcome>> {
+  private record Lookup(PendingWrite write, OutcomeLocation location, ClientMutation mutation)
+      implements ShardBatches.Part<FencedQuery, Optional<WriteOutcome>> {
     @Override
     public UUID getIndexUuid() {
-      return index.uuid();
+      return location.indexUuid();
     }
 
     @Override
     public long getHash() {
-      return RoutingHash.compute(query.documentId());
+      return RoutingHash.compute(mutation.documentId());
     }
 
     @Override
-    public OutcomeQuery getRequest() {
-      return query;
+    public FencedQuery getRequest() {
+      return new FencedQuery(mutation.toOutcomeQuery(), location.fenceVersion());
     }
 
     @Override
     public void complete(Optional<WriteOutcome> response, boolean uncertain) {
       if (response.orElse(null) instanceof WriteOutcome.Refused refused
           && refused.type().equals(StoredOutcomes.KEY_EXPIRED)) {
-        // Another index of the name may still hold the outcome.
-        write.raiseKeyTimeFloor(index.getKeyTimeBound());
+        // Another location may still hold the outcome.
+        write.raiseKeyTimeFloor(location.keyTimeBound());
       } else {
-        response.ifPresent(outcome -> write.completeFromFormerIndex(outcome, index.name()));
+        response.ifPresent(
+            outcome -> write.completeFromFormerIndex(outcome, location.indexName(), mutation));
       }
     }
 
@@ -57,43 +59,48 @@ record FormerOutcomeFinder(LeaderDirectory directory, ShardBudget budget) {
       write.fail(
           new CedarlineException(
               error.getType(),
-              "failed to look up the idempotency key in a former write index of [%s]: %s"
-                  .formatted(write.getItem().index(), error.getReason())),
+              "failed to look up the idempotency key %s of [%s]: %s"
+                  .formatted(
+                      location.derivation() == IdDerivation.CURRENT
+                          ? "in a former write index"
+                          : "among the earlier writes",
+                      write.getItem().index(),
+                      error.getReason())),
           false);
     }
   }
 
   /**
-   * Completes with those of the prepared {@code writes} that must still be sent, in order. {@code
-   * sources} is null for a single write.
+   * Leaves those of the prepared {@code writes} unanswered that must still be sent. {@code sources}
+   * is null below feature level 2.
    */
-  CompletableFuture<List<PendingWrite>> answerRetries(
+  CompletableFuture<Void> answerRetries(
       List<PendingWrite> writes, Deadline deadline, @Nullable ReturnedSources sources) {
     return queryFormerIndices(writes, 0, deadline, sources);
   }
 
   /** Queries one former index per write at a time, which bounds the memory of a request. */
-  private CompletableFuture<List<PendingWrite>> queryFormerIndices(
+  private CompletableFuture<Void> queryFormerIndices(
       List<PendingWrite> writes,
       int position,
       Deadline deadline,
       @Nullable ReturnedSources sources) {
     List<Lookup> lookups = new ArrayList<>();
     for (PendingWrite write : writes) {
-      List<FormerIndex> formerIndices = write.getFormerIndices();
-      if (position < formerIndices.size()) {
-        FormerIndex index = formerIndices.get(position);
-        lookups.add(
-            new Lookup(write, index, write.createFormerMutation(index.name()).toOutcomeQuery()));
+      List<OutcomeLocation> locations = write.listFormerLocations();
+      if (position < locations.size()) {
+        OutcomeLocation location = locations.get(position);
+        lookups.add(new Lookup(write, location, write.createFormerMutation(location)));
       }
     }
     if (lookups.isEmpty()) {
-      return CompletableFuture.completedFuture(writes);
+      return CompletableFuture.completedFuture(null);
     }
     // An unavailable shard must leave time for the writes that do not depend on it.
     Deadline lookupDeadline =
         Deadline.after(deadline.clock(), deadline.getRemaining().dividedBy(2));
-    var batches = new ShardBatches<>(directory, DocumentProtocol.FIND_OUTCOMES, lookupDeadline);
+    var batches =
+        new ShardBatches<>(directory, DocumentProtocol.FIND_OUTCOMES_AT_LEVEL_1, lookupDeadline);
     return batches
         .admitAll(
             lookups,
@@ -102,11 +109,7 @@ record FormerOutcomeFinder(LeaderDirectory directory, ShardBudget budget) {
             (shard, parts) ->
                 sources == null
                     ? batches.sendBatch(shard, parts, false)
-                    : sources.sendReserved(
-                        shard.indexUuid(),
-                        parts.stream().map(Lookup::write).toList(),
-                        lookupDeadline,
-                        () -> batches.sendBatch(shard, parts, false)))
+                    : sources.sendBatch(DocumentProtocol.FIND_OUTCOMES, parts, lookupDeadline))
         .thenCompose(
             _ -> queryFormerIndices(selectUnanswered(writes), position + 1, deadline, sources));
   }

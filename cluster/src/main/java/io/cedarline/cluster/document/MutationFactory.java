@@ -2,10 +2,12 @@ package io.cedarline.cluster.document;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.cedarline.cluster.state.WriteHistory.FormerIndex;
 import io.cedarline.common.codec.BinaryWriter;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.index.Limits;
+import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.shard.mutation.ClientMutation;
 import io.cedarline.shard.mutation.Fingerprint;
 import io.cedarline.shard.mutation.IdempotencyKey;
@@ -13,11 +15,14 @@ import io.cedarline.shard.mutation.NameResolution;
 import io.cedarline.shard.mutation.Operation;
 import io.cedarline.shard.mutation.Precondition;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.UUID;
 import java.util.function.Supplier;
 import org.apache.commons.codec.digest.DigestUtils;
 import org.apache.commons.codec.digest.MurmurHash3;
@@ -176,7 +181,7 @@ final class MutationFactory {
       subject = findSubject(item, key, () -> computed);
       seedRank = subject instanceof IdSeed ? assignRank(subject, indexName) : 0;
       firstIndexName = indexName;
-      firstId = computeId(indexName);
+      firstId = computeNumberedId(indexName);
       idRank = usesBulkKey(item) ? assignRank(new DocumentId(firstId), indexName) : 0;
     }
 
@@ -193,22 +198,81 @@ final class MutationFactory {
           : rank + occurrences.getDirectItemCount(counted, indexName);
     }
 
-    private String computeId(String indexName) {
+    private String computeNumberedId(String indexName) {
       return subject instanceof IdSeed seed
           ? deriveId(seed, computeOccurrence(seed, seedRank, indexName))
           : Objects.requireNonNull(item.documentId());
     }
 
+    private boolean hasOwnKeyWithoutId() {
+      return item.documentId() == null && item.idempotencyKey() != null;
+    }
+
+    private boolean derivesIdFromKeyAlone(WriteTarget target) {
+      return hasOwnKeyWithoutId() && target.featureLevel() >= FeatureLevel.SECOND;
+    }
+
+    private String computeId(WriteTarget target, String indexName, IdDerivation derivation) {
+      if (derivation == IdDerivation.LEGACY_FIRST_OCCURRENCE) {
+        return deriveId(new IdSeed(key.text(), fingerprint), 0);
+      }
+      if (derivation == IdDerivation.CURRENT && derivesIdFromKeyAlone(target)) {
+        return deriveId(new IdSeed(key.text(), Fingerprint.NONE), 0);
+      }
+      return indexName.equals(firstIndexName) ? firstId : computeNumberedId(indexName);
+    }
+
+    /** Returns where an earlier request can have left an outcome that the write would not meet. */
+    List<OutcomeLocation> listFormerLocations(WriteTarget target) {
+      List<OutcomeLocation> locations = new ArrayList<>();
+      if (target.refusal() == null) {
+        addLegacyLocations(
+            locations, target, target.index().uuid(), target.index().name(), Long.MAX_VALUE);
+      }
+      for (FormerIndex index : target.history().formerIndices()) {
+        long keyTimeBound = index.getKeyTimeBound();
+        addLegacyLocations(locations, target, index.uuid(), index.name(), keyTimeBound);
+        locations.add(
+            new OutcomeLocation(index.uuid(), index.name(), IdDerivation.CURRENT, keyTimeBound, 0));
+      }
+      return locations;
+    }
+
+    private void addLegacyLocations(
+        List<OutcomeLocation> locations,
+        WriteTarget target,
+        UUID indexUuid,
+        String indexName,
+        long keyTimeBound) {
+      Long fenceVersion = hasOwnKeyWithoutId() ? target.legacyFenceVersions().get(indexUuid) : null;
+      if (fenceVersion == null) {
+        return;
+      }
+      if (computeOccurrence(Objects.requireNonNull(subject), seedRank, indexName) > 0) {
+        locations.add(
+            new OutcomeLocation(
+                indexUuid, indexName, IdDerivation.LEGACY, keyTimeBound, fenceVersion));
+      }
+      locations.add(
+          new OutcomeLocation(
+              indexUuid,
+              indexName,
+              IdDerivation.LEGACY_FIRST_OCCURRENCE,
+              keyTimeBound,
+              fenceVersion));
+    }
+
     /** Throws if an earlier request may have given the item another number. */
     void requireStableNumber(WriteTarget target) {
-      if (subject != null) {
+      if (subject != null && !derivesIdFromKeyAlone(target)) {
         occurrences.requireStableNumber(subject, item.index(), target);
       }
     }
 
     /** Returns the mutation with the id and the key that the item has in {@code indexName}. */
-    ClientMutation createMutation(String indexName, NameResolution resolution) {
-      String id = indexName.equals(firstIndexName) ? firstId : computeId(indexName);
+    ClientMutation createMutation(
+        WriteTarget target, String indexName, IdDerivation derivation, NameResolution resolution) {
+      String id = computeId(target, indexName, derivation);
       return new ClientMutation(
           id,
           item.operation(),
@@ -219,6 +283,12 @@ final class MutationFactory {
           fingerprint,
           resolution);
     }
+  }
+
+  /** Returns the time in the client's key of {@code item}, or empty without a dated one. */
+  OptionalLong findClientKeyTime(WriteItem item) {
+    IdempotencyKey key = getKey(item);
+    return key.generated() ? OptionalLong.empty() : key.findIssueTime();
   }
 
   private IdempotencyKey getKey(WriteItem item) {

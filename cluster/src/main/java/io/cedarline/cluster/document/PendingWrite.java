@@ -2,15 +2,14 @@ package io.cedarline.cluster.document;
 
 import io.cedarline.cluster.fence.Fences;
 import io.cedarline.cluster.state.IndexMetadata;
-import io.cedarline.cluster.state.WriteHistory;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.RoutingHash;
 import io.cedarline.shard.mutation.ClientMutation;
 import io.cedarline.shard.mutation.NameResolution;
+import io.cedarline.shard.mutation.Operation;
 import io.cedarline.shard.mutation.ReplicaCounts;
 import io.cedarline.shard.mutation.WriteOutcome;
-import io.cedarline.shard.write.StoredOutcomes;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -75,11 +74,11 @@ final class PendingWrite implements ShardBatches.Part<ClientMutation, WriteOutco
     return outcome instanceof WriteOutcome.Saved;
   }
 
-  int getSourceLength() {
-    return outcome == null ? 0 : StoredOutcomes.getSourceLength(outcome);
+  boolean returnsSource() {
+    return item.operation() instanceof Operation.Update update && update.returnsSource();
   }
 
-  /** Starts an attempt. All attempts in one index have the same id and key. */
+  /** Starts an attempt. All attempts in one index at one feature level have the same id and key. */
   void prepare(WriteTarget resolved, long stateVersion, MutationFactory factory) {
     target = resolved;
     indexName = resolved.index().name();
@@ -92,27 +91,38 @@ final class PendingWrite implements ShardBatches.Part<ClientMutation, WriteOutco
       template = factory.createTemplate(item, resolved);
     }
     template.requireStableNumber(resolved);
-    mutation = template.createMutation(indexName, resolution);
+    mutation = template.createMutation(resolved, indexName, IdDerivation.CURRENT, resolution);
     hash = RoutingHash.compute(mutation.documentId());
   }
 
-  /** Returns the other indices in which an earlier request may have used this write's key. */
-  List<WriteHistory.FormerIndex> getFormerIndices() {
+  /** Returns the other indices and ids with which an earlier request may have used this key. */
+  List<OutcomeLocation> listFormerLocations() {
     return getRequest().key().generated()
         ? List.of()
-        : Objects.requireNonNull(target).history().formerIndices();
+        : Objects.requireNonNull(template).listFormerLocations(Objects.requireNonNull(target));
   }
 
-  /** Returns what an earlier request sent for this item, if it went to {@code formerIndexName}. */
-  ClientMutation createFormerMutation(String formerIndexName) {
+  /** Returns what an earlier request sent for this item, if it went to {@code location}. */
+  ClientMutation createFormerMutation(OutcomeLocation location) {
     return Objects.requireNonNull(template)
-        .createMutation(formerIndexName, getRequest().resolution());
+        .createMutation(
+            Objects.requireNonNull(target),
+            location.indexName(),
+            location.derivation(),
+            getRequest().resolution());
   }
 
-  void completeFromFormerIndex(WriteOutcome response, String formerIndexName) {
-    mutation = createFormerMutation(formerIndexName);
+  void completeFromFormerIndex(
+      WriteOutcome response, String formerIndexName, ClientMutation formerMutation) {
+    mutation = formerMutation;
     indexName = formerIndexName;
     complete(response, false);
+  }
+
+  /** Returns whether this write has no stored outcome, and its index is yet to be created. */
+  boolean isAwaitingCreation() {
+    WriteTarget.Refusal refusal = Objects.requireNonNull(target).refusal();
+    return !isAnswered() && refusal != null && refusal.isCreationDeferred();
   }
 
   /** Fails this write, which has no stored outcome, if its name has no write index. */

@@ -2,213 +2,203 @@ package io.cedarline.cluster.document;
 
 import io.cedarline.cluster.routing.Deadline;
 import io.cedarline.cluster.routing.LeaderDirectory;
+import io.cedarline.cluster.routing.ShardRpc;
+import io.cedarline.common.codec.Codec;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
-import io.cedarline.common.index.Limits;
 import io.cedarline.common.runtime.MemoryReservation;
-import io.cedarline.shard.DocumentRead;
-import io.cedarline.shard.mutation.Operation;
+import io.cedarline.common.transport.Lane;
+import io.cedarline.shard.mutation.WriteOutcome;
 import io.cedarline.shard.write.StoredOutcomes;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reserves memory for the documents that a bulk's updates return, before they are applied: a saved
- * write can no longer be refused. An estimate can far exceed what a shard returns, so a shard whose
- * estimate does not fit waits for the surplus of the others. Thread-safe.
+ * Reserves memory for the documents that a request's updates return, before they arrive. A shard
+ * neither applies nor returns a document beyond its allowance, and reports the sizes instead. Those
+ * are reserved, and the document's parts are sent again. Thread-safe.
  */
 final class ReturnedSources {
-  /** A shard refuses the items after the one that exceeds its limit. */
-  private static final long MAX_BYTES_PER_SHARD =
-      StoredOutcomes.MAX_RETURNED_SOURCE_BYTES + Limits.MAX_DOCUMENT_BYTES;
+  /** One element of a batch, with its share of the memory that is reserved for that batch. */
+  record Allowance<Q>(Q request, long byteCount) {
+    static <Q> List<Q> listRequests(List<Allowance<Q>> batch) {
+      return batch.stream().map(Allowance::request).toList();
+    }
 
-  /** A get without an allowance, which is answered with the document's size. */
-  private static final class SizeLookup
-      implements ShardBatches.Part<DocumentProtocol.Get, DocumentRead> {
-    private final UUID indexUuid;
-    private final PendingWrite write;
-    private long byteCount;
-    private @Nullable CedarlineException failure;
+    static long sumBytes(List<? extends Allowance<?>> batch) {
+      return batch.stream().mapToLong(Allowance::byteCount).sum();
+    }
+  }
 
-    SizeLookup(UUID indexUuid, PendingWrite write) {
-      this.indexUuid = indexUuid;
-      this.write = write;
+  /** A request whose responses can hold a {@link WriteOutcome.Deferred}. */
+  record Rpc<Q, R>(
+      ShardRpc<List<Allowance<Q>>, List<R>> shardRpc,
+      Function<R, Optional<WriteOutcome>> toOutcome,
+      Function<WriteOutcome, R> toResponse) {
+    static <Q, R> Rpc<Q, R> create(
+        String name,
+        Codec<Q> requestCodec,
+        Codec<R> responseCodec,
+        Function<R, Optional<WriteOutcome>> toOutcome,
+        Function<WriteOutcome, R> toResponse) {
+      Codec<Allowance<Q>> codec =
+          new Codec<>(
+              (allowance, output) -> {
+                requestCodec.encoder().accept(allowance.request(), output);
+                output.writeVarLong(allowance.byteCount());
+              },
+              input -> new Allowance<>(requestCodec.decoder().apply(input), input.readVarLong()));
+      return new Rpc<>(
+          new ShardRpc<>(name, Lane.WRITE, codec.toListCodec(), responseCodec.toListCodec()),
+          toOutcome,
+          toResponse);
+    }
+  }
+
+  /** Keeps a part unanswered while its shard defers it. */
+  private static final class DeferrablePart<Q, R> implements ShardBatches.Part<Allowance<Q>, R> {
+    private final Rpc<Q, R> rpc;
+    private final ShardBatches.Part<Q, R> part;
+    private WriteOutcome.@Nullable Deferred deferral;
+    private long allowanceBytes;
+    private long returnedBytes;
+    private boolean hasUncertainAttempt;
+
+    DeferrablePart(Rpc<Q, R> rpc, ShardBatches.Part<Q, R> part) {
+      this.rpc = rpc;
+      this.part = part;
     }
 
     @Override
     public UUID getIndexUuid() {
-      return indexUuid;
+      return part.getIndexUuid();
     }
 
     @Override
     public long getHash() {
-      return write.getHash();
-    }
-
-    /** The write itself is checked against the shard's fence. */
-    @Override
-    public DocumentProtocol.Get getRequest() {
-      return new DocumentProtocol.Get(write.getRequest().documentId(), 0, Long.MAX_VALUE);
+      return part.getHash();
     }
 
     @Override
-    public void complete(DocumentRead read, boolean uncertain) {
-      byteCount = read instanceof DocumentRead.Deferred deferred ? deferred.byteCount() : 0;
+    public Allowance<Q> getRequest() {
+      return new Allowance<>(part.getRequest(), allowanceBytes);
+    }
+
+    @Override
+    public void complete(R response, boolean uncertain) {
+      hasUncertainAttempt |= uncertain;
+      Optional<WriteOutcome> outcome = rpc.toOutcome.apply(response);
+      deferral = outcome.orElse(null) instanceof WriteOutcome.Deferred deferred ? deferred : null;
+      if (deferral == null) {
+        returnedBytes = outcome.map(StoredOutcomes::getSourceLength).orElse(0);
+        part.complete(response, hasUncertainAttempt);
+      }
     }
 
     @Override
     public void fail(CedarlineException error, boolean uncertain) {
-      failure = error;
+      deferral = null;
+      part.fail(error, hasUncertainAttempt || uncertain);
+    }
+
+    /**
+     * A document that has outgrown one allowance gets a margin, so that writers cannot starve it.
+     */
+    long computeRequiredBytes() {
+      long byteCount = Objects.requireNonNull(deferral).sourceByteCount();
+      return allowanceBytes > 0 && byteCount > allowanceBytes ? 2 * byteCount : byteCount;
+    }
+
+    /**
+     * A stored outcome is returned without its source if no identical retry can get the memory, or
+     * if this request may have saved it.
+     */
+    void completeWithoutMemory(CedarlineException error) {
+      WriteOutcome stored = Objects.requireNonNull(deferral).storedOutcome();
+      if (stored != null && (hasUncertainAttempt || !error.getType().equals(ErrorType.REJECTED))) {
+        complete(rpc.toResponse.apply(stored), false);
+      } else {
+        fail(error, false);
+      }
     }
   }
 
   private final LeaderDirectory directory;
   private final MemoryReservation memory;
 
-  // Guarded by this.
+  /** Reserved, but neither returned nor part of an allowance in flight. Guarded by {@code this}. */
   private long surplusBytes;
-  private int activeShardCount;
-  private CompletableFuture<Void> nextShardCompletion = new CompletableFuture<>();
 
   ReturnedSources(LeaderDirectory directory, MemoryReservation memory) {
     this.directory = directory;
     this.memory = memory;
   }
 
+  /** Answers {@code parts}, which go to one shard, as {@link ShardBatches#sendAll} does. */
+  <Q, R> CompletableFuture<Void> sendBatch(
+      Rpc<Q, R> rpc, List<? extends ShardBatches.Part<Q, R>> parts, Deadline deadline) {
+    return sendUntilAnswered(
+        new ShardBatches<>(directory, rpc.shardRpc, deadline),
+        parts.stream().map(part -> new DeferrablePart<>(rpc, part)).toList());
+  }
+
+  private <Q, R> CompletableFuture<Void> sendUntilAnswered(
+      ShardBatches<Allowance<Q>, R> batches, List<DeferrablePart<Q, R>> parts) {
+    return batches
+        .sendAll(parts, false)
+        .thenCompose(
+            _ -> {
+              addSurplus(
+                  parts.stream().mapToLong(part -> part.allowanceBytes - part.returnedBytes).sum());
+              List<DeferrablePart<Q, R>> reserved = reserveDeferredSources(parts);
+              return reserved.isEmpty()
+                  ? CompletableFuture.completedFuture(null)
+                  : sendUntilAnswered(batches, reserved);
+            });
+  }
+
   /**
-   * Calls {@code sender} once {@code writes}, which go to one shard of {@code indexUuid}, have
-   * memory, or fails them.
+   * Returns the parts to send again. Those of one document share a hash, and get memory together or
+   * not at all.
    */
-  CompletableFuture<Void> sendReserved(
-      UUID indexUuid,
-      List<PendingWrite> writes,
-      Deadline deadline,
-      Supplier<CompletableFuture<Void>> sender) {
-    Map<String, SizeLookup> lookups = new LinkedHashMap<>();
-    for (PendingWrite write : writes) {
-      if (returnsSource(write)) {
-        lookups.putIfAbsent(write.getRequest().documentId(), new SizeLookup(indexUuid, write));
+  private <Q, R> List<DeferrablePart<Q, R>> reserveDeferredSources(
+      List<DeferrablePart<Q, R>> parts) {
+    Map<Long, List<DeferrablePart<Q, R>>> partsByHash = new LinkedHashMap<>();
+    for (DeferrablePart<Q, R> part : parts) {
+      if (part.deferral != null) {
+        partsByHash.computeIfAbsent(part.getHash(), _ -> new ArrayList<>()).add(part);
       }
     }
-    if (lookups.isEmpty()) {
-      return sender.get();
-    }
-    return new ShardBatches<>(directory, DocumentProtocol.GET, deadline)
-        .sendAll(List.copyOf(lookups.values()), false)
-        .thenCompose(_ -> reserveAndSend(writes, lookups, sender));
-  }
-
-  private CompletableFuture<Void> reserveAndSend(
-      List<PendingWrite> writes,
-      Map<String, SizeLookup> lookups,
-      Supplier<CompletableFuture<Void>> sender) {
-    long estimatedBytes;
-    try {
-      estimatedBytes = estimateByteCount(writes, lookups);
-    } catch (CedarlineException e) {
-      return refuseWrites(writes, e);
-    }
-    return sendWhenReserved(writes, estimatedBytes, sender);
-  }
-
-  private CompletableFuture<Void> sendWhenReserved(
-      List<PendingWrite> writes, long estimatedBytes, Supplier<CompletableFuture<Void>> sender) {
-    CompletableFuture<Void> retrySignal;
-    try {
-      retrySignal = tryReserve(estimatedBytes);
-    } catch (CedarlineException e) {
-      return refuseWrites(writes, e);
-    }
-    if (retrySignal != null) {
-      return retrySignal.thenCompose(_ -> sendWhenReserved(writes, estimatedBytes, sender));
-    }
-    return CompletableFuture.completedFuture(sender)
-        .thenCompose(Supplier::get)
-        .whenComplete(
-            (_, _) ->
-                completeShard(
-                    estimatedBytes
-                        - writes.stream().mapToLong(PendingWrite::getSourceLength).sum()));
-  }
-
-  /**
-   * Returns null if {@code byteCount} is reserved, or else a future after which to try again.
-   * Throws if no active shard can leave a surplus.
-   */
-  private synchronized @Nullable CompletableFuture<Void> tryReserve(long byteCount) {
-    if (byteCount > surplusBytes) {
+    List<DeferrablePart<Q, R>> reserved = new ArrayList<>();
+    for (List<DeferrablePart<Q, R>> document : partsByHash.values()) {
       try {
-        memory.reserve(byteCount - surplusBytes);
+        reserveBytes(document.stream().mapToLong(DeferrablePart::computeRequiredBytes).sum());
+        document.forEach(part -> part.allowanceBytes = part.computeRequiredBytes());
+        reserved.addAll(document);
       } catch (CedarlineException e) {
-        if (activeShardCount == 0) {
-          throw e;
-        }
-        return nextShardCompletion;
+        document.forEach(part -> part.completeWithoutMemory(e));
       }
+    }
+    return reserved;
+  }
+
+  private synchronized void addSurplus(long byteCount) {
+    surplusBytes += byteCount;
+  }
+
+  private synchronized void reserveBytes(long byteCount) {
+    if (byteCount > surplusBytes) {
+      memory.reserve(byteCount - surplusBytes);
       surplusBytes = byteCount;
     }
     surplusBytes -= byteCount;
-    activeShardCount++;
-    return null;
-  }
-
-  private void completeShard(long unusedBytes) {
-    CompletableFuture<Void> completion;
-    synchronized (this) {
-      surplusBytes += unusedBytes;
-      activeShardCount--;
-      completion = nextShardCompletion;
-      nextShardCompletion = new CompletableFuture<>();
-    }
-    completion.complete(null);
-  }
-
-  /** An earlier request may have saved a write with a client's key, so its refusal is not final. */
-  private static CompletableFuture<Void> refuseWrites(
-      List<PendingWrite> writes, CedarlineException error) {
-    CedarlineException keyedError =
-        error.getType().equals(ErrorType.CONTENT_TOO_LONG)
-            ? new CedarlineException(ErrorType.REJECTED, error.getReason())
-            : error;
-    for (PendingWrite write : writes) {
-      write.fail(write.getRequest().key().generated() ? error : keyedError, false);
-    }
-    return CompletableFuture.completedFuture(null);
-  }
-
-  /** Each write grows its document by at most its body. Throws if a lookup has failed. */
-  private static long estimateByteCount(
-      List<PendingWrite> writes, Map<String, SizeLookup> lookups) {
-    long totalBytes = 0;
-    for (PendingWrite write : writes) {
-      SizeLookup document = lookups.get(write.getRequest().documentId());
-      if (document == null) {
-        continue;
-      }
-      if (document.failure != null) {
-        throw document.failure;
-      }
-      document.byteCount = estimateSizeAfter(write.getItem().operation(), document.byteCount);
-      totalBytes += returnsSource(write) ? document.byteCount : 0;
-    }
-    return Math.min(totalBytes, MAX_BYTES_PER_SHARD);
-  }
-
-  private static long estimateSizeAfter(Operation operation, long documentBytes) {
-    if (operation instanceof Operation.Update update) {
-      byte[] upsert = update.upsertSource();
-      return Math.max(
-          documentBytes + update.partialSource().length, upsert == null ? 0 : upsert.length);
-    }
-    return Math.max(documentBytes, operation.getBodyByteCount());
-  }
-
-  private static boolean returnsSource(PendingWrite write) {
-    return write.getItem().operation() instanceof Operation.Update update && update.returnsSource();
   }
 }

@@ -2,6 +2,7 @@ package io.cedarline.cluster.document;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.cedarline.cluster.document.WriteTargetResolver.Creation;
 import io.cedarline.cluster.document.WriteTargetResolver.TargetName;
 import io.cedarline.cluster.fence.Fences;
 import io.cedarline.cluster.index.IndexAdministration;
@@ -12,12 +13,11 @@ import io.cedarline.cluster.routing.LeaderDirectory;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.ShardId;
+import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.runtime.Futures;
 import io.cedarline.common.runtime.MemoryReservation;
 import io.cedarline.shard.ShardBudget;
-import io.cedarline.shard.mutation.ClientMutation;
 import io.cedarline.shard.mutation.Operation;
-import io.cedarline.shard.mutation.WriteOutcome;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,6 +27,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves, admits and sends the items of write requests. Thread-safe. */
@@ -39,7 +41,8 @@ final class WriteCoordinator {
       MutationFactory factory,
       Runnable credentialCheck,
       Deadline deadline,
-      @Nullable ReturnedSources sources) {}
+      ReturnedSources sources,
+      boolean reservesSources) {}
 
   private final MetadataClient metadata;
   private final Fences fences;
@@ -87,26 +90,38 @@ final class WriteCoordinator {
       }
     }
     factory.addItems(items);
-    ReturnedSources sources = memory == null ? null : new ReturnedSources(directory, memory);
-    return resolveAndSend(validWrites, new Request(factory, credentialCheck, deadline, sources))
+    ReturnedSources sources = new ReturnedSources(directory, memory == null ? _ -> {} : memory);
+    return resolveAndSend(
+            validWrites,
+            true,
+            new Request(factory, credentialCheck, deadline, sources, memory != null))
         .thenCompose(_ -> finishWrites(writes, refresh, deadline));
   }
 
-  private CompletableFuture<Void> resolveAndSend(List<PendingWrite> writes, Request request) {
-    Map<TargetName, Boolean> createsIndexByName = new LinkedHashMap<>();
+  /** If {@code defersCreation}, the keys are looked up before an index is created for them. */
+  private CompletableFuture<Void> resolveAndSend(
+      List<PendingWrite> writes, boolean defersCreation, Request request) {
+    Map<TargetName, Creation> creationsByName = new LinkedHashMap<>();
     for (PendingWrite write : writes) {
-      boolean createsIndex = !(write.getItem().operation() instanceof Operation.Delete);
-      createsIndexByName.merge(TargetName.of(write.getItem()), createsIndex, Boolean::logicalOr);
+      WriteItem item = write.getItem();
+      Creation creation =
+          item.operation() instanceof Operation.Delete
+              ? Creation.NONE
+              : new Creation(
+                  true,
+                  defersCreation && !request.factory.isKeyless(item),
+                  request.factory.findClientKeyTime(item).orElse(Long.MAX_VALUE));
+      creationsByName.merge(TargetName.of(item), creation, Creation::merge);
     }
     boolean hasKeylessWrite =
         writes.stream().anyMatch(write -> request.factory.isKeyless(write.getItem()));
     Map<TargetName, CompletableFuture<WriteTarget>> targets = new LinkedHashMap<>();
-    createsIndexByName.forEach(
-        (name, creates) ->
+    creationsByName.forEach(
+        (name, creation) ->
             targets.put(
                 name,
                 resolver.resolveTarget(
-                    name, creates, hasKeylessWrite, request.credentialCheck, request.deadline)));
+                    name, creation, hasKeylessWrite, request.credentialCheck, request.deadline)));
     return CompletableFuture.allOf(targets.values().toArray(CompletableFuture<?>[]::new))
         .exceptionally(_ -> null)
         .thenCompose(_ -> sendResolved(writes, targets, request));
@@ -124,10 +139,24 @@ final class WriteCoordinator {
             .min()
             .orElse(0);
     List<PendingWrite> prepared = prepareWrites(writes, targets, stateVersion, request);
+    // The local state is at least as recent as those of the targets.
+    boolean hasAllowances = metadata.getState().featureLevel() >= FeatureLevel.SECOND;
     return formerOutcomes
-        .answerRetries(prepared, request.deadline, request.sources)
-        .thenCompose(unanswered -> sendWrites(unanswered, request))
-        .thenCompose(_ -> repeatFencedWrites(prepared, stateVersion, request));
+        .answerRetries(prepared, request.deadline, hasAllowances ? request.sources : null)
+        .thenCompose(
+            _ -> {
+              Map<Boolean, List<PendingWrite>> byAwaitsCreation =
+                  prepared.stream()
+                      .collect(Collectors.partitioningBy(PendingWrite::isAwaitingCreation));
+              List<PendingWrite> creating = Objects.requireNonNull(byAwaitsCreation.get(true));
+              List<PendingWrite> resolved = Objects.requireNonNull(byAwaitsCreation.get(false));
+              return CompletableFuture.allOf(
+                      sendWrites(resolved, hasAllowances, request),
+                      creating.isEmpty()
+                          ? completedFuture(null)
+                          : resolveAndSend(creating, false, request))
+                  .thenCompose(_ -> repeatFencedWrites(resolved, stateVersion, request));
+            });
   }
 
   private static List<PendingWrite> prepareWrites(
@@ -178,29 +207,35 @@ final class WriteCoordinator {
         .catchUp(indexUuids, stateVersion, request.deadline)
         .handle((_, failure) -> failure == null)
         .thenCompose(
-            caughtUp -> caughtUp ? resolveAndSend(fenced, request) : completedFuture(null));
+            caughtUp -> caughtUp ? resolveAndSend(fenced, true, request) : completedFuture(null));
   }
 
-  private CompletableFuture<Void> sendWrites(List<PendingWrite> writes, Request request) {
-    writes.forEach(PendingWrite::applyTargetRefusal);
-    ReturnedSources sources = request.sources;
+  private CompletableFuture<Void> sendWrites(
+      List<PendingWrite> writes, boolean hasAllowances, Request request) {
+    writes.stream().filter(write -> !write.isAnswered()).forEach(PendingWrite::applyTargetRefusal);
+    boolean reservesSources = hasAllowances && request.reservesSources;
     var batches = new ShardBatches<>(directory, DocumentProtocol.WRITE, request.deadline);
     return batches.admitAll(
         writes.stream().filter(write -> !write.isAnswered()).toList(),
         budget,
         write -> write.getRequest().estimateByteCount(),
         (shard, parts) ->
-            sources == null
-                ? sendThrottled(batches, shard, parts)
-                : sources.sendReserved(
-                    shard.indexUuid(),
-                    parts,
-                    request.deadline,
-                    () -> sendThrottled(batches, shard, parts)));
+            sendThrottled(
+                shard,
+                parts,
+                request.deadline,
+                () ->
+                    reservesSources && parts.stream().anyMatch(PendingWrite::returnsSource)
+                        ? request.sources.sendBatch(
+                            DocumentProtocol.WRITE_WITH_ALLOWANCE, parts, request.deadline)
+                        : batches.sendBatch(shard, parts, false)));
   }
 
   private CompletableFuture<Void> sendThrottled(
-      ShardBatches<ClientMutation, WriteOutcome> batches, ShardId shard, List<PendingWrite> parts) {
+      ShardId shard,
+      List<PendingWrite> parts,
+      Deadline deadline,
+      Supplier<CompletableFuture<Void>> sender) {
     if (!throttle.tryAcquire(shard)) {
       CedarlineException rejection =
           new CedarlineException(
@@ -209,9 +244,9 @@ final class WriteCoordinator {
       parts.forEach(part -> part.fail(rejection, false));
       return completedFuture(null);
     }
-    boolean canThrottle = batches.deadline().getRemaining().compareTo(MIN_THROTTLING_TIMEOUT) >= 0;
-    return batches
-        .sendBatch(shard, parts, false)
+    boolean canThrottle = deadline.getRemaining().compareTo(MIN_THROTTLING_TIMEOUT) >= 0;
+    return sender
+        .get()
         .whenComplete(
             (_, _) -> throttle.release(shard, canThrottle && parts.getFirst().isOutcomeUnknown()));
   }

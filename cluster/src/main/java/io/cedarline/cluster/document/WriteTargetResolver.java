@@ -10,13 +10,19 @@ import io.cedarline.cluster.routing.Failures;
 import io.cedarline.cluster.state.ClusterState;
 import io.cedarline.cluster.state.IndexMetadata;
 import io.cedarline.cluster.state.IndexNames;
+import io.cedarline.cluster.state.WriteHistory;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.index.IndexSettings;
+import io.cedarline.shard.write.StoredOutcomes;
+import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the write index of a name, and creates a missing index. Thread-safe. */
@@ -27,6 +33,24 @@ final class WriteTargetResolver {
   record TargetName(String name, boolean requiresAlias) {
     static TargetName of(WriteItem item) {
       return new TargetName(item.index(), item.requiresAlias());
+    }
+  }
+
+  /**
+   * Whether the writes to a name create an index if it is unused. A retry must not, because the
+   * index would take the name of an alias that moves in two requests.
+   *
+   * @param needsLookup whether the former write indices may hold an outcome of one of the writes
+   * @param newestKeyMillis the latest time in their keys, or the maximum if one has none
+   */
+  record Creation(boolean isRequested, boolean needsLookup, long newestKeyMillis) {
+    static final Creation NONE = new Creation(false, false, 0);
+
+    Creation merge(Creation other) {
+      return new Creation(
+          isRequested || other.isRequested,
+          needsLookup || other.needsLookup,
+          Math.max(newestKeyMillis, other.newestKeyMillis));
     }
   }
 
@@ -48,12 +72,12 @@ final class WriteTargetResolver {
   /** Completes once the former write indices of the name accept no more writes to it. */
   CompletableFuture<WriteTarget> resolveTarget(
       TargetName target,
-      boolean creates,
+      Creation creation,
       boolean hasKeylessWrite,
       Runnable credentialCheck,
       Deadline deadline) {
     CompletableFuture<WriteTarget> resolution =
-        resolveLocally(target, creates, credentialCheck, deadline);
+        resolveLocally(target, creation, credentialCheck, deadline);
     if (!hasKeylessWrite || metadata.isStateCurrent()) {
       return resolution;
     }
@@ -65,29 +89,40 @@ final class WriteTargetResolver {
                     .resolveForRead(
                         state -> state.findIndex(resolved.index().uuid()).stream().toList(),
                         IndexMetadata::getUuids)
-                    .thenCompose(_ -> resolveLocally(target, creates, credentialCheck, deadline))
+                    .thenCompose(_ -> resolveLocally(target, creation, credentialCheck, deadline))
                 : resolution);
   }
 
   private CompletableFuture<WriteTarget> resolveLocally(
-      TargetName target, boolean creates, Runnable credentialCheck, Deadline deadline) {
+      TargetName target, Creation creation, Runnable credentialCheck, Deadline deadline) {
     AtomicReference<ClusterState> lookupState = new AtomicReference<>();
-    return findState(target, creates, credentialCheck, deadline, lookupState::set)
+    return findState(target, creation, credentialCheck, deadline, lookupState::set)
         .thenCompose(
             state ->
                 fences
                     .awaitWriteHandover(state, target.name, deadline)
-                    .thenApply(
-                        _ ->
-                            createTarget(
-                                state,
-                                target.name,
-                                IndexNames.resolveForWrite(state, target.name),
-                                null)))
+                    .thenApply(_ -> createResolvedTarget(state, target.name)))
         .exceptionally(
             failure ->
                 createRefusingTarget(
                     lookupState.get(), target.name, Failures.toCedarlineException(failure)));
+  }
+
+  /** {@code name} is unused only if {@link #createIndex} has deferred its creation. */
+  private WriteTarget createResolvedTarget(ClusterState state, String name) {
+    return state.containsName(name)
+        ? createTarget(state, name, IndexNames.resolveForWrite(state, name), null)
+        : createTarget(
+            state,
+            name,
+            findLatestFormerIndex(state, name).orElseThrow(),
+            new WriteTarget.Refusal(IndexNames.createNotFoundError(name), false, true));
+  }
+
+  private static Optional<IndexMetadata> findLatestFormerIndex(ClusterState state, String name) {
+    return state.getWriteHistory(name).formerIndices().stream()
+        .findFirst()
+        .flatMap(former -> state.findIndex(former.uuid()));
   }
 
   /**
@@ -99,18 +134,15 @@ final class WriteTargetResolver {
     if (state == null || error.getType().status() >= ErrorType.REJECTED.status()) {
       throw error;
     }
-    IndexMetadata formerIndex =
-        state.getWriteHistory(name).formerIndices().stream()
-            .findFirst()
-            .flatMap(former -> state.findIndex(former.uuid()))
-            .orElseThrow(() -> error);
+    IndexMetadata formerIndex = findLatestFormerIndex(state, name).orElseThrow(() -> error);
     boolean isFencePending = state.hasPendingChange(change -> change.redirectsWrites(name));
-    return createTarget(state, name, formerIndex, new WriteTarget.Refusal(error, isFencePending));
+    return createTarget(
+        state, name, formerIndex, new WriteTarget.Refusal(error, isFencePending, false));
   }
 
   private CompletableFuture<ClusterState> findState(
       TargetName target,
-      boolean creates,
+      Creation creation,
       Runnable credentialCheck,
       Deadline deadline,
       Consumer<ClusterState> lookupListener) {
@@ -118,30 +150,43 @@ final class WriteTargetResolver {
         .resolveWithState(
             state -> {
               lookupListener.accept(state);
-              return findIndex(state, target, creates);
+              return findIndex(state, target, creation);
             })
         .thenCompose(
             resolved ->
                 resolved.value().isPresent()
                     ? CompletableFuture.completedFuture(resolved.state())
-                    : createIndex(target.name, credentialCheck, deadline));
+                    : createIndex(target.name, creation, credentialCheck, deadline));
   }
 
   /** No fence precedes a creation, so the credential is checked against the latest state. */
   private CompletableFuture<ClusterState> createIndex(
-      String name, Runnable credentialCheck, Deadline deadline) {
+      String name, Creation creation, Runnable credentialCheck, Deadline deadline) {
     return metadata
         .readLatestState(deadline.getRemaining())
-        .thenRun(credentialCheck)
-        .thenCompose(_ -> indices.createIfMissing(name, deadline.getRemaining()));
+        .thenCompose(
+            state -> {
+              credentialCheck.run();
+              WriteHistory history = state.getWriteHistory(name);
+              if (creation.needsLookup && !history.formerIndices().isEmpty()) {
+                return CompletableFuture.completedFuture(state);
+              }
+              if (history.removedAlias() && creation.newestKeyMillis < history.keyTimeFloor()) {
+                throw new CedarlineException(
+                    StoredOutcomes.KEY_EXPIRED,
+                    "the idempotency key dates from a former write index of alias [%s], whose outcomes are deleted"
+                        .formatted(name));
+              }
+              return indices.createIfMissing(name, deadline.getRemaining());
+            });
   }
 
   private static Optional<IndexMetadata> findIndex(
-      ClusterState state, TargetName target, boolean creates) {
+      ClusterState state, TargetName target, Creation creation) {
     if (target.requiresAlias) {
       return Optional.of(IndexNames.resolveAliasForWrite(state, target.name));
     }
-    return creates && !state.containsName(target.name)
+    return creation.isRequested && !state.containsName(target.name)
         ? Optional.empty()
         : Optional.of(IndexNames.resolveForWrite(state, target.name));
   }
@@ -152,9 +197,24 @@ final class WriteTargetResolver {
     return new WriteTarget(
         index,
         state.version(),
+        state.featureLevel(),
         state.getWriteHistory(name),
+        collectLegacyFenceVersions(state, name, index),
         settings.isIdempotencyRequired(),
         settings.getReplicaCount() + 1,
         refusal);
+  }
+
+  private static Map<UUID, Long> collectLegacyFenceVersions(
+      ClusterState state, String name, IndexMetadata writeIndex) {
+    Stream<IndexMetadata> formerIndices =
+        state.getWriteHistory(name).formerIndices().stream()
+            .flatMap(former -> state.findIndex(former.uuid()).stream());
+    return Stream.concat(Stream.of(writeIndex), formerIndices)
+        .filter(index -> index.legacyIds() != null)
+        .map(IndexMetadata::uuid)
+        .distinct()
+        .collect(
+            Collectors.toMap(uuid -> uuid, uuid -> state.fenceVersions().getOrDefault(uuid, 0L)));
   }
 }

@@ -50,7 +50,8 @@ final class WriteHandovers {
             (indexUuid, fence) -> {
               for (PendingFence.Change change : fence.changes()) {
                 if (change.redirectsWrites(name)
-                    && !IndexNames.resolveForWrite(state, name).uuid().equals(indexUuid)) {
+                    && !(state.containsName(name)
+                        && IndexNames.resolveForWrite(state, name).uuid().equals(indexUuid))) {
                   handovers.add(
                       waiter.waitUntil(
                           () -> pollFence(indexUuid, change.stateVersion()), deadline));

@@ -7,6 +7,8 @@ import io.cedarline.cluster.metadata.MetadataClient;
 import io.cedarline.cluster.routing.Deadline;
 import io.cedarline.cluster.state.ClusterState;
 import io.cedarline.cluster.state.ClusterStateBuilder;
+import io.cedarline.cluster.state.IndexMetadata;
+import io.cedarline.cluster.state.IndexMetadata.LegacyIds;
 import io.cedarline.cluster.state.WriteHistory;
 import io.cedarline.cluster.state.WriteHistory.FormerIndex;
 import io.cedarline.common.runtime.Clock;
@@ -17,8 +19,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Logs the monotonic time since each change of a write index, so that no clock jump ends the
- * lookups in a former index early. The control loop owns the state.
+ * Logs the monotonic time since each change of a write index or of the derivation of ids, so that
+ * no clock jump ends the lookups of former outcomes early. The control loop owns the state.
  */
 public final class WriteHistoryAger implements ClusterController {
   private static final Duration INTERVAL = Duration.ofMinutes(5);
@@ -36,6 +38,18 @@ public final class WriteHistoryAger implements ClusterController {
           .forEach(
               (name, history) ->
                   builder.putWriteHistory(name, addInterval(history, state.version() + 1)));
+      for (IndexMetadata index : state.indices().values()) {
+        LegacyIds legacyIds = index.legacyIds();
+        if (legacyIds != null && legacyIds.stateVersion() <= sinceVersion && !index.restoring()) {
+          long ageMillis = legacyIds.ageMillis() + INTERVAL.toMillis();
+          // No key time floor replaces these lookups. After twice the retention, a shard refuses a
+          // dated key of that time even if the client's clock was fast.
+          boolean isRetained = index.retainsOutcomes(ageMillis / 2);
+          builder.putIndex(
+              index.withLegacyIds(
+                  isRetained ? new LegacyIds(ageMillis, state.version() + 1) : null));
+        }
+      }
       return builder.build();
     }
 
@@ -49,7 +63,7 @@ public final class WriteHistoryAger implements ClusterController {
                 : new FormerIndex(
                     former.uuid(), former.name(), former.fencedMillis(), ageMillis, nextVersion));
       }
-      return new WriteHistory(aged, history.keyTimeFloor());
+      return new WriteHistory(aged, history.keyTimeFloor(), history.removedAlias());
     }
   }
 
@@ -72,9 +86,7 @@ public final class WriteHistoryAger implements ClusterController {
   public void runStep(ClusterSnapshot snapshot) {
     ClusterState state = snapshot.state();
     if (measurement == null) {
-      if (submission.isDone()
-          && state.writeHistories().values().stream()
-              .anyMatch(history -> !history.formerIndices().isEmpty())) {
+      if (submission.isDone() && hasFormerOutcomes(state)) {
         measurement = new Measurement(state.version(), Deadline.after(clock, INTERVAL));
       }
     } else if (measurement.end.hasPassed()) {
@@ -83,5 +95,11 @@ public final class WriteHistoryAger implements ClusterController {
               new AgeWriteHistories(measurement.sinceVersion), MetadataClient.DEFAULT_TIMEOUT);
       measurement = null;
     }
+  }
+
+  private static boolean hasFormerOutcomes(ClusterState state) {
+    return state.writeHistories().values().stream()
+            .anyMatch(history -> !history.formerIndices().isEmpty())
+        || state.indices().values().stream().anyMatch(index -> index.legacyIds() != null);
   }
 }

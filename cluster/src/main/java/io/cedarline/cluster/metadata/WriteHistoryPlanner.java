@@ -7,7 +7,7 @@ import io.cedarline.cluster.state.IndexMetadata;
 import io.cedarline.cluster.state.PendingFence;
 import io.cedarline.cluster.state.WriteHistory;
 import io.cedarline.cluster.state.WriteHistory.FormerIndex;
-import io.cedarline.shard.state.RetentionClock;
+import io.cedarline.common.runtime.FeatureLevel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -76,7 +76,7 @@ record WriteHistoryPlanner(ClusterState before, ClusterState after, long epochMi
     long keyTimeFloor = history.keyTimeFloor();
     for (FormerIndex former : candidates) {
       IndexMetadata index = indicesByUuid.get(former.uuid());
-      if (index != null && retainsOutcomes(index, former.ageMillis())) {
+      if (index != null && index.retainsOutcomes(former.ageMillis())) {
         retained.add(former);
       } else if (index != null || !wasRestoring(former)) {
         // Soon after a switch, the midpoint tolerates fast and slow client clocks equally.
@@ -84,10 +84,18 @@ record WriteHistoryPlanner(ClusterState before, ClusterState after, long epochMi
         keyTimeFloor = Math.max(keyTimeFloor, Math.min(former.getKeyTimeBound(), midpoint));
       }
     }
+    boolean isRemovedAlias =
+        after.featureLevel() >= FeatureLevel.SECOND
+            && keyTimeFloor > 0
+            && !after.containsName(name)
+            && (history.removedAlias()
+                || !history.formerIndices().isEmpty()
+                || before.aliases().containsKey(name))
+            && !before.indices().containsKey(name);
     // An unused name keeps its floor, because an alias can take it in a later request.
     return retained.isEmpty() && after.indices().containsKey(name)
         ? WriteHistory.EMPTY
-        : new WriteHistory(retained, keyTimeFloor);
+        : new WriteHistory(retained, keyTimeFloor, isRemovedAlias);
   }
 
   /** An unfinished restore has accepted no write. */
@@ -103,12 +111,6 @@ record WriteHistoryPlanner(ClusterState before, ClusterState after, long epochMi
     PendingFence fence = before.pendingFences().get(former.uuid());
     return fence != null
         && fence.changes().stream().anyMatch(change -> change.redirectsWrites(name));
-  }
-
-  /** A shard keeps the outcome of an undated key at least as long as that of a generated one. */
-  private static boolean retainsOutcomes(IndexMetadata index, long ageMillis) {
-    return ageMillis < RetentionClock.GENERATED_KEY_RETENTION.toMillis()
-        || ageMillis < index.parseSettings().getIdempotencyRetention().toMillis();
   }
 
   private static Optional<IndexMetadata> findWriteIndex(ClusterState state, String name) {

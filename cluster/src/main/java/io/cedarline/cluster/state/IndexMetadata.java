@@ -1,9 +1,11 @@
 package io.cedarline.cluster.state;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.common.index.IndexSettings;
+import io.cedarline.shard.state.RetentionClock;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param consumerSetVersion rises whenever a consumer of this index is created or deleted
  * @param lastRepairMillis when the last repair started, or else when the index was created
  * @param restoring whether a restore has yet to finish, so that documents may be missing
+ * @param legacyIds null below feature level 2, and once the index retains no outcome of that level
  */
 public record IndexMetadata(
     IndexDefinition definition,
@@ -27,12 +30,22 @@ public record IndexMetadata(
     long consumerSetVersion,
     long creationMillis,
     long lastRepairMillis,
-    boolean restoring) {
+    boolean restoring,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LegacyIds legacyIds) {
   private static final ErrorType RESTORING = new ErrorType(409, "index_restoring_exception");
+
+  /**
+   * Marks an index that may hold outcomes under the ids that feature level 1 derives for bulk items
+   * with their own keys.
+   *
+   * @param ageMillis the monotonic time that has certainly passed since the raise or the restore
+   * @param stateVersion the version that last set {@code ageMillis}
+   */
+  public record LegacyIds(long ageMillis, long stateVersion) {}
 
   public static IndexMetadata create(IndexDefinition definition, long epochMillis) {
     return new IndexMetadata(
-        definition, null, definition.generation(), 0, epochMillis, epochMillis, false);
+        definition, null, definition.generation(), 0, epochMillis, epochMillis, false, null);
   }
 
   public static List<UUID> getUuids(List<IndexMetadata> indices) {
@@ -50,6 +63,15 @@ public record IndexMetadata(
   /** Parses the active settings. Callers on a hot path keep the result. */
   public IndexSettings parseSettings() {
     return IndexSettings.fromJson(definition.settingsJson());
+  }
+
+  /**
+   * Returns whether outcomes of {@code ageMillis} are within the retention. A shard keeps the
+   * outcome of an undated key at least as long as that of a generated one.
+   */
+  public boolean retainsOutcomes(long ageMillis) {
+    return ageMillis < RetentionClock.GENERATED_KEY_RETENTION.toMillis()
+        || ageMillis < parseSettings().getIdempotencyRetention().toMillis();
   }
 
   /** Returns the active or pending definition of {@code generation}. */
@@ -74,7 +96,14 @@ public record IndexMetadata(
   public IndexMetadata withDefinitions(IndexDefinition active, @Nullable IndexDefinition pending) {
     int highest = Math.max(lastGeneration, pending == null ? 0 : pending.generation());
     return new IndexMetadata(
-        active, pending, highest, consumerSetVersion, creationMillis, lastRepairMillis, restoring);
+        active,
+        pending,
+        highest,
+        consumerSetVersion,
+        creationMillis,
+        lastRepairMillis,
+        restoring,
+        legacyIds);
   }
 
   public IndexMetadata withLastRepair(long epochMillis) {
@@ -85,7 +114,8 @@ public record IndexMetadata(
         consumerSetVersion,
         creationMillis,
         epochMillis,
-        restoring);
+        restoring,
+        legacyIds);
   }
 
   public IndexMetadata withRestoring(boolean newRestoring) {
@@ -96,7 +126,20 @@ public record IndexMetadata(
         consumerSetVersion,
         creationMillis,
         lastRepairMillis,
-        newRestoring);
+        newRestoring,
+        legacyIds);
+  }
+
+  public IndexMetadata withLegacyIds(@Nullable LegacyIds newLegacyIds) {
+    return new IndexMetadata(
+        definition,
+        pendingDefinition,
+        lastGeneration,
+        consumerSetVersion,
+        creationMillis,
+        lastRepairMillis,
+        restoring,
+        newLegacyIds);
   }
 
   /** Returns this index, or throws a 409 while it is being restored. */
@@ -119,6 +162,7 @@ public record IndexMetadata(
         consumerSetVersion + 1,
         creationMillis,
         lastRepairMillis,
-        restoring);
+        restoring,
+        legacyIds);
   }
 }

@@ -1,5 +1,6 @@
 package io.cedarline.cluster.state;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -10,8 +11,13 @@ import java.util.UUID;
  * @param formerIndices the most recent first; each exists, and none is the current write index
  * @param keyTimeFloor a key that is dated below these epoch milliseconds may have been used in an
  *     index that is no longer listed
+ * @param removedAlias whether the name has a floor, is unused, and was last that of an alias; false
+ *     below feature level 2
  */
-public record WriteHistory(List<FormerIndex> formerIndices, long keyTimeFloor) {
+public record WriteHistory(
+    List<FormerIndex> formerIndices,
+    long keyTimeFloor,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean removedAlias) {
   public static final WriteHistory EMPTY = new WriteHistory(List.of(), 0);
 
   /** How far a client's clock may be ahead of the metadata leader's when it dates a key. */
@@ -34,5 +40,9 @@ public record WriteHistory(List<FormerIndex> formerIndices, long keyTimeFloor) {
 
   public WriteHistory {
     formerIndices = List.copyOf(formerIndices);
+  }
+
+  public WriteHistory(List<FormerIndex> formerIndices, long keyTimeFloor) {
+    this(formerIndices, keyTimeFloor, false);
   }
 }

@@ -212,7 +212,8 @@ class AliasSwitchTest {
     switchAlias("second");
     cluster
         .getNetwork()
-        .setDropFilter(packet -> packet.rpcName().equals(DocumentProtocol.FIND_OUTCOMES.name()));
+        .setDropFilter(
+            packet -> packet.rpcName().equals(DocumentProtocol.FIND_OUTCOMES.shardRpc().name()));
     List<WriteItem> items =
         List.of(
             createIndexItem(ALIAS, "a", "{}", "key"),
@@ -261,6 +262,42 @@ class AliasSwitchTest {
     assertThat(
             getStatus(
                 cluster.await(write(node, createIndexItem(name, "a", "{}", createDatedKey())))))
+        .isEqualTo(200);
+  }
+
+  @Test
+  void onlyANewWriteCreatesAnIndexUnderARemovedAlias() {
+    List<WriteItem> items = new ArrayList<>(List.of(createIndexItem(ALIAS, "a", "{}", null)));
+    List<WriteResult> originals = cluster.await(writeBulk(node, items, "key"));
+    updateAlias(AliasAction.Type.REMOVE, "first", ALIAS);
+
+    assertThat(cluster.await(writeBulk(node, items, "key"))).isEqualTo(originals);
+    assertThat(cluster.getState().containsName(ALIAS)).isFalse();
+
+    items.add(createIndexItem(ALIAS, "a", "{}", null));
+    items.add(createIndexItem(ALIAS, null, "{}", null));
+    List<WriteResult> extended = cluster.await(writeBulk(node, items, "key"));
+    assertThat(extended).map(TestDocuments::getStatus).containsOnly(200);
+    assertThat(extended).map(WriteResult::indexName).containsExactly("first", ALIAS, ALIAS);
+    assertThat(cluster.await(writeBulk(node, items, "key"))).isEqualTo(extended);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"live, false, 422", "live, true, 422", "first, false, 200"})
+  void keyThatPredatesADeletionCreatesTheIndexButNotItsAlias(
+      String name, boolean removesAlias, int expectedStatus) {
+    WriteItem item = createIndexItem(name, "a", "{}", createDatedKey());
+    cluster.await(write(node, item));
+    if (removesAlias) {
+      updateAlias(AliasAction.Type.REMOVE, "first", name);
+    }
+    cluster.await(node.getIndices().deleteIndices("first", false, TIMEOUT));
+
+    assertThat(getStatus(cluster.await(write(node, item)))).isEqualTo(expectedStatus);
+    assertThat(cluster.getState().containsName(name)).isEqualTo(expectedStatus == 200);
+    assertThat(
+            getStatus(
+                cluster.await(write(node, createIndexItem(name, "b", "{}", createDatedKey())))))
         .isEqualTo(200);
   }
 

@@ -10,12 +10,15 @@ import io.cedarline.cluster.simulation.TestDocuments;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.runtime.MemoryReservation;
+import io.cedarline.shard.event.EventId;
 import io.cedarline.shard.mutation.Operation;
 import io.cedarline.shard.mutation.WriteOutcome;
 import io.cedarline.shard.write.StoredOutcomes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -83,7 +86,10 @@ class WriteMemoryTest {
     AtomicLong reservedBytes = new AtomicLong();
 
     List<WriteResult> results =
-        updateDocuments(2, true, createReservation(reservedBytes, 20 * DOCUMENT_BYTES));
+        updateDocuments(
+            2,
+            true,
+            createReservation(reservedBytes, 20 * DOCUMENT_BYTES, ErrorType.CONTENT_TOO_LONG));
 
     assertThat(results).map(TestDocuments::getStatus).containsOnly(200, 413);
     assertThat(
@@ -97,16 +103,17 @@ class WriteMemoryTest {
         .isBetween(reservedBytes.get() - DOCUMENT_BYTES, reservedBytes.get());
   }
 
-  private static MemoryReservation createReservation(AtomicLong reservedBytes, int maxBytes) {
+  private static MemoryReservation createReservation(
+      AtomicLong reservedBytes, int maxBytes, ErrorType errorType) {
     return byteCount -> {
       if (reservedBytes.get() + byteCount > maxBytes) {
-        throw new CedarlineException(ErrorType.CONTENT_TOO_LONG, "no memory");
+        throw new CedarlineException(errorType, "no memory");
       }
       reservedBytes.addAndGet(byteCount);
     };
   }
 
-  /** Returns about 130 KB of sources, whose estimates add up to over 3 MB. */
+  /** Returns about 130 KB of sources. */
   private List<WriteResult> sendKeyedUpserts(int maxBytes) {
     byte[] source = "{\"note\":\"%s\"}".formatted("x".repeat(100)).getBytes(UTF_8);
     List<WriteItem> items = new ArrayList<>();
@@ -117,7 +124,12 @@ class WriteMemoryTest {
     return sendKeyedBulk(items, maxBytes);
   }
 
-  private List<WriteResult> sendKeyedBulk(List<WriteItem> items, int maxBytes) {
+  /** Other requests hold all memory but {@code freeBytes}. */
+  private List<WriteResult> sendKeyedBulk(List<WriteItem> items, int freeBytes) {
+    return sendKeyedBulk(items, createReservation(new AtomicLong(), freeBytes, ErrorType.REJECTED));
+  }
+
+  private List<WriteResult> sendKeyedBulk(List<WriteItem> items, MemoryReservation memory) {
     return cluster.await(
         node.getDocuments()
             .writeBulk(
@@ -126,15 +138,15 @@ class WriteMemoryTest {
                 RefreshPolicy.NONE,
                 DocumentCoordinator.DEFAULT_TIMEOUT,
                 () -> {},
-                createReservation(new AtomicLong(), maxBytes)));
+                memory));
   }
 
   @Test
-  void shardsReuseTheSurplusOfEarlierEstimates() {
+  void repeatedUpdatesOfADocumentReserveOnlyWhatTheyReturn() {
     loadDocuments("standard");
 
     for (int attempt = 0; attempt < 2; attempt++) {
-      assertThat(sendKeyedUpserts(1_500_000)).map(TestDocuments::getStatus).containsOnly(200);
+      assertThat(sendKeyedUpserts(140_000)).map(TestDocuments::getStatus).containsOnly(200);
     }
   }
 
@@ -195,5 +207,114 @@ class WriteMemoryTest {
     List<WriteResult> results = updateDocuments(20, false, _ -> {});
 
     assertThat(results).map(TestDocuments::getStatus).containsOnly(200, 429);
+  }
+
+  private static List<WriteItem> createItems(String index, Operation operation) {
+    return IntStream.range(0, DOCUMENT_COUNT)
+        .mapToObj(i -> new WriteItem(index, "d" + i, operation, null, null))
+        .toList();
+  }
+
+  private static List<WriteItem> createUpserts(String index) {
+    byte[] source = "{\"price\":1}".getBytes(UTF_8);
+    return createItems(index, new Operation.Update(source, source, false, true));
+  }
+
+  private static long sumSourceBytes(List<WriteResult> results) {
+    return results.stream()
+        .map(WriteResult::outcome)
+        .mapToLong(StoredOutcomes::getSourceLength)
+        .sum();
+  }
+
+  private static List<EventId> listEventIds(List<WriteResult> results) {
+    return results.stream()
+        .map(result -> ((WriteOutcome.Saved) result.outcome()).eventId())
+        .toList();
+  }
+
+  private void switchToEmptyIndex() {
+    cluster.createIndex("next", 1);
+    updateAlias(AliasAction.Type.ADD, "next");
+    updateAlias(AliasAction.Type.REMOVE, "items");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void retryReservesTheStoredSourcesOfDeletedDocumentsAndOmitsThoseThatNeverFit(
+      boolean switchesAlias) {
+    loadDocuments("standard");
+    updateAlias(AliasAction.Type.ADD, "items");
+    List<WriteItem> items = createUpserts("live");
+    List<WriteResult> originals = sendKeyedBulk(items, Integer.MAX_VALUE);
+    cluster.await(
+        TestDocuments.writeBulk(node, createItems("items", new Operation.Delete()), null));
+    if (switchesAlias) {
+      switchToEmptyIndex();
+    }
+
+    AtomicLong reservedBytes = new AtomicLong();
+    List<WriteResult> retries =
+        sendKeyedBulk(
+            items,
+            createReservation(reservedBytes, 10 * DOCUMENT_BYTES, ErrorType.CONTENT_TOO_LONG));
+
+    assertThat(sumSourceBytes(retries))
+        .isEqualTo(reservedBytes.get())
+        .isGreaterThan(9L * DOCUMENT_BYTES);
+    assertThat(listEventIds(retries)).isEqualTo(listEventIds(originals));
+    assertThat(sendKeyedBulk(items, (int) sumSourceBytes(originals)))
+        .usingRecursiveComparison()
+        .isEqualTo(originals);
+  }
+
+  @Test
+  void newUpdatesReserveNothingForTheDocumentsOfAFormerWriteIndex() {
+    loadDocuments("standard");
+    updateAlias(AliasAction.Type.ADD, "items");
+    switchToEmptyIndex();
+
+    assertThat(sendKeyedBulk(createUpserts("live"), 1_000))
+        .map(TestDocuments::getStatus)
+        .containsOnly(200);
+  }
+
+  @Test
+  void writesOfOneDocumentAreShedTogether() {
+    cluster.createIndex("items", 1);
+    List<WriteItem> items =
+        List.of(
+            TestDocuments.createIndexItem("items", "d0", "{}", null),
+            TestDocuments.createIndexItem("items", "other", "{}", null),
+            createUpserts("items").getFirst());
+
+    assertThat(sendKeyedBulk(items, 0))
+        .map(TestDocuments::getStatus)
+        .containsExactly(429, 200, 429);
+    assertThat(cluster.await(TestDocuments.getDocument(node, "items", "d0")).document()).isNull();
+    assertThat(listEventIds(sendKeyedBulk(items, 100)))
+        .map(EventId::sequence)
+        .containsExactly(1L, 0L, 2L);
+  }
+
+  @Test
+  void concurrentUpdatesOfAGrowingDocumentReturnTheirOwnResults() {
+    cluster.createIndex("items", "{\"mappings\": {\"dynamic\": false}}");
+    List<CompletableFuture<List<WriteResult>>> bulks = new ArrayList<>();
+    for (int i = 0; i < 100; i++) {
+      byte[] source = "{\"field%d\":1}".formatted(i).getBytes(UTF_8);
+      Operation upsert = new Operation.Update(source, source, false, true);
+      bulks.add(
+          TestDocuments.writeBulk(
+              node, List.of(new WriteItem("items", "a", upsert, null, null)), null));
+    }
+
+    for (int i = 0; i < bulks.size(); i++) {
+      WriteOutcome.Saved saved =
+          (WriteOutcome.Saved) cluster.await(bulks.get(i)).getFirst().outcome();
+      assertThat(new String(saved.source(), UTF_8)).endsWith("\"field%d\":1}".formatted(i));
+    }
+    assertThat(cluster.await(TestDocuments.getDocument(node, "items", "a")).document().version())
+        .isEqualTo(bulks.size());
   }
 }

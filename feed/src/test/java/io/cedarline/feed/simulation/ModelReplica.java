@@ -149,12 +149,14 @@ final class ModelReplica implements ShardReplica {
   }
 
   @Override
-  public CompletableFuture<List<WriteOutcome>> write(List<ClientMutation> mutations) {
+  public CompletableFuture<List<WriteOutcome>> write(
+      List<ClientMutation> mutations, long sourceAllowance) {
     throw new AssertionError("the feed must not write");
   }
 
   @Override
-  public CompletableFuture<List<Optional<WriteOutcome>>> findOutcomes(List<OutcomeQuery> queries) {
+  public CompletableFuture<List<Optional<WriteOutcome>>> findOutcomes(
+      List<OutcomeQuery> queries, long sourceAllowance) {
     throw new AssertionError("the feed must read only the log");
   }
 

@@ -30,6 +30,7 @@ final class DocumentJson {
       case WriteOutcome.NotFound _ -> 404;
       case WriteOutcome.Failed failed -> failed.type().status();
       case WriteOutcome.Refused refused -> refused.type().status();
+      case WriteOutcome.Deferred deferred -> throw createUnresolvedError(deferred);
     };
   }
 
@@ -38,7 +39,12 @@ final class DocumentJson {
       case WriteOutcome.Failed failed -> failed.toException();
       case WriteOutcome.Refused refused -> refused.toException();
       case WriteOutcome.Saved _, WriteOutcome.Noop _, WriteOutcome.NotFound _ -> null;
+      case WriteOutcome.Deferred deferred -> throw createUnresolvedError(deferred);
     };
+  }
+
+  private static IllegalStateException createUnresolvedError(WriteOutcome.Deferred deferred) {
+    return new IllegalStateException("the coordinator did not resolve " + deferred);
   }
 
   static void writeName(JsonGenerator json, String index, @Nullable String documentId)
@@ -82,6 +88,7 @@ final class DocumentJson {
       }
       case WriteOutcome.Failed failed -> writeError(json, failed.toException());
       case WriteOutcome.Refused refused -> writeError(json, refused.toException());
+      case WriteOutcome.Deferred deferred -> throw createUnresolvedError(deferred);
     }
   }
 

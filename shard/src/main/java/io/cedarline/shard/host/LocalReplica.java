@@ -124,8 +124,9 @@ final class LocalReplica implements ShardReplica, ShardStateMachine.Observer {
   }
 
   @Override
-  public CompletableFuture<List<WriteOutcome>> write(List<ClientMutation> mutations) {
-    ClientRequest request = new ClientRequest(getShardId(), mutations);
+  public CompletableFuture<List<WriteOutcome>> write(
+      List<ClientMutation> mutations, long sourceAllowance) {
+    ClientRequest request = new ClientRequest(getShardId(), mutations, sourceAllowance);
     return services
         .writeBudget()
         .admit(
@@ -276,22 +277,24 @@ final class LocalReplica implements ShardReplica, ShardStateMachine.Observer {
   }
 
   @Override
-  public CompletableFuture<List<Optional<WriteOutcome>>> findOutcomes(List<OutcomeQuery> queries) {
+  public CompletableFuture<List<Optional<WriteOutcome>>> findOutcomes(
+      List<OutcomeQuery> queries, long sourceAllowance) {
     return services
         .writeBudget()
         .admit(
             getShardId(),
             OUTCOME_QUERY_BYTES * queries.size(),
-            () -> callAtReadIndex(() -> readOutcomes(queries)));
+            () -> callAtReadIndex(() -> readOutcomes(queries, sourceAllowance)));
   }
 
-  private CompletableFuture<List<Optional<WriteOutcome>>> readOutcomes(List<OutcomeQuery> queries) {
+  private CompletableFuture<List<Optional<WriteOutcome>>> readOutcomes(
+      List<OutcomeQuery> queries, long sourceAllowance) {
     ShardState state = context.getState();
     StoreSnapshot snapshot = context.store().openSnapshot();
     return callOnReadThread(
         () -> {
           try (snapshot) {
-            return StoredOutcomes.findAll(snapshot, state, queries);
+            return StoredOutcomes.findAll(snapshot, state, queries, sourceAllowance);
           }
         });
   }

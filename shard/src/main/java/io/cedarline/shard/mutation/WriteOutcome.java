@@ -11,7 +11,10 @@ import io.cedarline.shard.event.EventId;
 import io.cedarline.shard.event.EventType;
 import org.jspecify.annotations.Nullable;
 
-/** The answer to one mutation. All but {@link Refused} are final for the mutation's key. */
+/**
+ * The answer to one mutation. All but {@link Refused} and {@link Deferred} are final for the
+ * mutation's key.
+ */
 public sealed interface WriteOutcome {
   Codec<WriteOutcome> CODEC = new Codec<>(WriteOutcome::write, WriteOutcome::read);
 
@@ -50,6 +53,16 @@ public sealed interface WriteOutcome {
     }
   }
 
+  /**
+   * The sources that a request returns of one document exceed its allowance, so this attempt logged
+   * none of that document's mutations. It is never stored, and never reaches a client.
+   *
+   * @param sourceByteCount the length of the source that this mutation would have returned
+   * @param storedOutcome the outcome of an earlier attempt, if any, without its source
+   */
+  record Deferred(int sourceByteCount, @Nullable WriteOutcome storedOutcome)
+      implements WriteOutcome {}
+
   /** Tags 6 and 7 are tags 1 and 3 followed by replica counts. */
   static WriteOutcome read(BinaryReader input) {
     int tag = input.readByte();
@@ -65,6 +78,7 @@ public sealed interface WriteOutcome {
       case 3, 7 -> new NotFound(tag == 7 ? ReplicaCounts.read(input) : null);
       case 4 -> new Failed(readErrorType(input), input.readString());
       case 5 -> new Refused(readErrorType(input), input.readString());
+      case 8 -> new Deferred(input.readVarInt(), input.readNullable(WriteOutcome::read));
       default -> throw new CorruptDataException("unknown outcome tag " + tag);
     };
   }
@@ -92,6 +106,11 @@ public sealed interface WriteOutcome {
       }
       case Failed failed -> failed.toException().write(output.writeByte(4));
       case Refused refused -> refused.toException().write(output.writeByte(5));
+      case Deferred deferred ->
+          output
+              .writeByte(8)
+              .writeVarLong(deferred.sourceByteCount)
+              .writeNullable(deferred.storedOutcome, WriteOutcome::write);
     }
   }
 

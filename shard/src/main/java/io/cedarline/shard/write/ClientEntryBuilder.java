@@ -47,7 +47,8 @@ final class ClientEntryBuilder {
 
   private static final int MAX_REASON_LENGTH = 2_000;
 
-  private record Answer(RequestKey request, WriteOutcome outcome) {}
+  /** {@code isStored} tells whether an earlier entry logged {@code outcome}. */
+  private record Answer(RequestKey request, WriteOutcome outcome, boolean isStored) {}
 
   private final LeaderLog log;
   private final PrefetchResult prefetched;
@@ -63,25 +64,28 @@ final class ClientEntryBuilder {
   /** The bytes that evaluation has parsed or logged, as a measure of its time. */
   private long byteCount;
 
-  private long returnedSourceBytes;
+  private SourceBudget sourceBudget;
   private int mutationCount;
 
   /** The latest value of the document whose mutations are being evaluated. */
   private @Nullable StoredValue currentValue;
 
+  /** The sources that the mutations of that document return so far. */
+  private long currentSourceBytes;
+
   /**
    * Answers a document that needs a new field with {@code newFieldRefusal}, unless that is null.
-   * The earlier entries of the request return {@code returnedSourceBytes}.
+   * The earlier entries of the request have left {@code sourceBudget}.
    */
   ClientEntryBuilder(
       LeaderLog log,
       PrefetchResult prefetched,
       long nowMillis,
       WriteOutcome.@Nullable Refused newFieldRefusal,
-      long returnedSourceBytes,
+      SourceBudget sourceBudget,
       AnalysisChecks analysisChecks) {
     this.analysisChecks = analysisChecks;
-    this.returnedSourceBytes = returnedSourceBytes;
+    this.sourceBudget = sourceBudget;
     this.log = log;
     this.prefetched = prefetched;
     this.state = log.getPendingState();
@@ -104,8 +108,12 @@ final class ClientEntryBuilder {
     return byteCount + validator.getWorkBytes();
   }
 
-  long getReturnedSourceBytes() {
-    return returnedSourceBytes;
+  SourceBudget getSourceBudget() {
+    return sourceBudget;
+  }
+
+  private long getRequestedSourceBytes() {
+    return sourceBudget.requestedBytes() + currentSourceBytes;
   }
 
   List<LogRecord> getRecords() {
@@ -123,6 +131,9 @@ final class ClientEntryBuilder {
    */
   List<WriteOutcome> addDocument(TableKey documentKey, List<ClientMutation> mutations) {
     currentValue = log.readValue(documentKey, prefetched);
+    currentSourceBytes = 0;
+    int firstRecordIndex = records.size();
+    long firstSequence = nextSequence;
     byteCount += getCurrentSourceLength();
     long byteLimit = getByteCount() + MAX_BYTES_PER_DOCUMENT;
     Map<TableKey, Answer> answers = new HashMap<>();
@@ -137,7 +148,7 @@ final class ClientEntryBuilder {
           && (getByteCount() > byteLimit || outcomes.size() >= MAX_MUTATIONS_PER_DOCUMENT)) {
         refusal = refuseExcessItems(mutation);
       }
-      if (refusal == null && returnedSourceBytes > StoredOutcomes.MAX_RETURNED_SOURCE_BYTES) {
+      if (refusal == null && getRequestedSourceBytes() > StoredOutcomes.MAX_RETURNED_SOURCE_BYTES) {
         refusal = StoredOutcomes.refuseExcessSources();
       }
       WriteOutcome outcome = answer(documentKey, mutation, answers, refusal);
@@ -145,10 +156,20 @@ final class ClientEntryBuilder {
         // A retry would apply this item after the later ones, so those are refused too.
         refusal = newFieldRefusal;
       }
-      returnedSourceBytes += StoredOutcomes.getSourceLength(outcome);
+      currentSourceBytes += StoredOutcomes.getSourceLength(outcome);
       outcomes.add(outcome);
     }
     mutationCount += mutations.size();
+    if (!sourceBudget.canReturn(currentSourceBytes)) {
+      records.subList(firstRecordIndex, records.size()).clear();
+      nextSequence = firstSequence;
+      for (int i = 0; i < outcomes.size(); i++) {
+        Answer answer = answers.get(documentKey.toOutcomeKey(mutations.get(i).key()));
+        outcomes.set(
+            i, StoredOutcomes.deferOutcome(outcomes.get(i), answer != null && answer.isStored));
+      }
+    }
+    sourceBudget = sourceBudget.addDocument(currentSourceBytes);
     return outcomes;
   }
 
@@ -177,7 +198,8 @@ final class ClientEntryBuilder {
       known =
           new Answer(
               new RequestKey(mutation.key(), stored.fingerprint()),
-              StoredOutcomes.limitSource(stored.outcome(), returnedSourceBytes));
+              StoredOutcomes.limitSource(stored.outcome(), getRequestedSourceBytes()),
+              true);
       // A repeated key must not read a large source again.
       answers.put(outcomeKey, known);
     }
@@ -185,13 +207,15 @@ final class ClientEntryBuilder {
       return StoredOutcomes.limitSource(
           StoredOutcomes.answerRetry(
               mutation.toOutcomeQuery(), known.request.fingerprint(), known.outcome),
-          returnedSourceBytes);
+          getRequestedSourceBytes());
     }
     if (requestRefusal != null) {
       return requestRefusal;
     }
     Optional<WriteOutcome> refusal =
-        checkResolution(mutation).or(() -> checkKeyTime(mutation.key()));
+        checkResolution(mutation)
+            .or(() -> checkKeyTime(mutation.key()))
+            .or(() -> checkKeyTimeFloor(mutation));
     if (refusal.isPresent()) {
       return refusal.get();
     }
@@ -206,7 +230,7 @@ final class ClientEntryBuilder {
       records.add(new LogRecord.KeyOutcome(mutation.documentId(), request, outcome));
     }
 
-    answers.put(outcomeKey, new Answer(request, outcome));
+    answers.put(outcomeKey, new Answer(request, outcome, false));
     return outcome;
   }
 
@@ -223,9 +247,13 @@ final class ClientEntryBuilder {
               "the coordinating node has version %d of the cluster state, but shard [%s] requires %d"
                   .formatted(resolution.stateVersion(), state.shardId(), state.fenceVersion())));
     }
+    return Optional.empty();
+  }
+
+  private static Optional<WriteOutcome> checkKeyTimeFloor(ClientMutation mutation) {
     IdempotencyKey key = mutation.key();
     if (!key.generated()
-        && key.findIssueTime().orElse(Long.MAX_VALUE) < resolution.keyTimeFloor()) {
+        && key.findIssueTime().orElse(Long.MAX_VALUE) < mutation.resolution().keyTimeFloor()) {
       return Optional.of(
           new WriteOutcome.Refused(
               StoredOutcomes.KEY_EXPIRED,

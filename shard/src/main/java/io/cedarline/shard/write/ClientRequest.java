@@ -26,11 +26,12 @@ public final class ClientRequest {
   private final CompletableFuture<List<WriteOutcome>> result = new CompletableFuture<>();
   private final AnalysisChecks analysisChecks = new AnalysisChecks();
   private int loggedDocumentCount;
-  private long returnedSourceBytes;
+  private SourceBudget sourceBudget;
   private int evaluatedDocumentCount;
   private WriteOutcome.@Nullable Refused newFieldRefusal;
 
-  public ClientRequest(ShardId shardId, List<ClientMutation> mutations) {
+  public ClientRequest(ShardId shardId, List<ClientMutation> mutations, long sourceAllowance) {
+    sourceBudget = new SourceBudget(0, sourceAllowance);
     Map<TableKey, DocumentItems> byKey = new LinkedHashMap<>();
     for (int i = 0; i < mutations.size(); i++) {
       TableKey key = TableKey.ofDocument(shardId.indexUuid(), mutations.get(i).documentId());
@@ -63,7 +64,7 @@ public final class ClientRequest {
   ClientEntryBuilder evaluateNextEntry(LeaderLog log, Prefetcher.ReadyChunk chunk, long nowMillis) {
     ClientEntryBuilder builder =
         new ClientEntryBuilder(
-            log, chunk.result(), nowMillis, newFieldRefusal, returnedSourceBytes, analysisChecks);
+            log, chunk.result(), nowMillis, newFieldRefusal, sourceBudget, analysisChecks);
     evaluatedDocumentCount = loggedDocumentCount;
     while (evaluatedDocumentCount < chunk.endIndex() && !builder.isFull()) {
       DocumentItems items = documents.get(evaluatedDocumentCount++);
@@ -77,7 +78,7 @@ public final class ClientRequest {
 
   /** Records that the last evaluated entry was appended, and answers once the final one applies. */
   void markLogged(ClientEntryBuilder entry, CompletableFuture<Long> applied) {
-    returnedSourceBytes = entry.getReturnedSourceBytes();
+    sourceBudget = entry.getSourceBudget();
     loggedDocumentCount = evaluatedDocumentCount;
     analysisChecks.discardResults();
     if (isFullyLogged()) {

@@ -11,9 +11,12 @@ import io.cedarline.shard.store.TableKey;
 import io.cedarline.storage.document.StoreReader;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** Answers retries from stored outcomes. Stateless, so any thread may call it. */
 public final class StoredOutcomes {
@@ -30,13 +33,16 @@ public final class StoredOutcomes {
 
   /**
    * Returns the answer to each query from {@code store}, which is at {@code state}. It is empty if
-   * the key has no outcome, and a {@link #KEY_EXPIRED} refusal if one may have been forgotten.
+   * the key has no outcome, and a {@link #KEY_EXPIRED} refusal if one may have been forgotten. The
+   * outcomes of a document are deferred together if their sources exceed what is left of {@code
+   * sourceAllowance}.
    */
   public static List<Optional<WriteOutcome>> findAll(
-      StoreReader store, ShardState state, List<OutcomeQuery> queries) {
+      StoreReader store, ShardState state, List<OutcomeQuery> queries, long sourceAllowance) {
     List<Optional<WriteOutcome>> outcomes = new ArrayList<>(queries.size());
     // A repeated query must not read a large source again.
     Map<OutcomeQuery, Optional<WriteOutcome>> answers = new HashMap<>();
+    Map<String, Long> sourceBytesById = new LinkedHashMap<>();
     long sourceBytes = 0;
     for (OutcomeQuery query : queries) {
       long earlierBytes = sourceBytes;
@@ -46,9 +52,34 @@ public final class StoredOutcomes {
               .map(stored -> limitSource(stored, earlierBytes));
       answers.put(query, outcome);
       sourceBytes += outcome.map(StoredOutcomes::getSourceLength).orElse(0);
+      sourceBytesById.merge(query.documentId(), sourceBytes - earlierBytes, Long::sum);
       outcomes.add(outcome);
     }
+    Set<String> deferredIds = selectDeferredIds(sourceBytesById, sourceAllowance);
+    for (int i = 0; i < outcomes.size(); i++) {
+      if (deferredIds.contains(queries.get(i).documentId())) {
+        outcomes.set(i, outcomes.get(i).map(outcome -> deferOutcome(outcome, true)));
+      }
+    }
     return outcomes;
+  }
+
+  private static Set<String> selectDeferredIds(
+      Map<String, Long> sourceBytesById, long sourceAllowance) {
+    Set<String> deferredIds = new HashSet<>();
+    SourceBudget budget = new SourceBudget(0, sourceAllowance);
+    for (Map.Entry<String, Long> document : sourceBytesById.entrySet()) {
+      if (!budget.canReturn(document.getValue())) {
+        deferredIds.add(document.getKey());
+      }
+      budget = budget.addDocument(document.getValue());
+    }
+    return deferredIds;
+  }
+
+  static WriteOutcome deferOutcome(WriteOutcome outcome, boolean isStored) {
+    return new WriteOutcome.Deferred(
+        getSourceLength(outcome), isStored ? removeSource(outcome) : null);
   }
 
   private static Optional<WriteOutcome> findOutcome(
@@ -94,9 +125,10 @@ public final class StoredOutcomes {
    * the limit.
    */
   static WriteOutcome limitSource(WriteOutcome stored, long returnedSourceBytes) {
-    if (returnedSourceBytes <= MAX_RETURNED_SOURCE_BYTES) {
-      return stored;
-    }
+    return returnedSourceBytes <= MAX_RETURNED_SOURCE_BYTES ? stored : removeSource(stored);
+  }
+
+  private static WriteOutcome removeSource(WriteOutcome stored) {
     return switch (stored) {
       case WriteOutcome.Saved saved ->
           new WriteOutcome.Saved(

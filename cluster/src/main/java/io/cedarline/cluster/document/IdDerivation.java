@@ -1,0 +1,13 @@
+package io.cedarline.cluster.document;
+
+/** How a write with its own key and no id gets one. */
+enum IdDerivation {
+  /** As the feature level of the attempt prescribes: from level 2 on, by the key alone. */
+  CURRENT,
+
+  /** As in a bulk at level 1: by the key, the content and the number of earlier identical items. */
+  LEGACY,
+
+  /** As {@link #LEGACY}, for the first of the identical items. */
+  LEGACY_FIRST_OCCURRENCE
+}
