@@ -28,6 +28,10 @@ import java.util.concurrent.Executor;
 final class QueueRoutes {
   private static final int DEFAULT_LIMIT = 1000;
   private static final int MAX_RESPONSE_BYTES = 4 << 20;
+
+  /** An array's header and padding, and the references to it. */
+  private static final long EVENT_OVERHEAD_BYTES = 32;
+
   private static final ErrorType OFFSET_DELETED = new ErrorType(410, "offset_deleted_exception");
 
   private final TopicStore store;
@@ -104,6 +108,9 @@ final class QueueRoutes {
   private CompletableFuture<RestResponse> appendBatches(RestRequest request) {
     String name = getTopicName(request);
     AppendRequest append = AppendRequestJson.parse(request.requireBody());
+    request.reserveForBody(
+        EVENT_OVERHEAD_BYTES
+            * append.batches().stream().mapToInt(batch -> batch.events().size()).sum());
     return store
         .findTopic(name)
         .map(CompletableFuture::completedFuture)
@@ -119,7 +126,10 @@ final class QueueRoutes {
     String name = getTopicName(request);
     QueryParameters parameters = request.getParameters();
     long offset = parameters.getLong("offset", 0, 0, Long.MAX_VALUE);
-    int limit = parameters.getInt("limit", DEFAULT_LIMIT, 1, Integer.MAX_VALUE);
+    int limit =
+        Math.min(
+            parameters.getInt("limit", DEFAULT_LIMIT, 1, Integer.MAX_VALUE),
+            SinkProtocol.MAX_EVENT_COUNT);
     Duration wait = SinkProtocol.parseWait(parameters.getString("wait", "0s"));
     return waiters
         .awaitAppend(name, () -> getNextOffset(name) > offset, wait)

@@ -33,7 +33,7 @@ final class Topic {
   static final int MAX_CURSOR_RANGE_COUNT = 4096;
 
   private static final Logger logger = LoggerFactory.getLogger(Topic.class);
-  private static final ErrorType WRITE_FAILED = new ErrorType(503, "queue_write_exception");
+  static final ErrorType WRITE_FAILED = new ErrorType(503, "queue_write_exception");
 
   private record PendingAppend(
       AppendRequest request, CompletableFuture<List<BatchResult>> future) {}

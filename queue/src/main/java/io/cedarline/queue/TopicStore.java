@@ -10,7 +10,6 @@ import io.cedarline.queue.log.Directories;
 import io.cedarline.queue.log.SegmentedLog;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -47,7 +46,10 @@ final class TopicStore implements Closeable {
         throw new IOException("another queue process uses data directory [" + dataDirectory + "]");
       }
       for (Path directory : directories) {
-        openTopic(directory.getFileName().toString());
+        // Opening would allocate, which fails on a full disk. The next append creates the topic.
+        if (!SegmentedLog.isUninitialized(directory)) {
+          openTopic(directory.getFileName().toString());
+        }
       }
     } catch (IOException | RuntimeException e) {
       close();
@@ -73,7 +75,8 @@ final class TopicStore implements Closeable {
     try {
       return openTopic(name);
     } catch (IOException e) {
-      throw new UncheckedIOException("cannot create topic [" + name + "]", e);
+      throw new CedarlineException(
+          Topic.WRITE_FAILED, "cannot create topic [" + name + "]: " + e, e);
     }
   }
 

@@ -3,6 +3,7 @@ package io.cedarline.queue;
 import static io.cedarline.queue.QueueClient.FEED;
 import static io.cedarline.queue.QueueClient.createBatch;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.RangePositions;
@@ -14,6 +15,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.LongStream;
@@ -113,5 +115,42 @@ class QueueDeletionTest {
       assertThat(fetchStatus("DELETE", query)).as(query).isEqualTo(400);
     }
     assertThat(client.readSequences("prices", HashRange.ALL)).hasSize(40);
+  }
+
+  private void truncateLastSegment() throws IOException {
+    Path log = directory.resolve("topics/prices/30/events.log");
+    Files.write(log, Arrays.copyOf(Files.readAllBytes(log), 8));
+    Files.delete(log.resolveSibling("events.index"));
+  }
+
+  @Test
+  void cursorsSurviveARepairAtTheFirstFrameOfASegment() throws Exception {
+    stopQueue();
+    truncateLastSegment();
+    startQueue();
+    assertThat(fetchStatus("DELETE", "?before=30")).isEqualTo(200);
+    stopQueue();
+    startQueue();
+
+    assertThat(appendEvents(FEED, 0))
+        .isEqualTo(new BatchResult(false, RangePositions.of(HashRange.ALL, 30)));
+    assertThat(appendEvents(FEED, 30).accepted()).isTrue();
+    stopQueue();
+    truncateLastSegment();
+    assertThatThrownBy(this::startQueue).hasMessageContaining("has lost the topic's cursors");
+    Files.move(directory.resolve("topics/prices"), directory.resolve("removed"));
+    startQueue();
+  }
+
+  @Test
+  void aStartWritesNothingForATopicWhoseCreationFailed() throws Exception {
+    stopQueue();
+    Path topic = Files.createDirectory(directory.resolve("topics/audit"));
+    Path log = Files.createFile(topic.resolve("events.log"));
+    startQueue();
+
+    assertThat(log).isEmptyFile();
+    client.appendBatch("audit", FEED, createBatch(HashRange.ALL, 0, 1, 0));
+    assertThat(client.readSequences("audit", HashRange.ALL)).containsExactly(0L);
   }
 }

@@ -41,6 +41,7 @@ public final class AppendRequestJson {
 
   private final byte[] body;
   private final JsonParser parser;
+  private int eventCount;
 
   private AppendRequestJson(byte[] body, JsonParser parser) {
     this.body = body;
@@ -152,6 +153,10 @@ public final class AppendRequestJson {
     expectToken(JsonToken.START_ARRAY, "[events] must be an array");
     List<byte[]> events = new ArrayList<>();
     while (parser.nextToken() != JsonToken.END_ARRAY) {
+      if (++eventCount > SinkProtocol.MAX_EVENT_COUNT) {
+        throw new IllegalArgumentException(
+            "[batches] has more than " + SinkProtocol.MAX_EVENT_COUNT + " events");
+      }
       expectToken(JsonToken.START_OBJECT, "each event must be an object");
       int start = getTokenOffset();
       parser.skipChildren();

@@ -12,6 +12,9 @@ public final class SinkProtocol {
   public static final int MAX_REQUEST_BYTES = 32 << 20;
   public static final int MAX_BATCH_COUNT = 1024;
 
+  /** For one request. Each event takes heap beyond its bytes. */
+  public static final int MAX_EVENT_COUNT = 100_000;
+
   /** Safe as a file name and as a URL path segment. */
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,127}");
 

@@ -88,6 +88,18 @@ class AppendJsonTest {
   }
 
   @Test
+  void limitsTheEventsOfARequest() {
+    String valid = new String(AppendRequestJson.encode(REQUEST), UTF_8);
+    byte[] body =
+        valid
+            .replace("\"to\":9", "\"to\":999999")
+            .replace("{\"a\":1}", "{},".repeat(SinkProtocol.MAX_EVENT_COUNT) + "{}")
+            .getBytes(UTF_8);
+    assertThatThrownBy(() -> AppendRequestJson.parse(body))
+        .hasMessageContaining("more than 100000 events");
+  }
+
+  @Test
   void refusesEncodingsOtherThanUtf8() {
     byte[] body = new String(AppendRequestJson.encode(REQUEST), UTF_8).getBytes(UTF_16LE);
     assertThatThrownBy(() -> AppendRequestJson.parse(body)).isInstanceOf(CedarlineException.class);

@@ -23,7 +23,7 @@ final class IndexFile {
 
   private static final int MAGIC = 0x43514958;
   private static final int FIELD_BYTES = 4 * Long.BYTES;
-  private static final int HEADER_BYTES = FIELD_BYTES + Integer.BYTES;
+  static final int HEADER_BYTES = FIELD_BYTES + Integer.BYTES;
 
   /**
    * Where recovery starts.

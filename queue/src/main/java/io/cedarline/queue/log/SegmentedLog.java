@@ -59,6 +59,43 @@ public final class SegmentedLog implements Closeable {
       firstOffsets.add(0L);
     }
     active = openSegment(firstOffsets.last());
+    try {
+      if (active.firstOffset > 0 && getCursors().isEmpty()) {
+        restoreCursors();
+      }
+    } catch (IOException | RuntimeException e) {
+      close();
+      throw e;
+    }
+  }
+
+  /** Returns whether the creation of the log in {@code directory} ended before its headers. */
+  public static boolean isUninitialized(Path directory) throws IOException {
+    try (Stream<Path> children = Files.list(directory)) {
+      return children
+          .map(Path::toFile)
+          .allMatch(
+              file ->
+                  switch (file.getName()) {
+                    case LOG_NAME -> file.length() <= RecordFile.FIRST_FRAME_POSITION;
+                    case INDEX_NAME -> file.length() < IndexFile.HEADER_BYTES;
+                    default -> false;
+                  });
+    }
+  }
+
+  /** A repair has truncated the first commit, which repeats the previous segment's cursors. */
+  private void restoreCursors() throws IOException {
+    Long previousOffset = firstOffsets.lower(active.firstOffset);
+    Segment previous = previousOffset == null ? null : openSegment(previousOffset);
+    if (previous == null
+        || previous.firstOffset + previous.log.getNextOffset() != active.firstOffset) {
+      throw new CorruptDataException(
+          ("[%s] has lost the topic's cursors, and no segment ends at offset %d, so the cluster"
+                  + " would repeat events. To start the topic again at offset 0, remove [%s]")
+              .formatted(resolveSegment(active.firstOffset), active.firstOffset, directory));
+    }
+    active.log.append(List.of(), previous.log.getCursors());
   }
 
   private Path resolveSegment(long firstOffset) {
