@@ -24,4 +24,4 @@ An empty node joins any running cluster that knows its name and address, even if
 node of an old cluster before forming a new one at its addresses. A seed that held no replica is found only when a node contacts
 it, such as for a health request.
 
-Since [identity-4](identity-4-foreign-join.md), only a node without another seed asks the nodes that have connected to it.
+[cluster-3](cluster-3-wiped-last-seed-cannot-rejoin.md) has since narrowed which clusters answer.

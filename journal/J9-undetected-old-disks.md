@@ -41,3 +41,29 @@ for good. Test: `OldDiskTest.trustDiskRefusesADiskThatTheMarkerProvesOld`.
 
 After a reboot nothing on the node, or on a peer that missed the writes, distinguishes an old disk from a current one. The command exists to
 decide exactly that case, so it cannot be checked there.
+
+## Second attempt
+
+The last paragraph was too pessimistic, and so was the timeout.
+
+| Case | Change | Test |
+|---|---|---|
+| The marker proves a rollback, and the machine then reboots | The record moved from the runtime directory to `log/rolled-back`, and lasts until all replicas have caught up. | `OldDiskTest.proofOfARollbackOutlastsARebootButNotTheCatchUp` |
+| Files are restored, and the machine reboots | The [fingerprint](identity-1-trusted-copy.md) shows the copy, and `trust-disk` gets a 409. | `CopiedDirectoryTest` |
+| A shard's former sole voter is cut off | It waits without a timeout, until a metadata leader has confirmed its route. | `OldDiskTest.isolatedSoleReplicaDoesNotLeadAfterAReboot` |
+| The metadata group's former sole voter is cut off | It waits until one other node has answered, if its stored state shows one as running. With a record of a restoration, stopped nodes and seeds count too. | `OldDiskTest.isolatedSoleMetadataVoterOfTwoNodesDoesNotLeadAfterAReboot` |
+
+Waiting for every known node after a plain reboot was rejected on paper: a cluster that has shrunk to one node, with its old `seeds`, would never start again.
+
+Cost: after a reboot, a shard with `number_of_replicas: 0` needs a metadata leader or `trust-disk`. After a power loss of both nodes of a cluster of two, the metadata needs both, or `trust-disk`.
+
+Three cases remain. In each, every running node sees exactly what it sees in a history in which it must serve:
+
+| Case | Equal to |
+|---|---|
+| A volume snapshot is restored, the machine reboots, and the operator runs `trust-disk` | The same without the restoration. `j09_trusted_old_disk_loses_writes.py` now shows this case, by keeping the fingerprint's inode; `--file-copy` is its former case. |
+| An old disk knows no running peer, and none reaches it | A single node that reboots, or is restored on purpose |
+| A memory snapshot of the latest run | A pause; see above |
+
+Having the absent voter report the loss at its return was rejected on paper. Its commit index is not durable, so it cannot tell its last acknowledged entries from uncommitted ones,
+and the shard has accepted other writes by then.

@@ -20,9 +20,27 @@ content. It runs before the log is opened. A later check would leave a new empty
 
 `DiskDamageIT.startWithoutTheLogDirectoryIsRefusedAndChangesNoFile`.
 
-## Cost and limit
+## Cost
 
-Deleting `log/` alone no longer wipes a node. If `log/` alone is replaced by an older copy, the stores of replicas that were created
-after that copy are still deleted: the disk then looks as it does after an interrupted deletion.
+Deleting `log/` alone no longer wipes a node.
 
-`older_log_deletes_later_store.py` shows the remaining case, and is an expected failure.
+## The remainder: an older `log/`
+
+With an older copy of `log/`, the start still deleted the stores of later replicas, and of the children of later splits. The disk then looks as it does
+after an interrupted deletion or copy. By the code, a damaged frame of `log/wal` before a group's creation had the same effect.
+
+| Option | Outcome |
+|---|---|
+| A file outside `log/` records the batch of the last new group, and an older log is refused | Rejected on paper. A directory of 0.2.0 has no such file, and a damaged `log/wal` must not stop the start. |
+| Mark a store as disposable before a deletion or copy | Rejected on paper. What 0.2.0 left behind has no mark. |
+| Report the store as a `FAILED` replica, which placement deletes | Rejected on paper. A plain kill during a deletion would show a failed replica. |
+| **The start deletes nothing, and the cluster decides** | Chosen. It needs no new file and no refusal. |
+
+State without a log is an *orphan*; that includes the metadata snapshot. A copy from a peer replaces it. `OrphanReconciler` deletes it once the metadata
+leader shows that its index is deleted, or that no route of its range names the node. No empty initial member is created over it, so a sole replica stays red
+until its log returns. A parent whose children have stores is `FAILED`.
+
+Tests: `OldLogTest`, and `older_log_deletes_later_store.py`.
+
+Cost: the space of an interrupted deletion is freed only once a metadata leader answers. A store whose index the cluster state does not know is kept for good,
+and named in a warning at each start.

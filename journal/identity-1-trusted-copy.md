@@ -1,6 +1,6 @@
 # identity-1: the original of a trusted copy votes as current
 
-Found by a model tester of the fixes for node identity. **Open.**
+Found by a model tester of the fixes for node identity.
 
 ## Symptom
 
@@ -12,13 +12,13 @@ and so does n2 on its first machine, which has not rebooted. They elect a leader
 The original still has a valid marker, so only a peer can refuse it. The argument of [operations-2](operations-2-copied-disk.md) needs q other
 voters to record a successor before it votes. `trust-disk` exists to skip that wait, so n1 has no record.
 
-## Why it is open
+## Why the original cannot be stopped
 
 No fix keeps both promises: that `trust-disk` lets n0 and a current disk write without n1, and that a majority on current disks serves after
 a restart of its processes. Copying writes nothing on n2's first machine, and n1 is down until n0 and the copy have stopped. The disks and memory
 of n1 and the original are therefore those of a history without a copy, in which n2 restarted and n0 failed. There they must elect a leader.
 
-No option was built. Each was rejected on paper:
+These options were rejected on paper:
 
 | Option | Why not |
 |---|---|
@@ -28,7 +28,19 @@ No option was built. Each was rejected on paper:
 | The trusted copy replaces the original's replica ids | n1 and the original never receive that membership. |
 | `trust-disk` refuses a node whose address has changed | It would refuse the disk of a destroyed machine, and a rebooted node with a new address. A copy can also keep the address. |
 
-The last could be a confirmation instead: the manifest would store the machine's id, and after a change `trust-disk` would require the operator
-to state that the original is gone. That needs a new format and a new parameter, and still depends on the operator.
+## Fix
 
-Deleting the original directory, or rebooting its machine, prevents the loss. The recovery manual now says so.
+`trust-disk` itself is the step that makes two directories current, so it now refuses a copy. Each start leaves an empty file in `log/` whose name is a digest of
+its own inode number and creation time, and of the machine's id. A suspect start that finds a wrong name creates `log/copied`. While that file exists and a
+replica is suspect, `trust-disk` gets a 409 that states both conditions: the original has not run since the copying began, and never starts again. Deleting the
+file confirms them, so the disk of a destroyed machine can still be trusted. It needs no new format or parameter, and 0.2.0 ignores both files.
+
+## Tests
+
+`CopiedDirectoryTest`. The 409 broke the set-up of two scripts. `moved_and_trusted_node_returns.py` now accepts it, and then requires that no write is acknowledged.
+`replaced_process_revalidates_old_disk.py` deletes the named file, and goes on as before.
+
+## Cost and limit
+
+Trusting a moved disk takes one more step. An operator who confirms and then starts the original still loses the writes, by the argument above. So does one who
+trusts a clone of a whole machine, with its inodes and machine id, which nothing distinguishes from a reboot.

@@ -1,6 +1,6 @@
 # identity-3: a refused copy invalidates the marker of the running node
 
-Found by a model tester of the fixes for node identity. The fix of [operations-1](operations-1-former-data-path.md) caused it. **Open.**
+Found by a model tester of the fixes for node identity. The fix of [operations-1](operations-1-former-data-path.md) caused it.
 
 ## Symptom
 
@@ -22,6 +22,17 @@ and [writes were lost](cluster-1-replaced-process-revalidates-old-disk.md). The 
 | The refused process restores the file | It can also end on a bound port, or by a signal. |
 | A lock by disk id refuses the second start | A hung process would prevent its own replacement. |
 
-## Test
+## Fix
 
-`refused_copy_invalidates_marker.py` is an expected failure.
+The original is outdated only once the copy has voted or logged an entry. A suspect run therefore writes `DISK_ID.latest` before the first such change is
+reported as durable, which includes `trust-disk`, and not at its start. A refused process never gets that far.
+
+Deferring the write for every run was rejected on paper: a trusted process that hangs before its first entry would write the file after its replacement, as in cluster-1.
+
+## Tests
+
+`RestartMarkerTest.copyThatNeverVotesLeavesTheMarkerValid`, and `refused_copy_invalidates_marker.py`. The other cases of that class now store a vote in each run.
+
+## Cost
+
+None.

@@ -18,10 +18,20 @@ Asking the other nodes after a timeout was rejected on paper: the seeds can be d
 
 ## Test
 
-`DiscoveryTargetsTest`. The tester's case passes on real processes.
+The tester's case passes on real processes.
 
-## Limit
+## The remainder
 
-An empty node without another seed still joins the first cluster that contacts it. As in 0.2.0, an empty node also accepts the state that
-a former cluster's metadata leader publishes to its name and address; this was read in the code, and not reproduced. Preventing either needs the cluster's
-UUID in the node's configuration.
+An empty node without another seed still joined the first cluster that contacted it. As in 0.2.0, any empty node also accepted the state that a former cluster's
+metadata leader published to its name and address.
+
+An empty node now ignores every publication except a bootstrap's. Nodes that are no seeds answer it only under the rule of
+[cluster-3](cluster-3-wiped-last-seed-cannot-rejoin.md), which needs a metadata leader, so a leftover node cannot capture it. `RejoinTest` covers both. It replaces
+`DiscoveryTargetsTest`, which checked who is asked instead of who is joined.
+
+## Cost and limit
+
+A wiped node whose other seeds are all down waits for one, also if it restarts within 3 s.
+
+A node that is its only seed rejoins a cluster that still has a leader and lists it as a member. That cannot be prevented: its disk, its configuration and all messages are those
+of [J28](J28-wiped-only-seed.md), where it must rejoin. Draining the node first tells the two apart.

@@ -1,13 +1,21 @@
 """J9 (R3, X4): `trust-disk` on a restored disk loses acknowledged writes without an error.
 
 n0 and n2 save writes while n1 is down. n0 then fails, and n2 reboots with a copy of its disk from
-before those writes. --control keeps the current disk of n2.
+before those writes. The copy keeps the inode of the fingerprint, as a snapshot of a volume does;
+--file-copy does not, and passes. --control keeps the current disk of n2.
 """
 
 import shutil
+import sys
 import tempfile
 
-from operations_support import Deployment, call_api, call_checked, wait_for_green, write_documents
+from operations_support import (
+    Deployment,
+    call_api,
+    call_checked,
+    wait_for_green,
+    write_documents,
+)
 
 from cluster import CONTROL, run_reproduction, wait_until
 
@@ -18,7 +26,13 @@ def main():
         call_checked(first.url, "PUT", "/listings/_doc/old", {})
         wait_for_green(nodes)
         third.stop()
-        old_disk = shutil.copytree(third.data_directory, deployment.directory / "old-disk")
+        old_disk = shutil.copytree(
+            third.data_directory, deployment.directory / "old-disk"
+        )
+        if "--file-copy" not in sys.argv:
+            for fingerprint in third.data_directory.glob("log/*.fingerprint"):
+                (old_disk / "log" / fingerprint.name).unlink()
+                (old_disk / "log" / fingerprint.name).hardlink_to(fingerprint)
         third.start().wait_for_port()
         wait_for_green(nodes)
         second.kill()
@@ -34,7 +48,9 @@ def main():
         third.start().wait_for_port()
 
         def get_status(document_id):
-            return call_api(second.url, "GET", f"/listings/_doc/{document_id}?timeout=2s")[0]
+            return call_api(
+                second.url, "GET", f"/listings/_doc/{document_id}?timeout=2s"
+            )[0]
 
         if call_api(third.url, "POST", "/_nodes/n2/_trust_disk")[0] == 409:
             return None

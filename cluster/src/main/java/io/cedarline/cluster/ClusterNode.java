@@ -125,8 +125,6 @@ public final class ClusterNode {
     Executor shortJobs = runtime.getExecutor(WorkerPool.READ);
     Path metadataDirectory = config.getMetadataDirectory();
     localState = new LocalState(runtime, ports.disk(), metadataDirectory, controlLoop, shortJobs);
-    membershipCheck = new RouteMembershipCheck(info.id(), localState::get);
-    replication.setMembershipCheck(membershipCheck);
     leaders = new LeaderDirectory(transport, timers, localState::get);
     LeaderEndpoint endpoint = new LeaderEndpoint(transport, replication);
     CommandTypes commandTypes = new CommandTypes();
@@ -135,6 +133,14 @@ public final class ClusterNode {
     metadata = client;
     metadata.registerCommand(RaiseFeatureLevel.class);
     formation = new ClusterFormation(transport, localState, config.seeds());
+    boolean isRestored = ports.logStore().findRestoreRecord().isPresent();
+    membershipCheck =
+        new RouteMembershipCheck(
+            info.id(),
+            localState::get,
+            () -> formation.compareStateWithPeer(isRestored),
+            this::readLatestState);
+    replication.setMembershipCheck(membershipCheck);
     metadataGroup =
         new MetadataGroup(
             runtime,
@@ -258,7 +264,7 @@ public final class ClusterNode {
   }
 
   private void startServices(RequestWarmer warmer) {
-    formation.start(this::createReport);
+    formation.start(this::createReport, this::readLatestState);
     replication.addStatusListener(this::handleReplicaChange);
     shards.addListener(
         new ShardListener() {
@@ -278,6 +284,10 @@ public final class ClusterNode {
     progress.samplePeriodically();
     membershipCheck.startContactPeriod(controlLoop, ports.transport()::listKnownNodes);
     startup.start(warmer);
+  }
+
+  private CompletableFuture<ClusterState> readLatestState() {
+    return metadata.readLatestState(MetadataClient.RESOLVE_TIMEOUT);
   }
 
   private void handleReplicaChange() {

@@ -155,16 +155,13 @@ final class FollowerProgress {
   }
 
   /** Sends the entries that flow control admits, or else any heartbeat or new commit index. */
-  void flush(long currentReadRound) {
+  void flush(long currentReadRound, long lastSendableIndex) {
     if (sentIndex < log.getBaseIndex()) {
       boolean wasResponseRequired = responseRequired;
       startProbing(log.getBaseIndex());
       responseRequired = wasResponseRequired;
     }
-    // A learner never campaigns. If it had the most up-to-date log, it would refuse its vote to a
-    // candidate that logged its promotion, and an election that needs every vote could not finish.
-    long limitIndex =
-        log.getMembership().isVoter(follower) ? log.getLastIndex() : log.getCommitIndex();
+    long limitIndex = computeLimitIndex(lastSendableIndex);
     while (!probing && sentIndex < limitIndex && inflightBytes < state.config.maxInflightBytes()) {
       List<LogEntry> entries = log.readEntries(sentIndex + 1, state.config.maxAppendBytes());
       if (entries.isEmpty()) {
@@ -188,6 +185,18 @@ final class FollowerProgress {
       mayReportCommit = false;
       sendAppend(List.of(), currentReadRound);
     }
+  }
+
+  /**
+   * A learner or removed voter never campaigns. If it had the most up-to-date log, it would refuse
+   * its vote to every candidate, and an election that needs that vote could not finish.
+   */
+  private long computeLimitIndex(long lastSendableIndex) {
+    Membership membership = log.getMembership();
+    if (membership.isVoter(follower)) {
+      return lastSendableIndex;
+    }
+    return membership.isLearner(follower) ? log.getCommitIndex() : log.getDurableIndex();
   }
 
   private void sendAppend(List<LogEntry> entries, long currentReadRound) {

@@ -8,6 +8,7 @@ import io.cedarline.raft.RaftMessage.Append;
 import io.cedarline.raft.RaftMessage.AppendResponse;
 import io.cedarline.raft.RaftMessage.ReadRequest;
 import io.cedarline.raft.RaftMessage.TimeoutNow;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,12 @@ final class Leader implements Role {
   private final ReadRounds readRounds;
   private final long termStartIndex;
   private long lastEpoch;
+
+  /**
+   * The latest promotion of a second voter, which is sent only once it is durable here. After a
+   * power loss, the peer would otherwise hold a membership under which this replica does not act.
+   */
+  private long secondVoterIndex;
 
   private @Nullable ReplicaId transferTarget;
   private int transferTicks;
@@ -92,19 +99,35 @@ final class Leader implements Role {
 
   long changeMembership(Membership next) {
     MembershipRules.checkChange(log.getMembership(), next, state.id);
-    updateFollowers(next);
-    return append(new MembershipChange(MembershipRules.createFirstStep(log.getMembership(), next)));
+    Membership current = log.getMembership();
+    Membership firstStep =
+        MembershipRules.createFirstStep(current, next, !state.jointShrinkUnsupported);
+    long index = appendMembership(firstStep);
+    if (state.isOnlyElector(current) && !state.isOnlyElector(next)) {
+      secondVoterIndex = index;
+    }
+    return index;
+  }
+
+  private long appendMembership(Membership membership) {
+    updateFollowers(membership);
+    return append(new MembershipChange(membership));
   }
 
   private void leaveJointConsensus() {
     if (canAppendMembership() && log.getMembership().hasPreviousVoters()) {
-      append(new MembershipChange(log.getMembership().withPreviousVoters(List.of())));
+      appendMembership(log.getMembership().withPreviousVoters(List.of()));
     }
   }
 
   private void updateFollowers(Membership membership) {
-    followers.keySet().retainAll(membership.getMembers());
-    for (ReplicaId member : membership.getMembers()) {
+    List<ReplicaId> targets = new ArrayList<>(membership.getMembers());
+    if (membership.voters().size() == 1) {
+      // The joint step to one voter cannot commit without the removed one.
+      targets.addAll(membership.previousVoters());
+    }
+    followers.keySet().retainAll(targets);
+    for (ReplicaId member : targets) {
       if (!member.equals(state.id)) {
         followers.computeIfAbsent(
             member, _ -> new FollowerProgress(state, member, () -> ++lastEpoch));
@@ -184,8 +207,10 @@ final class Leader implements Role {
     advanceCommitIndex();
     leaveJointConsensus();
     advanceReads();
+    long lastSendableIndex =
+        log.getDurableIndex() < secondVoterIndex ? secondVoterIndex - 1 : log.getLastIndex();
     for (FollowerProgress progress : followers.values()) {
-      progress.flush(readRounds.getRound());
+      progress.flush(readRounds.getRound(), lastSendableIndex);
     }
     if (transferTarget != null
         && timeoutNowDue

@@ -10,18 +10,24 @@ final class MembershipRules {
    * Returns the membership to log first for the change to {@code next}. Between two and three
    * voters, a majority of the three can share a single replica with the two, and that one may have
    * an old disk. Such a change therefore passes through joint consensus.
+   *
+   * <p>With {@code allowsJointShrink}, so does a change from two voters to one. The removed voter
+   * then knows of the change before the other commits alone, and never takes its own log for
+   * complete.
    */
-  static Membership createFirstStep(Membership current, Membership next) {
+  static Membership createFirstStep(
+      Membership current, Membership next, boolean allowsJointShrink) {
     int currentCount = current.voters().size();
     int nextCount = next.voters().size();
     boolean needsJointStep =
-        Math.min(currentCount, nextCount) == 2 && Math.max(currentCount, nextCount) == 3;
+        (Math.min(currentCount, nextCount) == 2 && Math.max(currentCount, nextCount) == 3)
+            || (allowsJointShrink && currentCount == 2 && nextCount == 1);
     return needsJointStep ? next.withPreviousVoters(current.voters()) : next;
   }
 
   /**
    * Checks that {@code next} adds one learner, promotes one learner, or removes one member other
-   * than the leader. Consecutive majorities then intersect, and no replica logs its own removal.
+   * than the leader. Consecutive majorities then intersect.
    */
   static void checkChange(Membership current, Membership next, ReplicaId leader) {
     for (ReplicaId replica : next.learners()) {

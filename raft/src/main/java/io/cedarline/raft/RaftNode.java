@@ -139,8 +139,8 @@ public final class RaftNode {
 
   /**
    * Appends a membership and returns its index. Requires {@link #canChangeMembership}. A change
-   * between two and three voters is logged with {@link Membership#previousVoters}; once that entry
-   * is committed, the leader logs {@code next} itself.
+   * between two and three voters, or from two to one, is logged with {@link
+   * Membership#previousVoters}; once that entry is committed, the leader logs {@code next} itself.
    *
    * @throws IllegalArgumentException unless {@code next} adds one learner, promotes one learner, or
    *     removes one member other than the leader
@@ -237,6 +237,14 @@ public final class RaftNode {
     state.membershipUnconfirmed = unconfirmed;
   }
 
+  /**
+   * Reports whether a member may run a release that cannot complete a joint step from two voters to
+   * one. That change is then logged directly.
+   */
+  public void setJointShrinkUnsupported(boolean unsupported) {
+    state.jointShrinkUnsupported = unsupported;
+  }
+
   public RoleType getRole() {
     return role.getType();
   }
@@ -263,9 +271,13 @@ public final class RaftNode {
     return state.log.getCommitIndex();
   }
 
+  public long getDurableIndex() {
+    return state.log.getDurableIndex();
+  }
+
   /** Returns the highest index that is both committed and durable on this replica. */
   public long getApplicableIndex() {
-    return Math.min(getCommitIndex(), state.log.getDurableIndex());
+    return Math.min(getCommitIndex(), getDurableIndex());
   }
 
   /** Returns the index of this leader's first entry, or {@code Long.MAX_VALUE} in other roles. */

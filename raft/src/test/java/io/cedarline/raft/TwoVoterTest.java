@@ -89,6 +89,25 @@ class TwoVoterTest {
   }
 
   @Test
+  void promotionOfASecondVoterIsSentOnlyOnceItIsDurable() {
+    removeWipedVoter();
+    changeMembership(leader.log.getMembership().without(follower.id));
+    ReplicaId added = group.createReplicaId();
+    changeMembership(leader.log.getMembership().withLearner(added));
+    group.copyReplica(leader, added, Duration.ZERO);
+    group.scheduler.runFor(SETTLING_TIME);
+
+    leader.syncStalled = true;
+    leader.run(node -> node.proposeMembership(leader.log.getMembership().withVoter(added)));
+    group.scheduler.runFor(SETTLING_TIME);
+    assertThat(group.replicas.get(added).log.getMembership().isLearner(added)).isTrue();
+
+    leader.syncStalled = false;
+    group.scheduler.runFor(SETTLING_TIME);
+    assertThat(group.invariants.getCommittedMembership().isVoter(added)).isTrue();
+  }
+
+  @Test
   void laterLeaderCompletesTheChange() {
     removed.crash();
     Membership expected = leader.log.getMembership().without(removed.id);

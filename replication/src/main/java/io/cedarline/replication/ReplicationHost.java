@@ -43,7 +43,7 @@ public interface ReplicationHost {
    * Restores this node's {@code voter}, of which the disk has no record. The caller must know from
    * the metadata that it and a replica on {@code peer} are members. Does nothing unless that
    * replica is not suspect, and its latest membership has just these two as its voters or previous
-   * voters.
+   * voters. The future completes once the copy of that replica is installed.
    */
   CompletableFuture<Void> restoreLostVoter(ShardId shardId, ReplicaId voter, NodeId peer);
 
@@ -75,6 +75,16 @@ public interface ReplicationHost {
 
   /** Deletes every local replica of an index whose deletion is committed. */
   CompletableFuture<Void> deleteIndex(UUID indexUuid);
+
+  /**
+   * Returns the groups whose state the start found without a log. An interrupted deletion or copy
+   * leaves such state, but so does an old or damaged log, and then it may be the last copy. A copy
+   * from a peer replaces it; no initial member is created in its range.
+   */
+  List<ShardId> listOrphans();
+
+  /** Deletes the state of one of {@link #listOrphans}, unless a replica owns part of its range. */
+  CompletableFuture<Void> deleteOrphan(ShardId shardId);
 
   /**
    * Declares that the disk lost nothing, also for initial members that this run creates later.

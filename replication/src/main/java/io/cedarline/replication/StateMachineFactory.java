@@ -12,11 +12,12 @@ import java.util.concurrent.CompletableFuture;
  */
 public interface StateMachineFactory {
   /**
-   * Called at start-up, before any other method, with the groups that have a local log. The state
-   * of any other group is garbage, unless a listed group descends from it. May block. After a
-   * {@code DiskFullException} it is called once more, with the disk reserve released.
+   * Called at start-up, before any other method, with the groups that have a local log. Returns the
+   * orphans: the other groups that have state, except ancestors of {@code hostedShards}. Their
+   * state must be kept, because it may be the last copy. May block. After a {@code
+   * DiskFullException} it is called once more, with the disk reserve released.
    */
-  void recover(List<ShardId> hostedShards);
+  List<ShardId> recover(List<ShardId> hostedShards);
 
   /**
    * Called on the group's loop. The future may complete on any thread; a failure has the effect of

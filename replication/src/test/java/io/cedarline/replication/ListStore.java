@@ -98,7 +98,7 @@ final class ListStore implements StateMachineFactory {
   }
 
   @Override
-  public void recover(List<ShardId> hostedShards) {
+  public List<ShardId> recover(List<ShardId> hostedShards) {
     disk.createDirectories(DIRECTORY);
     if (disk.exists(PENDING_REWRITE)) {
       Path target = PENDING_REWRITE.resolveSibling("rewritten");
@@ -108,6 +108,7 @@ final class ListStore implements StateMachineFactory {
       disk.delete(PENDING_REWRITE);
     }
     deleteSnapshots(stored -> hostedShards.stream().noneMatch(hosted -> covers(stored, hosted)));
+    return List.of();
   }
 
   @Override

@@ -46,6 +46,7 @@ public final class ShardReconciler {
   private final ReplicationHost replication;
   private final LocalShards localShards;
   private final LostVoterReconciler lostVoters;
+  private final OrphanReconciler orphans;
   private final AtomicBoolean scheduled = new AtomicBoolean();
   private final Set<ShardId> createdShards = new HashSet<>();
   private final Set<UUID> indicesBeingDeleted = new HashSet<>();
@@ -65,11 +66,13 @@ public final class ShardReconciler {
     this.replication = replication;
     this.localShards = localShards;
     lostVoters = new LostVoterReconciler(localNode, loop, metadata, replication);
+    orphans = new OrphanReconciler(localNode, metadata, replication);
   }
 
   /** Call once; it reschedules itself. */
   public void reconcilePeriodically() {
     requestReconciliation();
+    orphans.deleteUnusedOrphans();
     loop.schedule(RETRY_INTERVAL, this::reconcilePeriodically);
   }
 

@@ -50,24 +50,45 @@ public final class ClusterFormation {
   private final Map<NodeId, String> seeds;
   private final Map<NodeId, String> storedAddresses = new ConcurrentHashMap<>();
   private final Set<NodeId> askedNodes = ConcurrentHashMap.newKeySet();
+  private final Rejoiner rejoiner;
 
   public ClusterFormation(Transport transport, LocalState localState, Map<NodeId, String> seeds) {
     this.transport = transport;
     this.localState = localState;
     this.seeds = seeds;
+    rejoiner =
+        new Rejoiner(
+            transport,
+            localState,
+            seeds,
+            (node, address) ->
+                address.equals(seeds.get(node)) || address.equals(storedAddresses.get(node)));
     registerAddresses(localState.get());
     seeds.forEach(transport::setAddress);
   }
 
   /** Call once the local replicas are known. */
-  public void start(Supplier<NodeReport> reportSupplier) {
+  public void start(
+      Supplier<NodeReport> reportSupplier,
+      Supplier<CompletableFuture<ClusterState>> latestStateReader) {
     localState.addListener(this::registerAddresses);
     transport.register(
         MetadataProtocol.DISCOVER,
         (_, known) -> completedFuture(describeNode(known, reportSupplier.get())));
     transport.register(
         MetadataProtocol.PUBLISH,
-        (_, update) -> localState.accept(update.deltas()).thenApply(StateVersion::of));
+        (_, update) -> acceptPublication(update).thenApply(StateVersion::of));
+    rejoiner.registerHandler(latestStateReader);
+  }
+
+  /**
+   * An empty node accepts only the announcement of a bootstrap. Any later version may come from a
+   * former cluster that had a node of this name at this address.
+   */
+  private CompletableFuture<ClusterState> acceptPublication(Update update) {
+    boolean isFormed = localState.get().isFormed();
+    return localState.accept(
+        update.deltas().stream().filter(delta -> isFormed || delta.version() == 0).toList());
   }
 
   /** A seed's configured address stands until the seed registers with a different one. */
@@ -94,20 +115,38 @@ public final class ClusterFormation {
         new Update(newer ? List.of(StateDelta.of(state)) : List.of()));
   }
 
-  /**
-   * Asks the seeds and the last known metadata members for a newer state. A node with neither a
-   * state nor another seed asks the nodes that have connected to it. Any other node must not,
-   * because they may belong to another cluster than its seeds.
-   */
+  /** Asks the seeds and the last known metadata members for a newer state. */
   void discoverState() {
     NavigableSet<NodeId> peers = new TreeSet<>(seeds.keySet());
     ShardRoute route = localState.get().routes().get(ShardId.METADATA);
     if (route != null) {
       peers.addAll(route.getNodes());
-    } else if (peers.stream().allMatch(transport.getLocalNode()::equals)) {
-      peers.addAll(transport.listKnownNodes());
+    } else {
+      rejoiner.requestState();
     }
     fetchState(peers);
+  }
+
+  /**
+   * Completes once this node's state is at least as new as that of one other node, and fails if
+   * none answers. It completes at once if the state shows every other node as stopped or draining.
+   *
+   * @param isRestored whether the disk was restored or copied; then those nodes and the seeds count
+   *     too
+   */
+  public CompletableFuture<?> compareStateWithPeer(boolean isRestored) {
+    Set<NodeId> peers = new TreeSet<>(isRestored ? seeds.keySet() : Set.of());
+    localState.get().nodes().values().stream()
+        .filter(node -> isRestored || node.acceptsReplicas())
+        .forEach(node -> peers.add(node.id()));
+    peers.remove(transport.getLocalNode());
+    CompletableFuture<Void> firstAnswer = new CompletableFuture<>();
+    return CompletableFuture.anyOf(
+        firstAnswer,
+        CompletableFuture.allOf(
+            peers.stream()
+                .map(peer -> askPeer(peer).thenRun(() -> firstAnswer.complete(null)))
+                .toArray(CompletableFuture<?>[]::new)));
   }
 
   /** Asks {@code peers} for a newer state, except those that have yet to answer. */

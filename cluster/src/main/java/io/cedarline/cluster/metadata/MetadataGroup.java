@@ -133,10 +133,10 @@ public final class MetadataGroup implements StateMachineFactory {
   }
 
   @Override
-  public void recover(List<ShardId> hostedShards) {
-    if (!hostedShards.contains(ShardId.METADATA)) {
-      delete(ShardId.METADATA);
-    }
+  public List<ShardId> recover(List<ShardId> hostedShards) {
+    return hostedShards.isEmpty() && getSnapshotFile(directory).exists()
+        ? List.of(ShardId.METADATA)
+        : List.of();
   }
 
   @Override

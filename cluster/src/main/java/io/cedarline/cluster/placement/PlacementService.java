@@ -17,7 +17,7 @@ import io.cedarline.common.transport.TransportException;
 import io.cedarline.replication.ReplicationHost;
 import io.cedarline.shard.LocalShards;
 import io.cedarline.storage.log.LogStore;
-import java.nio.file.Path;
+import io.cedarline.storage.log.RestoreRecord;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -59,17 +59,24 @@ public final class PlacementService {
     transport.register(
         TRUST_DISK,
         (_, _) -> {
-          logStore.findRollbackRecord().ifPresent(this::refuseOldDisk);
+          logStore.findRestoreRecord().ifPresent(this::refuseOldDisk);
           LOGGER.warn("an operator has declared that this node's disk is current");
           return replication.trustDisk();
         });
   }
 
-  private void refuseOldDisk(Path rollbackRecord) {
+  private void refuseOldDisk(RestoreRecord record) {
+    NodeId node = transport.getLocalNode();
     throw new CedarlineException(
         OLD_DISK,
-        "the restart marker of node [%s] proves that its disk lacks changes that it had stored; start the nodes that it waits for, or delete [%s] on that node to accept the loss of acknowledged writes"
-            .formatted(transport.getLocalNode(), rollbackRecord));
+        switch (record.evidence()) {
+          case ROLLED_BACK ->
+              "the restart marker of node [%s] proves that its disk lacks changes that it had stored; start the nodes that it waits for, or delete [%s] on that node to accept the loss of acknowledged writes"
+                  .formatted(node, record.path());
+          case COPIED ->
+              "the data directory of node [%s] is a copy, or comes from another machine; acknowledged writes can be lost if the original ran after the copying began, or ever starts again; start the nodes that it waits for, or rule out both and delete [%s] on that node"
+                  .formatted(node, record.path());
+        });
   }
 
   /** Returns the controller to run while this node leads the metadata group. */

@@ -7,11 +7,14 @@ import io.cedarline.common.runtime.EventLoop;
 import io.cedarline.replication.MembershipCheck;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Compares a log with its group's route, once the cluster has had time to reach this node.
- * Thread-safe.
+ * Compares a log with its group's route, once the cluster has had time to reach this node and the
+ * route is confirmed. Thread-safe.
  */
 public final class RouteMembershipCheck implements MembershipCheck {
   /** Exceeds the timeout of a connection attempt that a peer began while this machine was down. */
@@ -22,13 +25,42 @@ public final class RouteMembershipCheck implements MembershipCheck {
    */
   private static final Duration ADMISSION_PERIOD = Duration.ofSeconds(6);
 
+  /** Repeats a request on demand, until it has succeeded once. */
+  private static final class Confirmation {
+    private final Supplier<CompletableFuture<?>> request;
+    private @Nullable CompletableFuture<?> attempt;
+
+    Confirmation(Supplier<CompletableFuture<?>> request) {
+      this.request = request;
+    }
+
+    synchronized boolean pollSuccess() {
+      if (attempt == null || attempt.isCompletedExceptionally()) {
+        attempt = request.get();
+      }
+      return attempt.state() == Future.State.SUCCESS;
+    }
+  }
+
   private final NodeId localNode;
   private final Supplier<ClusterState> stateSupplier;
+  private final Confirmation metadataRoute;
+  private final Confirmation shardRoutes;
   private volatile boolean awaitingContact = true;
 
-  public RouteMembershipCheck(NodeId localNode, Supplier<ClusterState> stateSupplier) {
+  /**
+   * The stored cluster state may be as old as the logs. Each confirmer therefore updates its routes
+   * from another source, or fails.
+   */
+  public RouteMembershipCheck(
+      NodeId localNode,
+      Supplier<ClusterState> stateSupplier,
+      Supplier<CompletableFuture<?>> metadataRouteConfirmer,
+      Supplier<CompletableFuture<?>> shardRouteConfirmer) {
     this.localNode = localNode;
     this.stateSupplier = stateSupplier;
+    metadataRoute = new Confirmation(metadataRouteConfirmer);
+    shardRoutes = new Confirmation(shardRouteConfirmer);
   }
 
   /**
@@ -50,6 +82,7 @@ public final class RouteMembershipCheck implements MembershipCheck {
   @Override
   public boolean mayHaveOtherVoters(ShardId shardId, long lastIndex) {
     return awaitingContact
+        || !(shardId.equals(ShardId.METADATA) ? metadataRoute : shardRoutes).pollSuccess()
         || stateSupplier.get().routes().values().stream()
             .filter(
                 route -> route.shardId().overlaps(shardId) && route.membershipIndex() > lastIndex)

@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cedarline.cluster.health.HealthStatus;
 import io.cedarline.cluster.simulation.SimulatedCluster;
 import io.cedarline.cluster.simulation.SimulatedNode;
+import io.cedarline.common.id.ShardId;
+import io.cedarline.storage.log.GroupLog;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One of two voters, which joined after the creation of its shard, loses its replica. */
 class LostVoterTest {
@@ -53,6 +57,49 @@ class LostVoterTest {
     cluster.getNetwork().setDropFilter(_ -> false);
 
     checkRecovery();
+  }
+
+  /** With {@code afterCopy} false, the rollback comes between the confirmation and the export. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rollbackOfThePeerDuringTheRestorationLosesNoWriteSilently(boolean afterCopy) {
+    SimulatedNode peer = cluster.getNode(0);
+    addedNode.start();
+    cluster.awaitStatus(HealthStatus.GREEN);
+    SimulatedNode.Backup oldDisk = peer.createBackup();
+    fixture.writeDocuments(10);
+    addedNode.losePower();
+    addedNode.wipeDisk();
+    // The restart lowers the peer's commit index.
+    peer.kill();
+    peer.start();
+    addedNode.start();
+    cluster
+        .getScheduler()
+        .runUntil(
+            () ->
+                afterCopy
+                    ? !addedNode.getLogStore().getGroups().isEmpty()
+                    : PlacementFixture.getShardReplicas(addedNode).size() == 2);
+    ShardId shardId =
+        afterCopy
+            ? addedNode.getLogStore().getGroups().firstKey()
+            : fixture.getRoutes().getFirst().shardId();
+
+    peer.kill();
+    long lastIndex = peer.getLogStore().getGroups().get(shardId).getLastIndex();
+    long lastTerm = peer.getLogStore().getGroups().get(shardId).getTerm(lastIndex);
+    peer.restoreBackup(oldDisk);
+    peer.start();
+    cluster.runFor(Duration.ofSeconds(30));
+
+    if (afterCopy) {
+      GroupLog log = cluster.awaitLeader(shardId).getLogStore().getGroups().get(shardId);
+      assertThat(log.getLastIndex()).isGreaterThan(lastIndex);
+      assertThat(log.getTerm(lastIndex)).isEqualTo(lastTerm);
+    } else {
+      assertThat(cluster.findLeader(shardId)).isEmpty();
+    }
   }
 
   private void checkRecovery() {

@@ -10,7 +10,6 @@ import io.cedarline.cluster.simulation.TestSearches;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.id.ReplicaId;
 import io.cedarline.common.id.ShardId;
-import io.cedarline.common.simulation.KnownIssue;
 import io.cedarline.raft.Membership;
 import java.time.Duration;
 import java.util.List;
@@ -126,7 +125,6 @@ class MembershipChangeLossTest {
   }
 
   @Test
-  @KnownIssue(id = "J8", message = "documents after the restoration")
   void unseenChangeToOneVoterLosesNoWriteSilently() {
     PlacementFixture fixture = new PlacementFixture(1, 3, 1, 2);
     SimulatedCluster cluster = fixture.cluster;

@@ -65,6 +65,81 @@ class OldDiskTest {
     fixture.checkFeedAndDocuments();
   }
 
+  @Test
+  void isolatedSoleReplicaDoesNotLeadAfterAReboot() {
+    PlacementFixture fixture = new PlacementFixture(1, 4, 1, 0);
+    SimulatedNode node =
+        fixture.cluster.getNode(fixture.getRoutes().getFirst().getNodes().getFirst());
+    SimulatedNode.Backup backup = node.createBackup();
+    PlacementTest.setReplicaCount(fixture, 2);
+    fixture.writeUntil(() -> fixture.isConverged(3, 3));
+
+    checkIsolatedRestoration(fixture, node, backup);
+  }
+
+  @Test
+  void isolatedSoleMetadataVoterOfTwoNodesDoesNotLeadAfterAReboot() {
+    PlacementFixture fixture = new PlacementFixture(1, 2, 1);
+    SimulatedNode node = fixture.cluster.getNode(0);
+    SimulatedNode.Backup backup = node.createBackup();
+    PlacementTest.addNodes(fixture.cluster, 1);
+    fixture.writeUntil(() -> fixture.isConverged(3, 3));
+
+    checkIsolatedRestoration(fixture, node, backup);
+  }
+
+  private static void checkIsolatedRestoration(
+      PlacementFixture fixture, SimulatedNode node, SimulatedNode.Backup backup) {
+    node.losePower();
+    node.restoreBackup(backup);
+    node.start();
+    fixture.cluster.getNetwork().isolate(node.getId());
+    fixture.cluster.runFor(Duration.ofSeconds(30));
+
+    assertThat(node.getProcess().getReplication().getStatuses())
+        .isNotEmpty()
+        .noneMatch(status -> status.state() == ReplicaState.LEADER);
+    fixture.cluster.getNetwork().heal();
+    fixture.writeUntil(() -> fixture.isConverged(3, 3));
+    fixture.checkFeedAndDocuments();
+  }
+
+  @Test
+  void soleMetadataVoterDoesNotWaitForANodeThatHadStopped() {
+    PlacementFixture fixture = new PlacementFixture(1, 1, 1, 0);
+    SimulatedNode stoppedNode = fixture.cluster.addNode(null);
+    fixture.cluster.awaitAllNodes();
+    stoppedNode.kill();
+    fixture.cluster.awaitState(state -> !state.isLive(stoppedNode.getId()));
+
+    fixture.cluster.getNode(0).losePower();
+    fixture.cluster.getNode(0).start();
+    fixture.cluster.awaitStartup();
+
+    fixture.writeDocuments(1);
+    fixture.checkFeedAndDocuments();
+  }
+
+  @Test
+  void proofOfARollbackOutlastsARebootButNotTheCatchUp() {
+    PlacementFixture fixture = new PlacementFixture(1, 3, 1);
+    SimulatedNode node = fixture.cluster.getNode(2);
+    SimulatedNode.Backup backup = node.createBackup();
+    fixture.writeDocuments(5);
+    fixture.cluster.getNode(0).kill();
+    restartFromBackup(fixture, node, backup);
+
+    node.losePower();
+    node.start();
+    assertThat(node.getLogStore().findRestoreRecord()).isPresent();
+
+    fixture.cluster.getNode(0).start();
+    fixture.cluster.runFor(Duration.ofSeconds(20));
+    node.losePower();
+    node.start();
+    assertThat(node.getLogStore().findRestoreRecord()).isEmpty();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void trustDiskRefusesADiskThatTheMarkerProvesOld(boolean restartsAfterBackup) {

@@ -9,6 +9,7 @@ import io.cedarline.common.simulation.SimulatedRuntime;
 import io.cedarline.common.simulation.SimulatedScheduler;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -18,7 +19,11 @@ class RouteMembershipCheckTest {
   void waitIncludesTheIdentityProbesOnlyIfAPeerIsKnown(String knownName, int expectedSeconds) {
     SimulatedScheduler scheduler = new SimulatedScheduler(1);
     RouteMembershipCheck check =
-        new RouteMembershipCheck(new NodeId("n0"), () -> ClusterState.EMPTY);
+        new RouteMembershipCheck(
+            new NodeId("n0"),
+            () -> ClusterState.EMPTY,
+            CompletableFuture::allOf,
+            CompletableFuture::allOf);
     check.startContactPeriod(
         new SimulatedRuntime(scheduler, "n0").createEventLoop("control"),
         () -> List.of(new NodeId(knownName)));

@@ -52,11 +52,11 @@ public final class CopyServer {
   private final Map<Long, Session> sessions = new TreeMap<>();
   private long nextChunkNanos;
 
-  /** Exports a local replica, up to {@code committed} at least. */
+  /** Exports a local replica for {@code target}, up to {@code committed} at least. */
   @FunctionalInterface
   public interface Exporter {
     CompletableFuture<ReplicaExport> exportReplica(
-        ShardId shardId, LogPosition committed, Path directory);
+        ShardId shardId, NodeId target, LogPosition committed, Path directory);
   }
 
   private final class Session {
@@ -76,7 +76,7 @@ public final class CopyServer {
               .thenComposeAsync(
                   _ ->
                       exporter.exportReplica(
-                          request.shardId(), request.committed(), sessionDirectory),
+                          request.shardId(), target, request.committed(), sessionDirectory),
                   loop);
       manifest = export.thenApplyAsync(this::createManifest, background);
     }

@@ -23,9 +23,12 @@ record ReplicaExporter(Replica replica, RaftNode raft, GroupLog log, LogRetentio
   /**
    * After a restart, the commit index can be below {@code committed}, and it does not rise without
    * a leader. The election may in turn be waiting for the target of this copy.
+   *
+   * @param includesWholeLog whether to export the durable entries above the commit index too. One
+   *     of two voters must get them, because they may have been committed with its lost disk.
    */
   CompletableFuture<ReplicaExport> exportReplica(
-      StateMachine stateMachine, LogPosition committed, Path directory) {
+      StateMachine stateMachine, LogPosition committed, boolean includesWholeLog, Path directory) {
     if (!raft.commitIfPresent(committed)) {
       throw new CedarlineException(
           ErrorType.REJECTED, "the replica of [" + log.getShardId() + "] lacks " + committed);
@@ -36,7 +39,8 @@ record ReplicaExporter(Replica replica, RaftNode raft, GroupLog log, LogRetentio
     retention.addHold(baseIndex);
     return stateExport
         .thenComposeAsync(
-            _ -> exportLog(directory.resolve(CopyManifest.LOG_DIRECTORY)), replica.getLoop())
+            _ -> exportLog(includesWholeLog, directory.resolve(CopyManifest.LOG_DIRECTORY)),
+            replica.getLoop())
         .whenCompleteAsync(
             (export, failure) -> {
               retention.removeHold(baseIndex);
@@ -49,12 +53,13 @@ record ReplicaExporter(Replica replica, RaftNode raft, GroupLog log, LogRetentio
             replica.getLoop());
   }
 
-  private CompletableFuture<ReplicaExport> exportLog(Path directory) {
+  private CompletableFuture<ReplicaExport> exportLog(boolean includesWholeLog, Path directory) {
     replica.requireRunning();
     long lastIndex = raft.getApplicableIndex();
     LogPosition lastPosition = new LogPosition(log.getTerm(lastIndex), lastIndex);
     Runnable releaseLog = () -> replica.getLoop().execute(() -> retention.removeHold(lastIndex));
-    return log.export(findLastExportedIndex(lastIndex), directory)
+    return log.export(
+            includesWholeLog ? raft.getDurableIndex() : findLastExportedIndex(lastIndex), directory)
         .thenApply(_ -> new ReplicaExport(lastPosition, releaseLog));
   }
 

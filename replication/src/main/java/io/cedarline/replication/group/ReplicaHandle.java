@@ -58,9 +58,20 @@ public final class ReplicaHandle {
     return composeOnLoop(() -> membershipChanger.changeMembership(expected, updated));
   }
 
-  public CompletableFuture<ReplicaExport> exportReplica(LogPosition committed, Path directory) {
+  public CompletableFuture<ReplicaExport> exportReplica(
+      NodeId target, LogPosition committed, Path directory) {
     return composeOnLoop(
-        () -> exporter.exportReplica(replica.requireStateMachine(), committed, directory));
+        () ->
+            exporter.exportReplica(
+                replica.requireStateMachine(), committed, formsVoterPairWith(target), directory));
+  }
+
+  private boolean formsVoterPairWith(NodeId node) {
+    Membership membership = log.getMembership();
+    return membership.getElectorate().stream()
+        .anyMatch(
+            peer ->
+                peer.node().equals(node) && membership.hasVoterPair(replica.getReplicaId(), peer));
   }
 
   public CompletableFuture<List<ReadIndexAge>> measureReadIndexAges() {
@@ -94,12 +105,14 @@ public final class ReplicaHandle {
 
   /**
    * Yields whether this replica is not suspect, and its latest membership has just it and {@code
-   * peer} as the voters or as the previous voters.
+   * peer} as the voters or as the previous voters. A replica that has logged its own removal is no
+   * such peer, because {@code peer} may since have committed entries alone.
    */
   public CompletableFuture<Boolean> isIntactSolePeerOf(ReplicaId peer) {
     return supplyOnLoop(
         () ->
             !log.isSuspectOnDisk()
+                && log.getMembership().isVoter(replica.getReplicaId())
                 && log.getMembership().hasVoterPair(replica.getReplicaId(), peer));
   }
 

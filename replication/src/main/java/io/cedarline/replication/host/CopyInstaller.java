@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -71,21 +72,33 @@ final class CopyInstaller {
         .transport()
         .request(leader, HostProtocol.JOIN, shardId, JOIN_TIMEOUT)
         .thenComposeAsync(
-            replicaId -> {
-              requireJoinable(shardId);
-              ReplicaSlot slot = ReplicaSlot.ofInactive(shardId, replicaId, ReplicaState.COPYING);
-              table.addSlot(slot);
-              return lifecycle.runOperation(
-                  slot,
-                  () ->
-                      client.copyGroup(
-                          leader,
-                          shardId,
-                          LogPosition.START,
-                          copy ->
-                              installCopy(shardId, shardId, replicaId, HardState.INITIAL, copy)));
-            },
+            replicaId ->
+                copyMember(
+                    shardId,
+                    replicaId,
+                    HardState.INITIAL,
+                    leader,
+                    () -> CompletableFuture.completedFuture(null)),
             controlLoop);
+  }
+
+  /**
+   * Creates a member from a copy of {@code source}, if {@code check} succeeds once that is staged.
+   */
+  CompletableFuture<Void> copyMember(
+      ShardId shardId,
+      ReplicaId replicaId,
+      HardState hardState,
+      NodeId source,
+      Supplier<CompletableFuture<Void>> check) {
+    requireJoinable(shardId);
+    ReplicaSlot slot = ReplicaSlot.ofInactive(shardId, replicaId, ReplicaState.COPYING);
+    table.addSlot(slot);
+    Function<StagedCopy, CompletableFuture<Void>> installer =
+        copy ->
+            check.get().thenCompose(_ -> installCopy(shardId, shardId, replicaId, hardState, copy));
+    return lifecycle.runOperation(
+        slot, () -> client.copyGroup(source, shardId, LogPosition.START, installer));
   }
 
   private void requireJoinable(ShardId shardId) {

@@ -41,6 +41,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The replication host of a node. It passes each call to its control loop. */
@@ -95,14 +96,17 @@ public final class LocalReplicationHost implements ReplicationHost {
             context,
             controlLoop,
             directory.resolve("outgoing"),
-            (shardId, committed, target) ->
-                table.requireReplica(shardId).getHandle().exportReplica(committed, target));
+            (shardId, target, committed, exportDirectory) ->
+                table
+                    .requireReplica(shardId)
+                    .getHandle()
+                    .exportReplica(target, committed, exportDirectory));
     copyClient = new CopyClient(context, controlLoop, directory.resolve("incoming"));
     installer =
         new CopyInstaller(
             context, controlLoop, table, registry, lifecycle, copyClient, this::getFactory);
     lateSplitter = new LateSplitter(context, controlLoop, table, installer);
-    restorer = new LostVoterRestorer(context, controlLoop, table, lifecycle);
+    restorer = new LostVoterRestorer(context, controlLoop, table, lifecycle, installer);
   }
 
   private StateMachineFactory getFactory(ShardId shardId) {
@@ -119,8 +123,8 @@ public final class LocalReplicationHost implements ReplicationHost {
             context.runtime().getExecutor(WorkerPool.BACKGROUND))
         .thenCompose(Function.identity())
         .thenComposeAsync(
-            _ -> {
-              CompletableFuture<Void> opened = lifecycle.openAll();
+            orphans -> {
+              CompletableFuture<Void> opened = lifecycle.openAll(orphans);
               registerHandlers();
               recovered.complete(null);
               return opened;
@@ -134,25 +138,31 @@ public final class LocalReplicationHost implements ReplicationHost {
             });
   }
 
-  private CompletableFuture<Void> recoverFiles(
+  /** Yields the groups that have state, but no log. */
+  private CompletableFuture<List<ShardId>> recoverFiles(
       StateMachineFactory metadataFactory, StateMachineFactory shardFactory) {
     context.disk().createDirectories(directory);
     registry.load();
     copyServer.start();
     copyClient.start();
     List<ShardId> shardIds = new ArrayList<>(context.logStore().getGroups().keySet());
-    metadataFactory.recover(
-        shardIds.remove(ShardId.METADATA) ? List.of(ShardId.METADATA) : List.of());
-    Runnable recoverShards = () -> shardFactory.recover(List.copyOf(shardIds));
+    List<ShardId> metadataOrphans =
+        metadataFactory.recover(
+            shardIds.remove(ShardId.METADATA) ? List.of(ShardId.METADATA) : List.of());
+    Supplier<List<ShardId>> recoverShards =
+        () ->
+            Stream.concat(
+                    metadataOrphans.stream(), shardFactory.recover(List.copyOf(shardIds)).stream())
+                .toList();
     try {
-      recoverShards.run();
-      return CompletableFuture.completedFuture(null);
+      return CompletableFuture.completedFuture(recoverShards.get());
     } catch (DiskFullException _) {
       // An interrupted deletion can need more than the free space at which the reserve is released.
       return context
           .logStore()
           .releaseReserve()
-          .thenRunAsync(recoverShards, context.runtime().getExecutor(WorkerPool.BACKGROUND));
+          .thenApplyAsync(
+              _ -> recoverShards.get(), context.runtime().getExecutor(WorkerPool.BACKGROUND));
     }
   }
 
@@ -296,6 +306,16 @@ public final class LocalReplicationHost implements ReplicationHost {
           copyClient.cancelCopies(shardId -> shardId.indexUuid().equals(indexUuid));
           return lifecycle.deleteIndex(indexUuid);
         });
+  }
+
+  @Override
+  public List<ShardId> listOrphans() {
+    return lifecycle.listOrphans();
+  }
+
+  @Override
+  public CompletableFuture<Void> deleteOrphan(ShardId shardId) {
+    return runOnControlLoop(() -> lifecycle.deleteOrphan(shardId));
   }
 
   @Override

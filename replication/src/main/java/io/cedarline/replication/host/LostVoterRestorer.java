@@ -1,9 +1,12 @@
 package io.cedarline.replication.host;
 
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.id.ReplicaId;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.runtime.EventLoop;
+import io.cedarline.raft.HardState;
 import io.cedarline.replication.group.NodeContext;
 import io.cedarline.replication.host.HostProtocol.SolePeerRequest;
 import java.time.Duration;
@@ -12,12 +15,17 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Restores one of two voters after the loss of its disk. The other voter alone cannot admit a new
  * identity, but it holds every committed entry and knows every term that had a leader. The member
- * therefore returns under its old identity, as a suspect whose disk was rolled back to before its
- * creation. The same applies to the set of two in a joint membership, where the suspect also needs
- * the answer of the third voter. It runs on the control loop.
+ * therefore returns under its old identity, as a suspect. It exists only once it holds the whole
+ * log of a peer that was intact after the export, so a later rollback of that peer loses nothing.
+ * The same applies to the set of two in a joint membership, where the suspect also needs the answer
+ * of the third voter. It runs on the control loop.
  */
 record LostVoterRestorer(
-    NodeContext context, EventLoop controlLoop, ReplicaTable table, ReplicaLifecycle lifecycle) {
+    NodeContext context,
+    EventLoop controlLoop,
+    ReplicaTable table,
+    ReplicaLifecycle lifecycle,
+    CopyInstaller installer) {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
   /** See {@code ReplicationHost.restoreLostVoter}. */
@@ -25,15 +33,36 @@ record LostVoterRestorer(
     if (!lifecycle.canCreateMember(shardId, voter)) {
       return CompletableFuture.completedFuture(null);
     }
-    return context
-        .transport()
-        .request(peer, HostProtocol.CONFIRM_SOLE_PEER, new SolePeerRequest(shardId, voter), TIMEOUT)
+    SolePeerRequest request = new SolePeerRequest(shardId, voter);
+    return requestConfirmation(peer, request)
         .thenComposeAsync(
             confirmed ->
-                confirmed
-                    ? lifecycle.createVacantMember(shardId, voter, /* suspect= */ true)
+                confirmed && lifecycle.canCreateMember(shardId, voter)
+                    ? installer.copyMember(
+                        shardId,
+                        voter,
+                        HardState.INITIAL.withSuspect(true),
+                        peer,
+                        () -> requireConfirmation(peer, request))
                     : CompletableFuture.completedFuture(null),
             controlLoop);
+  }
+
+  private CompletableFuture<Boolean> requestConfirmation(NodeId peer, SolePeerRequest request) {
+    return context.transport().request(peer, HostProtocol.CONFIRM_SOLE_PEER, request, TIMEOUT);
+  }
+
+  private CompletableFuture<Void> requireConfirmation(NodeId peer, SolePeerRequest request) {
+    return requestConfirmation(peer, request)
+        .thenAccept(
+            confirmed -> {
+              if (!confirmed) {
+                throw new CedarlineException(
+                    ErrorType.REJECTED,
+                    "node [%s] is no longer the intact peer in [%s]"
+                        .formatted(peer, request.shardId()));
+              }
+            });
   }
 
   CompletableFuture<Boolean> confirmSolePeer(SolePeerRequest request) {

@@ -24,8 +24,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -59,6 +61,10 @@ final class ReplicaLifecycle implements ReplicaListener {
   private final Executor background;
   private final ReplicationLoop metadataLoop;
   private final List<ReplicationLoop> shardLoops = new ArrayList<>();
+
+  /** See {@code ReplicationHost.listOrphans}. Any thread may use it. */
+  private final Set<ShardId> orphans = new ConcurrentSkipListSet<>();
+
   private volatile MembershipCheck membershipCheck = (_, _) -> false;
   private boolean closed;
 
@@ -83,7 +89,15 @@ final class ReplicaLifecycle implements ReplicaListener {
   }
 
   /** Opens every group on the disk. The future completes when all state machines have opened. */
-  CompletableFuture<Void> openAll() {
+  CompletableFuture<Void> openAll(List<ShardId> recoveredOrphans) {
+    orphans.addAll(recoveredOrphans);
+    if (!orphans.isEmpty()) {
+      LOGGER.warn(
+          "the groups {} have stored data but no log, because a deletion or copy was interrupted,"
+              + " or [log/] is old or damaged; the data is kept until the cluster no longer needs"
+              + " it",
+          orphans);
+    }
     List<CompletableFuture<Void>> openings = new ArrayList<>();
     for (GroupLog log : context.logStore().getGroups().values()) {
       ReplicaSlot slot = createSlot(log, selectLoop(log.getShardId()));
@@ -103,9 +117,12 @@ final class ReplicaLifecycle implements ReplicaListener {
   }
 
   private ReplicaSlot createSlot(GroupLog log, ReplicationLoop loop) {
-    if (log.isCorrupt()) {
+    if (log.isCorrupt() || hasOrphan(log.getShardId())) {
       LOGGER.error(
-          "the log of replica {} of [{}] is corrupt", log.getReplicaId(), log.getShardId());
+          "the log of replica {} of [{}] {}",
+          log.getReplicaId(),
+          log.getShardId(),
+          log.isCorrupt() ? "is corrupt" : "predates a split of its store");
       return ReplicaSlot.ofInactive(log.getShardId(), log.getReplicaId(), ReplicaState.FAILED);
     }
     return ReplicaSlot.ofReplica(new Replica(context, loop, log, this));
@@ -198,7 +215,7 @@ final class ReplicaLifecycle implements ReplicaListener {
       throw new IllegalArgumentException("voters " + voters + " lack the local node " + localNode);
     }
     ReplicaId replicaId = getInitialReplicaId();
-    if (!canCreateMember(shardId, replicaId)) {
+    if (!canCreateMember(shardId, replicaId) || hasOrphan(shardId)) {
       return CompletableFuture.completedFuture(null);
     }
     Membership membership =
@@ -233,12 +250,32 @@ final class ReplicaLifecycle implements ReplicaListener {
     return slot.deletion;
   }
 
-  /** Any thread. The log goes first, because state without a log is garbage after a crash. */
+  /** Any thread. The log goes first, because a crash must not leave it without its state. */
   CompletableFuture<Void> deleteData(ShardId shardId) {
     return context
         .logStore()
         .deleteGroup(shardId)
-        .thenRunAsync(() -> factories.apply(shardId).delete(shardId), background);
+        .thenRunAsync(() -> factories.apply(shardId).delete(shardId), background)
+        .thenRun(() -> orphans.removeIf(shardId::overlaps));
+  }
+
+  /** Any thread. */
+  List<ShardId> listOrphans() {
+    return List.copyOf(orphans);
+  }
+
+  private boolean hasOrphan(ShardId range) {
+    return orphans.stream().anyMatch(range::overlaps);
+  }
+
+  CompletableFuture<Void> deleteOrphan(ShardId shardId) {
+    if (closed || !orphans.contains(shardId) || table.hasOverlap(shardId)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    ReplicaSlot slot = ReplicaSlot.ofInactive(shardId, getInitialReplicaId(), ReplicaState.OPENING);
+    table.addSlot(slot);
+    return runOperation(slot, () -> deleteData(shardId))
+        .thenRun(() -> LOGGER.info("deleted the data of [{}], which had no log", shardId));
   }
 
   CompletableFuture<Void> deleteIndex(UUID indexUuid) {

@@ -11,10 +11,11 @@ import java.util.concurrent.CompletableFuture;
 /** The metadata factory of a test cluster, which has no metadata group. */
 final class NoMetadataFactory implements StateMachineFactory {
   @Override
-  public void recover(List<ShardId> hostedShards) {
+  public List<ShardId> recover(List<ShardId> hostedShards) {
     if (!hostedShards.isEmpty()) {
       throw createFailure();
     }
+    return List.of();
   }
 
   @Override

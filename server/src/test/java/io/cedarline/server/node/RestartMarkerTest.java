@@ -2,17 +2,27 @@ package io.cedarline.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cedarline.common.id.NodeId;
+import io.cedarline.common.id.ReplicaId;
+import io.cedarline.common.id.ShardId;
 import io.cedarline.common.simulation.SimulatedRuntime;
 import io.cedarline.common.simulation.SimulatedScheduler;
+import io.cedarline.raft.HardState;
+import io.cedarline.raft.Membership;
 import io.cedarline.storage.disk.FileSystemDisk;
 import io.cedarline.storage.disk.SimulatedDisk;
 import io.cedarline.storage.log.DiskStatus;
 import io.cedarline.storage.log.DurableLogStore;
+import io.cedarline.storage.log.GroupLog;
+import io.cedarline.storage.log.LogStore;
 import io.cedarline.storage.log.LogStoreOptions;
 import io.cedarline.storage.log.RestartMarker;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -42,18 +52,48 @@ class RestartMarkerTest {
   }
 
   private DiskStatus runProcess(SimulatedDisk dataDisk, String dataPath) throws IOException {
+    return runProcess(dataDisk, dataPath, this::storeVote);
+  }
+
+  private DiskStatus runProcess(SimulatedDisk dataDisk, String dataPath, Consumer<LogStore> action)
+      throws IOException {
     SimulatedRuntime runtime = new SimulatedRuntime(scheduler, "n0");
-    DiskStatus status =
+    LogStore store =
         DurableLogStore.open(
-                runtime,
-                dataDisk,
-                Path.of("/log"),
-                prepareMarker(dataPath),
-                LogStoreOptions.createMinimal())
-            .getDiskStatus();
+            runtime,
+            dataDisk,
+            Path.of("/log"),
+            prepareMarker(dataPath),
+            LogStoreOptions.createMinimal());
+    action.accept(store);
     runtime.crash();
     dataDisk.killProcess();
-    return status;
+    return store.getDiskStatus();
+  }
+
+  private void storeVote(LogStore store) {
+    ReplicaId replica = new ReplicaId(new NodeId("n0"), 0);
+    if (store.getGroups().isEmpty()) {
+      scheduler.awaitResult(
+          store.createGroup(
+              ShardId.METADATA, replica, HardState.INITIAL, Membership.ofVoters(List.of(replica))));
+    }
+    GroupLog log = store.getGroups().get(ShardId.METADATA);
+    CompletableFuture<Void> durable = new CompletableFuture<>();
+    log.append(
+        new HardState(log.getHardState().term() + 1, replica, true),
+        List.of(),
+        () -> durable.complete(null));
+    scheduler.awaitResult(durable);
+  }
+
+  @Test
+  void copyThatNeverVotesLeavesTheMarkerValid() throws IOException {
+    SimulatedDisk copy = disk.copy();
+
+    assertThat(runProcess(copy, "/second", _ -> {})).isEqualTo(DiskStatus.SUSPECT);
+    assertThat(runProcess(copy, "/second", _ -> {})).isEqualTo(DiskStatus.SUSPECT);
+    assertThat(runProcess(disk, "/first")).isEqualTo(DiskStatus.CURRENT);
   }
 
   @Test

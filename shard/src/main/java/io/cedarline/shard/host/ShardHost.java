@@ -117,11 +117,12 @@ public final class ShardHost implements LocalShards, StateMachineFactory {
   }
 
   @Override
-  public void recover(List<ShardId> hostedShards) {
-    stores.recover(hostedShards);
+  public List<ShardId> recover(List<ShardId> hostedShards) {
+    List<ShardId> orphans = stores.recover(hostedShards);
     hostedShards.forEach(services.catalog()::addShard);
     services.catalog().deleteUnusedIndices();
     scheduleCheckpoint(services.runtime().createEventLoop("checkpoint"));
+    return orphans;
   }
 
   private void scheduleCheckpoint(EventLoop timer) {

@@ -2,6 +2,8 @@ package io.cedarline.storage.disk;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
 
 /**
  * The files of one node. Thread-safe. Every method may block, and fails with {@link
@@ -56,6 +58,14 @@ public interface Disk {
       list(path).forEach(this::deleteRecursively);
     }
     delete(path);
+  }
+
+  /**
+   * Returns an id of {@code path} that survives a rename and a reboot, but differs in a copy and on
+   * another machine. A write may change it. Empty if this disk has no such ids.
+   */
+  default Optional<UUID> findFileId(Path path) {
+    return Optional.empty();
   }
 
   default long getFileSize(Path file) {

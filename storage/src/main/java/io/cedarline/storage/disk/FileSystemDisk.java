@@ -1,5 +1,6 @@
 package io.cedarline.storage.disk;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
@@ -17,12 +18,16 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
 import java.util.stream.Stream;
 
 /** The real file system. Stateless. */
 public final class FileSystemDisk implements Disk {
   /** The JDK copies a heap buffer through a cached direct buffer of the same size per thread. */
   private static final int MAX_TRANSFER_BYTES = 1 << 20;
+
+  private static final Path MACHINE_ID_FILE = Path.of("/etc/machine-id");
 
   private interface Operation<T> {
     T run() throws IOException;
@@ -79,6 +84,24 @@ public final class FileSystemDisk implements Disk {
     return new ChannelFile(
         file,
         callAllocating(file, () -> FileChannel.open(file, READ, WRITE, CREATE, TRUNCATE_EXISTING)));
+  }
+
+  /** File systems reuse inode numbers, so the id also covers the creation time. */
+  @Override
+  public Optional<UUID> findFileId(Path path) {
+    return call(
+        path,
+        () -> {
+          String machineId =
+              Files.isReadable(MACHINE_ID_FILE) ? Files.readString(MACHINE_ID_FILE) : "";
+          String attributes =
+              "%s %s %s"
+                  .formatted(
+                      machineId,
+                      Files.getAttribute(path, "unix:ino"),
+                      Files.getAttribute(path, "creationTime"));
+          return Optional.of(UUID.nameUUIDFromBytes(attributes.getBytes(UTF_8)));
+        });
   }
 
   @Override

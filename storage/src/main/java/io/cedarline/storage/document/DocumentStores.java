@@ -53,12 +53,16 @@ public final class DocumentStores implements AutoCloseable {
     }
   }
 
-  /** Deletes every store that none of {@code shards} needs. Call it at start-up. */
-  public void recover(List<ShardId> shards) {
+  /**
+   * Deletes the stores that the children of a split have replaced, and returns the shards of the
+   * stores that belong neither to one of {@code shards} nor to an ancestor. Call it at start-up.
+   */
+  public List<ShardId> recover(List<ShardId> shards) {
     synchronized (this) {
       hostedShards.addAll(shards);
     }
-    deleteUnusedStores(_ -> true);
+    shards.forEach(this::deleteUnusedAncestors);
+    return listShards().stream().filter(stored -> !isUsed(stored)).toList();
   }
 
   /**

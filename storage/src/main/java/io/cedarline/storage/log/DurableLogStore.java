@@ -9,6 +9,7 @@ import io.cedarline.raft.Membership;
 import io.cedarline.storage.disk.Disk;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -21,7 +22,7 @@ public final class DurableLogStore implements LogStore {
   private static final Duration SPACE_CHECK_INTERVAL = Duration.ofSeconds(1);
 
   private final Disk.Lock directoryLock;
-  private final RestartMarker marker;
+  private final LogDirectory directory;
   private final UUID diskId;
   private final UUID continuityId;
   private final long runNumber;
@@ -38,7 +39,7 @@ public final class DurableLogStore implements LogStore {
       RestartMarker marker,
       LogStoreOptions options) {
     this.directoryLock = directoryLock;
-    this.marker = marker;
+    this.directory = directory;
     LogRecovery recovery = LogRecovery.recover(directory, marker, options, runtime.createRandom());
     Incarnation incarnation = recovery.incarnation();
     diskId = incarnation.diskId();
@@ -50,7 +51,8 @@ public final class DurableLogStore implements LogStore {
     Checkpointer checkpointer = new Checkpointer(directory, incarnation, options, reserve);
     recovery.commit(checkpointer);
     WriteAheadLog wal = WriteAheadLog.open(directory, options.walBytes(), incarnation.id());
-    RestartMarker.Writer markerWriter = marker.openWriter(incarnation, recovery.sequence());
+    RestartMarker.Writer markerWriter =
+        marker.openWriter(incarnation, recovery.sequence(), diskStatus);
     executors = new LogExecutors(runtime);
     committer =
         new GroupCommitter(
@@ -138,8 +140,11 @@ public final class DurableLogStore implements LogStore {
   }
 
   @Override
-  public Optional<Path> findRollbackRecord() {
-    return marker.findRollbackRecord(continuityId);
+  public Optional<RestoreRecord> findRestoreRecord() {
+    Collection<GroupLog> groups = getGroups().values();
+    boolean hasCaughtUp =
+        !groups.isEmpty() && groups.stream().noneMatch(group -> group.getHardState().suspect());
+    return hasCaughtUp ? Optional.empty() : directory.listRestoreRecords().stream().findFirst();
   }
 
   @Override

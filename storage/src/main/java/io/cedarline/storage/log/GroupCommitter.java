@@ -31,6 +31,7 @@ final class GroupCommitter {
     final List<Runnable> callbacks = new ArrayList<>();
     final List<Segment> releasedSegments = new ArrayList<>();
     long byteCount;
+    boolean hasVoteOrEntry;
 
     Batch(long sequence) {
       this.sequence = sequence;
@@ -96,6 +97,9 @@ final class GroupCommitter {
     List<GroupState> createdGroups = registry.apply(record);
     Batch batch = getOpenBatch();
     batch.records.add(record);
+    batch.hasVoteOrEntry |=
+        record instanceof LogRecord.Append append
+            && (append.hardState() != null || !append.entries().isEmpty());
     batch.callbacks.add(() -> onDurable.accept(createdGroups));
     batch.releasedSegments.addAll(registry.getSegmentTable().takeReleasedSegments());
     long byteCount = record.estimateByteCount();
@@ -178,6 +182,9 @@ final class GroupCommitter {
   }
 
   private void completeBatch(Batch batch) {
+    if (batch.hasVoteOrEntry) {
+      marker.recordLatestRun();
+    }
     marker.write(batch.sequence);
     synchronized (this) {
       batches.remove();

@@ -3,6 +3,8 @@ package io.cedarline.storage.log;
 import io.cedarline.storage.disk.AtomicFile;
 import io.cedarline.storage.disk.Disk;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** The names of the files of a log store. */
 record LogDirectory(Disk disk, Path path) {
@@ -24,6 +26,22 @@ record LogDirectory(Disk disk, Path path) {
 
   Path getSegmentsPath() {
     return path.resolve("segments");
+  }
+
+  DirectoryFingerprint getFingerprint() {
+    return new DirectoryFingerprint(disk, path);
+  }
+
+  RestoreRecord getRestoreRecord(RestoreRecord.Evidence evidence) {
+    return new RestoreRecord(evidence, path.resolve(evidence.fileName));
+  }
+
+  /** Returns the existing records, the stronger evidence first. */
+  List<RestoreRecord> listRestoreRecords() {
+    return Stream.of(RestoreRecord.Evidence.values())
+        .map(this::getRestoreRecord)
+        .filter(record -> disk.exists(record.path()))
+        .toList();
   }
 
   SegmentFile getSegmentFile(long segmentId) {

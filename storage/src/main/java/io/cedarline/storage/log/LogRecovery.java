@@ -4,7 +4,9 @@ import io.cedarline.common.codec.CorruptDataException;
 import io.cedarline.storage.disk.AtomicFile;
 import io.cedarline.storage.disk.Disk;
 import io.cedarline.storage.log.RestartMarker.Position;
+import io.cedarline.storage.log.RestoreRecord.Evidence;
 import java.nio.file.Path;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -19,9 +21,14 @@ import org.slf4j.LoggerFactory;
  * manifest and the write-ahead log, but no segment. It changes nothing that either refers to.
  *
  * @param sequence the last batch that the registry includes
+ * @param evidence what this start, or an earlier one whose groups are still suspect, has found
  */
 record LogRecovery(
-    GroupRegistry registry, long sequence, Incarnation incarnation, DiskStatus status) {
+    GroupRegistry registry,
+    long sequence,
+    Incarnation incarnation,
+    DiskStatus status,
+    Optional<Evidence> evidence) {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogRecovery.class);
 
   static LogRecovery recover(
@@ -44,7 +51,8 @@ record LogRecovery(
         new GroupRegistry(new SegmentTable(directory, 1), options.segmentBytes()),
         0,
         new Incarnation(diskId, incarnationId, 1, incarnationId, null),
-        DiskStatus.EMPTY);
+        DiskStatus.EMPTY,
+        Optional.empty());
   }
 
   private static UUID generateUuid(RandomGenerator random) {
@@ -68,8 +76,14 @@ record LogRecovery(
         position.filter(each -> isCurrent(previous, replay, each)).map(Position::incarnation);
     boolean lacksBatches =
         !replay.damaged() && position.map(Position::incarnation).equals(Optional.of(previous.id()));
+    Set<Evidence> evidence = EnumSet.noneOf(Evidence.class);
     if (predecessorId.isEmpty() && (lacksBatches || marker.hasLaterRun(previous))) {
-      marker.recordRollback(incarnationId);
+      evidence.add(Evidence.ROLLED_BACK);
+    } else if (predecessorId.isEmpty() && directory.getFingerprint().isCopied()) {
+      evidence.add(Evidence.COPIED);
+    }
+    if (registry.listGroups().stream().anyMatch(group -> group.getHardState().suspect())) {
+      directory.listRestoreRecords().forEach(record -> evidence.add(record.evidence()));
     }
     for (GroupState group : registry.listGroups()) {
       if (predecessorId.isEmpty()) {
@@ -93,7 +107,8 @@ record LogRecovery(
             number,
             incarnationId,
             predecessorId.orElse(null)),
-        predecessorId.isPresent() ? DiskStatus.CURRENT : DiskStatus.SUSPECT);
+        predecessorId.isPresent() ? DiskStatus.CURRENT : DiskStatus.SUSPECT,
+        evidence.stream().findFirst());
   }
 
   private static boolean isCurrent(
@@ -133,8 +148,25 @@ record LogRecovery(
         disk.delete(path);
       }
     }
+    updateRestoreRecord(directory);
     checkpointer.writeCheckpoint(registry.captureSnapshot(sequence));
+    directory.getFingerprint().renewFile();
     // The frames that released these segments may have been only in the page cache until now.
     releasedSegments.forEach(Segment::delete);
+  }
+
+  /** The next checkpoint syncs the directory. */
+  private void updateRestoreRecord(LogDirectory directory) {
+    RestoreRecord current = evidence.map(directory::getRestoreRecord).orElse(null);
+    if (current != null) {
+      LOGGER.warn(
+          "The data directory was restored, copied or moved, as [{}] records; it may lack"
+              + " acknowledged writes",
+          current.path());
+      directory.disk().create(current.path()).close();
+    }
+    directory.listRestoreRecords().stream()
+        .filter(record -> !record.equals(current))
+        .forEach(record -> directory.disk().delete(record.path()));
   }
 }

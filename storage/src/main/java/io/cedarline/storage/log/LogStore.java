@@ -32,8 +32,11 @@ public interface LogStore extends AutoCloseable {
   /** Returns how often the directory has been opened. Copies of it count independently. */
   long getRunNumber();
 
-  /** Returns the file, in memory, that records that the disk was proved to be an old copy. */
-  Optional<Path> findRollbackRecord();
+  /**
+   * Returns the strongest evidence that the disk was restored or copied, unless every group has
+   * caught up since. Blocks.
+   */
+  Optional<RestoreRecord> findRestoreRecord();
 
   DiskStatus getDiskStatus();
 

@@ -26,9 +26,6 @@ import java.util.function.Function;
  * The sibling file {@code DISK_ID.latest} therefore holds the {@link LatestRun} of the disk, as an
  * {@link AtomicFile} of JSON. No other marker counts.
  *
- * <p>The empty sibling file {@code CONTINUITY_ID.rollback} records that a start has proved its disk
- * to be an old copy.
- *
  * @param scopeId the scope of the file that the previous run left at {@code path}
  * @param scopeByFile yields an id that changes whenever the file is replaced, and at every boot
  */
@@ -92,40 +89,55 @@ public record RestartMarker(Disk disk, Path path, UUID scopeId, Function<Path, U
         .isPresent();
   }
 
-  private Path getRollbackPath(UUID continuityId) {
-    return path.resolveSibling(continuityId + ".rollback");
-  }
-
-  void recordRollback(UUID continuityId) {
-    disk.create(getRollbackPath(continuityId)).close();
-  }
-
-  Optional<Path> findRollbackRecord(UUID continuityId) {
-    return Optional.of(getRollbackPath(continuityId)).filter(disk::exists);
-  }
-
   /**
    * Starts the marker of a run, whose recovery must be durable. It is a new file with a new scope,
-   * so that the bytes of an earlier run are invalid in it.
+   * so that the bytes of an earlier run are invalid in it. A suspect run becomes the latest only
+   * through {@link Writer#recordLatestRun}, because the cluster may yet refuse it.
    */
-  Writer openWriter(Incarnation incarnation, long sequence) {
+  Writer openWriter(Incarnation incarnation, long sequence, DiskStatus status) {
     disk.createDirectories(Objects.requireNonNull(path.getParent()));
-    getLatestRunFile(incarnation.diskId())
-        .write(new LatestRun(path.getFileName().toString(), incarnation.number()));
     Path temporaryPath = path.resolveSibling(path.getFileName() + ".tmp");
     Writer writer =
-        new Writer(disk.create(temporaryPath), scopeByFile.apply(temporaryPath), incarnation.id());
+        new Writer(disk.create(temporaryPath), scopeByFile.apply(temporaryPath), incarnation);
+    if (status != DiskStatus.SUSPECT) {
+      writer.recordLatestRun();
+    }
     writer.write(sequence);
     disk.rename(temporaryPath, path);
     return writer;
   }
 
-  /** Each update is one write within a page, which the death of the process cannot tear. */
-  record Writer(DiskFile file, UUID scopeId, UUID incarnation) implements AutoCloseable {
+  /** The marker of one run. The log thread owns it. */
+  final class Writer implements AutoCloseable {
+    private final DiskFile file;
+    private final UUID fileScopeId;
+    private final Incarnation incarnation;
+    private boolean latestRunRecorded;
+
+    private Writer(DiskFile file, UUID fileScopeId, Incarnation incarnation) {
+      this.file = file;
+      this.fileScopeId = fileScopeId;
+      this.incarnation = incarnation;
+    }
+
+    /**
+     * Invalidates the markers of all other copies of the disk. Only the first call counts, because
+     * a copy may have replaced this run since.
+     */
+    void recordLatestRun() {
+      if (!latestRunRecorded) {
+        latestRunRecorded = true;
+        getLatestRunFile(incarnation.diskId())
+            .write(new LatestRun(path.getFileName().toString(), incarnation.number()));
+      }
+    }
+
+    /** Each update is one write within a page, which the death of the process cannot tear. */
     void write(long sequence) {
       BinaryWriter output =
-          new BinaryWriter(FILE_BYTES).writeByte(FORMAT_VERSION).writeUuid(scopeId);
-      file.write(0, Checksums.appendChecksum(output.writeUuid(incarnation).writeLong(sequence)));
+          new BinaryWriter(FILE_BYTES).writeByte(FORMAT_VERSION).writeUuid(fileScopeId);
+      file.write(
+          0, Checksums.appendChecksum(output.writeUuid(incarnation.id()).writeLong(sequence)));
     }
 
     @Override

@@ -1,0 +1,23 @@
+package io.cedarline.storage.log;
+
+import java.nio.file.Path;
+
+/**
+ * An empty file which records that a start found more than a reboot. It lasts until a later start
+ * finds that every group has caught up, or an operator deletes it.
+ */
+public record RestoreRecord(Evidence evidence, Path path) {
+  /** What the start found, the stronger evidence first. */
+  public enum Evidence {
+    /** The restart marker proved that the disk lacks changes. */
+    ROLLED_BACK("rolled-back"),
+    /** The directory is a copy or on another machine, and no restart marker proved it current. */
+    COPIED("copied");
+
+    final String fileName;
+
+    Evidence(String fileName) {
+      this.fileName = fileName;
+    }
+  }
+}
