@@ -11,13 +11,7 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from operations_support import (
-    Deployment,
-    call_api,
-    call_checked,
-    get_health,
-    wait_for_green,
-)
+from operations_support import Deployment, call_api, call_checked, get_health, wait_for_green
 
 from cluster import CONTROL, run_reproduction, wait_until
 
@@ -36,24 +30,16 @@ def main():
             {"settings": {"number_of_shards": 1, "number_of_replicas": 0}},
         )
         call_checked(nodes[0].url, "PUT", "/listings/_doc/initial", {"price": 0})
-        owner = next(
-            node for node in nodes if node.name == list_replicas(nodes[0])[0]["node"]
-        )
+        owner = next(node for node in nodes if node.name == list_replicas(nodes[0])[0]["node"])
         peers = [node for node in nodes if node is not owner]
-        restored = deployment.add_node(
-            owner.name, 3, {**owner.seeds, owner.name: 3}, "restored"
-        )
+        restored = deployment.add_node(owner.name, 3, {**owner.seeds, owner.name: 3}, "restored")
         owner.stop()
         shutil.copytree(owner.data_directory, restored.data_directory)
         owner.start()
         wait_for_green(nodes)
-        call_checked(
-            peers[0].url, "PUT", "/listings/_settings", {"number_of_replicas": 2}
-        )
+        call_checked(peers[0].url, "PUT", "/listings/_settings", {"number_of_replicas": 2})
         wait_until(
-            lambda: (
-                [row["state"] for row in list_replicas(peers[0])] == ["STARTED"] * 3
-            ),
+            lambda: [row["state"] for row in list_replicas(peers[0])] == ["STARTED"] * 3,
             90,
             "three replicas",
         )
@@ -66,19 +52,13 @@ def main():
         with ThreadPoolExecutor(len(later_ids)) as executor:
             writes = {
                 document_id: executor.submit(
-                    call_api,
-                    restored.url,
-                    "PUT",
-                    f"/listings/_doc/{document_id}",
-                    {"price": 2},
+                    call_api, restored.url, "PUT", f"/listings/_doc/{document_id}", {"price": 2}
                 )
                 for document_id in later_ids
             }
             get_status = call_api(restored.url, "GET", "/listings/_doc/saved")[0]
         saved_ids = [
-            document_id
-            for document_id, write in writes.items()
-            if write.result()[0] < 300
+            document_id for document_id, write in writes.items() if write.result()[0] < 300
         ]
         time.sleep(15)
         missing_count = sum(

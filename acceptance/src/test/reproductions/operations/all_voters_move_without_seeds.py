@@ -18,9 +18,7 @@ def main():
             node.kill()
             node.slot += 5
         for node in voters:
-            node.seeds.update(
-                {seed.name: seed.slot for seed in (nodes if CONTROL else nodes[3:])}
-            )
+            node.seeds.update({seed.name: seed.slot for seed in (nodes if CONTROL else nodes[3:])})
             node.start()
         for node in voters:
             node.wait_for_port()

@@ -7,13 +7,7 @@ each trigger out.
 
 import json
 
-from operations_support import (
-    Deployment,
-    call_api,
-    call_checked,
-    run_checked,
-    run_command,
-)
+from operations_support import Deployment, call_api, call_checked, run_checked, run_command
 
 from cluster import CONTROL, run_reproduction
 
@@ -32,19 +26,12 @@ def prepare_long_field_name(url, name):
 
 def prepare_lowered_field_limit(url, name):
     """The field limit was raised for a load, and is reset to its default of 1,000 afterwards."""
+    call_checked(url, "PUT", f"/{name}", {"settings": {"index.mapping.total_fields.limit": 2000}})
     call_checked(
-        url, "PUT", f"/{name}", {"settings": {"index.mapping.total_fields.limit": 2000}}
-    )
-    call_checked(
-        url,
-        "PUT",
-        f"/{name}/_doc/L1",
-        {f"field_{number}": number for number in range(1100)},
+        url, "PUT", f"/{name}/_doc/L1", {f"field_{number}": number for number in range(1100)}
     )
     if not CONTROL:
-        call_api(
-            url, "PUT", f"/{name}/_settings", {"index.mapping.total_fields.limit": None}
-        )
+        call_api(url, "PUT", f"/{name}/_settings", {"index.mapping.total_fields.limit": None})
 
 
 def prepare_lowered_depth_limit(url, name):
@@ -56,10 +43,7 @@ def prepare_lowered_depth_limit(url, name):
 def prepare_many_aliases(url, name):
     """A cluster may have 10,000 aliases, but one request may add only 100."""
     call_checked(
-        url,
-        "PUT",
-        f"/{name}",
-        {"aliases": {f"shop-{number}": {} for number in range(100)}},
+        url, "PUT", f"/{name}", {"aliases": {f"shop-{number}": {} for number in range(100)}}
     )
     if not CONTROL:
         call_api(url, "PUT", f"/{name}/_alias/shop-100")
@@ -69,9 +53,7 @@ def main():
     failures = []
     with Deployment() as deployment:
         source_url = deployment.form_cluster(1)[0].url
-        target_url = deployment.form_cluster(
-            1, first_slot=10, directory_prefix="target-"
-        )[0].url
+        target_url = deployment.form_cluster(1, first_slot=10, directory_prefix="target-")[0].url
         for prepare_case in (
             prepare_long_field_name,
             prepare_lowered_field_limit,
@@ -80,14 +62,7 @@ def main():
         ):
             name = prepare_case.__name__.removeprefix("prepare_")
             prepare_case(source_url, name)
-            run_checked(
-                "backup",
-                deployment.directory / name,
-                "--url",
-                source_url,
-                "--index",
-                name,
-            )
+            run_checked("backup", deployment.directory / name, "--url", source_url, "--index", name)
             run_checked("restore", deployment.directory / name, "--verify-only")
             exit_code, output = run_command(
                 "restore", deployment.directory / name, "--url", target_url

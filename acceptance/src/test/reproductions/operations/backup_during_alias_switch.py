@@ -30,9 +30,7 @@ def main():
         call_checked(url, "PUT", "/listings-1", {"aliases": {"listings": {}}})
         call_checked(url, "PUT", "/listings-1/_doc/L1", {"price": 1})
         write_documents(
-            url,
-            "listings-2",
-            ((f"L{number}", {"price": number}) for number in range(200_000)),
+            url, "listings-2", ((f"L{number}", {"price": number}) for number in range(200_000))
         )
         backup_directory = deployment.directory / "backup"
         if CONTROL:
@@ -51,9 +49,7 @@ def main():
         if exit_code != 0:
             print(f"the backup was refused: {output.splitlines()[-1]}")
             return None
-        url = deployment.form_cluster(1, first_slot=10, directory_prefix="target-")[
-            0
-        ].url
+        url = deployment.form_cluster(1, first_slot=10, directory_prefix="target-")[0].url
         exit_code, output = run_command("restore", backup_directory, "--url", url)
         index_names = sorted(call_checked(url, "GET", "/_alias/listings"))
         hit_count = call_checked(

@@ -28,8 +28,7 @@ def main():
         url, backup = nodes[0].url, deployment.directory / "backup"
         urls = ",".join(node.url for node in nodes)
         synonyms = [
-            f"sofa{number}, couch{number}, settee{number}"
-            for number in range(SYNONYM_COUNT)
+            f"sofa{number}, couch{number}, settee{number}" for number in range(SYNONYM_COUNT)
         ]
         call_checked(
             url,
@@ -39,9 +38,7 @@ def main():
                 "settings": {
                     "number_of_shards": SHARD_COUNT,
                     "analysis": {
-                        "filter": {
-                            "furniture": {"type": "synonym_graph", "synonyms": synonyms}
-                        },
+                        "filter": {"furniture": {"type": "synonym_graph", "synonyms": synonyms}},
                         "analyzer": {
                             "search": {
                                 "tokenizer": "standard",
@@ -73,10 +70,7 @@ def main():
                 write_documents(
                     url,
                     "listings",
-                    (
-                        (f"L{number}", {"title": "lamp"})
-                        for number in range(5 * SHARD_COUNT)
-                    ),
+                    ((f"L{number}", {"title": "lamp"}) for number in range(5 * SHARD_COUNT)),
                 )
         time.sleep(10)
         wait_for_green(nodes)
@@ -86,9 +80,7 @@ def main():
         ):
             start_time = time.monotonic()
             exit_code, output = run_command(*arguments, "--url", urls, timeout=30)
-            print(
-                f"{arguments[0]} took {time.monotonic() - start_time:.0f} s: {output[-700:]}"
-            )
+            print(f"{arguments[0]} took {time.monotonic() - start_time:.0f} s: {output[-700:]}")
             stopped = {
                 node.name: "OutOfMemoryError" in node.read_log()
                 for node in nodes

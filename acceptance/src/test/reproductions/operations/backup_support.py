@@ -3,12 +3,7 @@
 import signal
 import time
 
-from operations_support import (
-    call_checked,
-    finish_command,
-    start_command,
-    write_documents,
-)
+from operations_support import call_checked, finish_command, start_command, write_documents
 
 
 def create_indices(url):
@@ -16,14 +11,10 @@ def create_indices(url):
     them.
     """
     call_checked(url, "PUT", "/listings-1", {"aliases": {"listings": {}}})
-    call_checked(
-        url, "PUT", "/listings-1-archive", {"settings": {"number_of_shards": 8}}
-    )
+    call_checked(url, "PUT", "/listings-1-archive", {"settings": {"number_of_shards": 8}})
     call_checked(url, "PUT", "/listings-2")
     write_documents(
-        url,
-        "listings-1-archive",
-        ((f"A{number}", {"price": number}) for number in range(10000)),
+        url, "listings-1-archive", ((f"A{number}", {"price": number}) for number in range(10000))
     )
 
 

@@ -30,9 +30,7 @@ def main():
         call_checked(first.url, "PUT", "/_feed/audit", {"index": "listings"})
         wait_for_green([first, second, old_third])
         old_third.stop()
-        new_third = deployment.add_node(
-            "n2", NEW_SLOT, {"n0": 0, "n1": 1, "n2": NEW_SLOT}, "moved"
-        )
+        new_third = deployment.add_node("n2", NEW_SLOT, {"n0": 0, "n1": 1, "n2": NEW_SLOT}, "moved")
         shutil.copytree(old_third.data_directory, new_third.data_directory)
         new_third.start().wait_for_port()
         wait_for_green([first, second, new_third])
@@ -62,24 +60,17 @@ def main():
             document_id = f"L{time.monotonic_ns()}"
             is_saved = (
                 call_api(
-                    first.url,
-                    "PUT",
-                    f"/listings/_doc/{document_id}?timeout=1s",
-                    {"price": 1},
+                    first.url, "PUT", f"/listings/_doc/{document_id}?timeout=1s", {"price": 1}
                 )[0]
                 == 201
             )
             saved_ids += [document_id] * is_saved
             consecutive_count = (
-                consecutive_count + 1
-                if is_saved and get_registered_slot() == NEW_SLOT
-                else 0
+                consecutive_count + 1 if is_saved and get_registered_slot() == NEW_SLOT else 0
             )
         first.kill()
         second.start().wait_for_port()
-        status = call_api(
-            second.url, "PUT", "/listings/_doc/later?timeout=20s", {"price": 2}
-        )[0]
+        status = call_api(second.url, "PUT", "/listings/_doc/later?timeout=20s", {"price": 2})[0]
         print(f"status of a write without n0: {status}")
         if status != 201:
             first.start().wait_for_port()
@@ -92,9 +83,9 @@ def main():
         )
 
         def count_missing():
-            documents = call_checked(
-                second.url, "POST", "/listings/_mget", {"ids": saved_ids}
-            )["docs"]
+            documents = call_checked(second.url, "POST", "/listings/_mget", {"ids": saved_ids})[
+                "docs"
+            ]
             event_ids = {event["id"] for event in read_feed(second.url, "audit")[0]}
             return sum(not document["found"] for document in documents), len(
                 set(saved_ids) - event_ids

@@ -17,12 +17,7 @@ def main():
             url,
             "PUT",
             "/drafts",
-            {
-                "settings": {
-                    "number_of_shards": 8,
-                    "number_of_replicas": 2 if CONTROL else 0,
-                }
-            },
+            {"settings": {"number_of_shards": 8, "number_of_replicas": 2 if CONTROL else 0}},
         )
         wait_for_green(nodes)
         nodes[3].kill()

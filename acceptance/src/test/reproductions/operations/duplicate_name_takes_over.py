@@ -7,13 +7,7 @@ The original node never stops. The control gives the second node an unused name.
 import signal
 import time
 
-from operations_support import (
-    Deployment,
-    call_api,
-    call_checked,
-    get_health,
-    wait_for_green,
-)
+from operations_support import Deployment, call_api, call_checked, get_health, wait_for_green
 
 from cluster import BASE_PORT, CONTROL, run_reproduction, wait_until
 
@@ -26,10 +20,7 @@ def main():
         url = nodes[0].url
         call_checked(url, "PUT", "/listings", {"settings": {"number_of_shards": 4}})
         call_checked(
-            url,
-            "PUT",
-            "/drafts",
-            {"settings": {"number_of_shards": 4, "number_of_replicas": 0}},
+            url, "PUT", "/drafts", {"settings": {"number_of_shards": 4, "number_of_replicas": 0}}
         )
         wait_for_green(nodes)
         second_node = deployment.add_node(
@@ -46,17 +37,12 @@ def main():
             print(f"the second node has stopped: {refusal}")
 
         def list_nodes():
-            return {
-                row["name"]: row
-                for row in call_checked(url, "GET", "/_cat/nodes?format=json")
-            }
+            return {row["name"]: row for row in call_checked(url, "GET", "/_cat/nodes?format=json")}
 
         for election_count in range(1, (2 if CONTROL else MAX_ELECTION_COUNT) + 1):
             leader = wait_until(
                 lambda: [
-                    node
-                    for node in nodes[:3]
-                    if list_nodes()[node.name]["cluster_manager"] == "*"
+                    node for node in nodes[:3] if list_nodes()[node.name]["cluster_manager"] == "*"
                 ],
                 30,
                 "metadata leader among n0, n1 and n2",

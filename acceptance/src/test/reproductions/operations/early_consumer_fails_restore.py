@@ -31,13 +31,9 @@ def main():
         call_checked(url, "DELETE", "/listings")
         errors = []
         for _ in range(RUN_COUNT):
-            restore = start_command(
-                "restore", deployment.directory / "backup", "--url", url
-            )
+            restore = start_command("restore", deployment.directory / "backup", "--url", url)
             deadline = time.monotonic() + 60
-            while (
-                not CONTROL and restore.poll() is None and time.monotonic() < deadline
-            ):
+            while not CONTROL and restore.poll() is None and time.monotonic() < deadline:
                 call_api(url, "PUT", "/_feed/pricing", {"index": "listings"})
                 time.sleep(0.1)
             exit_code, output = finish_command(restore)

@@ -4,13 +4,7 @@ whose searches then fail.
 The control selects only the deleted index with --index.
 """
 
-from operations_support import (
-    Deployment,
-    call_api,
-    call_checked,
-    run_checked,
-    run_command,
-)
+from operations_support import Deployment, call_api, call_checked, run_checked, run_command
 
 from cluster import CONTROL, run_reproduction
 
@@ -26,11 +20,7 @@ def main():
         call_checked(url, "GET", "/listings/_search")
         print(
             run_command(
-                "restore",
-                backup,
-                "--url",
-                url,
-                *(("--index", "listings-1") if CONTROL else ()),
+                "restore", backup, "--url", url, *(("--index", "listings-1") if CONTROL else ())
             )
         )
         status, response = call_api(url, "GET", "/listings/_search")

@@ -8,13 +8,7 @@ disk.
 
 import time
 
-from operations_support import (
-    Deployment,
-    call_api,
-    call_checked,
-    get_health,
-    wait_for_green,
-)
+from operations_support import Deployment, call_api, call_checked, get_health, wait_for_green
 
 from cluster import CONTROL, run_reproduction
 
@@ -24,12 +18,11 @@ def main():
         old_nodes = deployment.form_cluster(3, directory_prefix="old-")
         for number in range(30):
             call_checked(
-                old_nodes[0].url,
-                "PUT",
-                f"/listings/_doc/L{number}",
-                {f"field_{number}": 1},
+                old_nodes[0].url, "PUT", f"/listings/_doc/L{number}", {f"field_{number}": 1}
             )
-        for node in old_nodes:  # One rolling restart gives the old metadata group a higher term than a new group has.
+        for node in (
+            old_nodes
+        ):  # One rolling restart gives the old metadata group a higher term than a new group has.
             node.stop()
             node.start().wait_for_port()
             wait_for_green(old_nodes)

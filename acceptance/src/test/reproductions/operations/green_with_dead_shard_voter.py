@@ -36,9 +36,7 @@ def main():
         wait_for_green(nodes)
 
         nodes[4].kill()
-        wait_until(
-            lambda: get_health(nodes[0])["status"] != "green", 20, "yellow health"
-        )
+        wait_until(lambda: get_health(nodes[0])["status"] != "green", 20, "yellow health")
         call_checked(url, "GET", "/_cluster/health?wait_for_status=green&timeout=60s")
         time.sleep(5 if CONTROL else 0)
         nodes[3].kill()

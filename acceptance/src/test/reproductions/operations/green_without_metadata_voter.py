@@ -7,13 +7,7 @@ rebuilt elsewhere. The control kills no node before the rolling restart.
 
 import time
 
-from operations_support import (
-    Deployment,
-    call_api,
-    call_checked,
-    get_health,
-    wait_for_green,
-)
+from operations_support import Deployment, call_api, call_checked, get_health, wait_for_green
 
 from cluster import CONTROL, run_reproduction, wait_until
 
@@ -22,16 +16,12 @@ def main():
     with Deployment() as deployment:
         seeds = {f"n{number}": number for number in range(5)}
         nodes = [
-            deployment.add_node(
-                name, slot, seeds, options=["--dead-node-timeout", "8s"]
-            ).start()
+            deployment.add_node(name, slot, seeds, options=["--dead-node-timeout", "8s"]).start()
             for name, slot in seeds.items()
         ]
         url = nodes[0].url
         wait_until(
-            lambda: call_api(url, "POST", "/_cluster/bootstrap", {})[0] == 200,
-            120,
-            "bootstrap",
+            lambda: call_api(url, "POST", "/_cluster/bootstrap", {})[0] == 200, 120, "bootstrap"
         )
         wait_for_green(nodes)
         call_checked(url, "PUT", "/listings", {"settings": {"number_of_shards": 5}})
@@ -43,20 +33,14 @@ def main():
             except TimeoutError:
                 problems = get_health(nodes[0])["problems"]
                 print(f"problems: {problems}")
-                if problems and all(
-                    problem.startswith("metadata") for problem in problems
-                ):
+                if problems and all(problem.startswith("metadata") for problem in problems):
                     return None
                 raise
-            time.sleep(
-                4
-            )  # The dead node is still a voter of its shards when health turns green.
+            time.sleep(4)  # The dead node is still a voter of its shards when health turns green.
         health = get_health(nodes[0])
         nodes.pop().stop()
         time.sleep(3)
-        status, _ = call_api(
-            url, "PUT", "/listings/_doc/L1?timeout=5s", {"new_field": 1}
-        )
+        status, _ = call_api(url, "PUT", "/listings/_doc/L1?timeout=5s", {"new_field": 1})
         print(f"status of a write with a new field: {status}")
         if status != 201:
             return (

@@ -7,13 +7,7 @@ is down, and n0's process restarts. --control kills the hung process.
 
 import signal
 
-from operations_support import (
-    Deployment,
-    call_api,
-    call_checked,
-    get_health,
-    wait_for_green,
-)
+from operations_support import Deployment, call_api, call_checked, get_health, wait_for_green
 
 from cluster import CONTROL, run_reproduction
 
@@ -21,9 +15,7 @@ from cluster import CONTROL, run_reproduction
 def main():
     with Deployment() as deployment:
         nodes = first, second, hung = deployment.form_cluster(3)
-        call_checked(
-            first.url, "PUT", "/listings", {"settings": {"number_of_shards": 1}}
-        )
+        call_checked(first.url, "PUT", "/listings", {"settings": {"number_of_shards": 1}})
         wait_for_green(nodes)
         hung.process.send_signal(signal.SIGKILL if CONTROL else signal.SIGSTOP)
         replacement = (
@@ -37,9 +29,7 @@ def main():
         call_checked(first.url, "PUT", "/listings/_doc/saved", {"price": 1})
         first.kill()
         first.start().wait_for_port()
-        status = call_api(
-            first.url, "PUT", "/listings/_doc/later?timeout=20s", {"price": 2}
-        )[0]
+        status = call_api(first.url, "PUT", "/listings/_doc/later?timeout=20s", {"price": 2})[0]
         if status >= 300:
             health = get_health(first)
             hung.kill()

@@ -3,13 +3,7 @@
 --control receives and commits the events before the backup.
 """
 
-from operations_support import (
-    Deployment,
-    call_checked,
-    read_feed,
-    run_checked,
-    write_documents,
-)
+from operations_support import Deployment, call_checked, read_feed, run_checked, write_documents
 
 from cluster import CONTROL, run_reproduction
 
@@ -17,14 +11,10 @@ from cluster import CONTROL, run_reproduction
 def main():
     with Deployment() as deployment:
         source = deployment.form_cluster(1)[0].url
-        target = deployment.form_cluster(1, first_slot=1, directory_prefix="target-")[
-            0
-        ].url
+        target = deployment.form_cluster(1, first_slot=1, directory_prefix="target-")[0].url
         call_checked(source, "PUT", "/listings", {})
         call_checked(source, "PUT", "/_feed/audit", {"index": "listings"})
-        write_documents(
-            source, "listings", [(f"L{number}", {}) for number in range(10)]
-        )
+        write_documents(source, "listings", [(f"L{number}", {}) for number in range(10)])
         events = read_feed(source, "audit", commits=True)[0] if CONTROL else []
         run_checked("backup", deployment.directory / "backup", "--url", source)
         run_checked("restore", deployment.directory / "backup", "--url", target)
@@ -34,9 +24,7 @@ def main():
             return None
         events += read_feed(target, "audit")[0]
         if len(events) < 10:
-            return (
-                f"the consumer is running and caught_up with {len(events)} of 10 events"
-            )
+            return f"the consumer is running and caught_up with {len(events)} of 10 events"
 
 
 run_reproduction(main)

@@ -9,13 +9,7 @@ import shutil
 import sys
 import tempfile
 
-from operations_support import (
-    Deployment,
-    call_api,
-    call_checked,
-    wait_for_green,
-    write_documents,
-)
+from operations_support import Deployment, call_api, call_checked, wait_for_green, write_documents
 
 from cluster import CONTROL, run_reproduction, wait_until
 
@@ -26,9 +20,7 @@ def main():
         call_checked(first.url, "PUT", "/listings/_doc/old", {})
         wait_for_green(nodes)
         third.stop()
-        old_disk = shutil.copytree(
-            third.data_directory, deployment.directory / "old-disk"
-        )
+        old_disk = shutil.copytree(third.data_directory, deployment.directory / "old-disk")
         if "--file-copy" not in sys.argv:
             for fingerprint in third.data_directory.glob("log/*.fingerprint"):
                 (old_disk / "log" / fingerprint.name).unlink()
@@ -48,9 +40,7 @@ def main():
         third.start().wait_for_port()
 
         def get_status(document_id):
-            return call_api(
-                second.url, "GET", f"/listings/_doc/{document_id}?timeout=2s"
-            )[0]
+            return call_api(second.url, "GET", f"/listings/_doc/{document_id}?timeout=2s")[0]
 
         if call_api(third.url, "POST", "/_nodes/n2/_trust_disk")[0] == 409:
             return None

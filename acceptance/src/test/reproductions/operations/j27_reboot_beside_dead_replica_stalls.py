@@ -5,13 +5,7 @@ An empty runtime directory stands for the reboot. --control restarts only the pr
 
 import tempfile
 
-from operations_support import (
-    Deployment,
-    call_api,
-    call_checked,
-    get_health,
-    wait_for_green,
-)
+from operations_support import Deployment, call_api, call_checked, get_health, wait_for_green
 
 from cluster import CONTROL, run_reproduction
 
@@ -24,9 +18,7 @@ def main():
         nodes[2].kill()
         nodes[1].kill()
         if not CONTROL:
-            nodes[1].runtime_directory = tempfile.mkdtemp(
-                dir=deployment.runtime_directory
-            )
+            nodes[1].runtime_directory = tempfile.mkdtemp(dir=deployment.runtime_directory)
         nodes[1].start().wait_for_port()
         status = call_api(nodes[0].url, "GET", "/listings/_doc/L1?timeout=30s")[0]
         if status != 200:

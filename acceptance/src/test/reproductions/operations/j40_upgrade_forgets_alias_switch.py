@@ -32,11 +32,7 @@ def main():
         node.stop()
         node.executable = CURRENT_EXECUTABLE
         node.start().wait_for_port()
-        wait_until(
-            lambda: call_api(node.url, "GET", "/listings-1/_doc/L1")[0] == 200,
-            120,
-            "get",
-        )
+        wait_until(lambda: call_api(node.url, "GET", "/listings-1/_doc/L1")[0] == 200, 120, "get")
         if CONTROL:
             call_checked(node.url, "POST", "/_aliases", {"actions": ACTIONS})
         status, response = call_api(*write)

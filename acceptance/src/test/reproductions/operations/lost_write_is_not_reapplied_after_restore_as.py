@@ -5,13 +5,7 @@ The control uses the other documented procedure: it deletes the index, and resto
 name.
 """
 
-from operations_support import (
-    Deployment,
-    call_api,
-    call_checked,
-    read_feed,
-    run_checked,
-)
+from operations_support import Deployment, call_api, call_checked, read_feed, run_checked
 
 from cluster import CONTROL, run_reproduction
 
@@ -28,12 +22,7 @@ def main():
         )
         call_checked(url, "PUT", "/listings/_doc/L1", {"price": 100})
         run_checked("backup", backup_directory, "--url", url)
-        lost_write = (
-            "PUT",
-            "/listings/_doc/L1",
-            {"price": 200},
-            {"Idempotency-Key": "edit-2"},
-        )
+        lost_write = ("PUT", "/listings/_doc/L1", {"price": 200}, {"Idempotency-Key": "edit-2"})
         call_checked(url, *lost_write)
         if CONTROL:
             call_checked(url, "DELETE", "/listings-1")

@@ -6,13 +6,7 @@ The control puts the file back before any start.
 
 import contextlib
 
-from operations_support import (
-    Deployment,
-    call_api,
-    call_checked,
-    get_health,
-    write_documents,
-)
+from operations_support import Deployment, call_api, call_checked, get_health, write_documents
 
 from cluster import CONTROL, run_reproduction, wait_until
 
@@ -22,9 +16,7 @@ def main():
         (node,) = deployment.form_cluster(1)
         saved_ids = [f"L{number}" for number in range(50)]
         write_documents(
-            node.url,
-            "listings",
-            [(document_id, {"price": 1}) for document_id in saved_ids],
+            node.url, "listings", [(document_id, {"price": 1}) for document_id in saved_ids]
         )
         node.stop()
         wal_path = node.data_directory / "log" / "wal"
@@ -36,13 +28,9 @@ def main():
         moved_path.replace(wal_path)
         node.start().wait_for_port()
         wait_until(
-            lambda: call_api(node.url, "GET", "/listings/_doc/L0")[0] < 500,
-            30,
-            "answer to a get",
+            lambda: call_api(node.url, "GET", "/listings/_doc/L0")[0] < 500, 30, "answer to a get"
         )
-        documents = call_checked(
-            node.url, "POST", "/listings/_mget", {"ids": saved_ids}
-        )["docs"]
+        documents = call_checked(node.url, "POST", "/listings/_mget", {"ids": saved_ids})["docs"]
         if missing_count := sum(not document["found"] for document in documents):
             return (
                 f"{missing_count} of {len(saved_ids)} acknowledged writes are missing; health is "

@@ -35,31 +35,20 @@ def main():
         third.stop()
         moved = deployment.add_node("n2", third.slot, third.seeds, "moved")
         shutil.copytree(third.data_directory, moved.data_directory)
-        moved.runtime_directory = os.path.join(
-            deployment.runtime_directory, "second-machine"
-        )
+        moved.runtime_directory = os.path.join(deployment.runtime_directory, "second-machine")
         moved.start()
         moved.wait_for_port()
         if CONTROL:
             wait_for_green([first, second, moved])
             second.kill()
         if call_api(moved.url, "POST", "/_nodes/n2/_trust_disk")[0] == 409:
-            status = call_api(
-                first.url, "PUT", "/listings/_doc/L0?timeout=10s", {"price": 1}
-            )[0]
-            return (
-                f"the refused copy acknowledged a write with {status}"
-                if status < 300
-                else None
-            )
+            status = call_api(first.url, "PUT", "/listings/_doc/L0?timeout=10s", {"price": 1})[0]
+            return f"the refused copy acknowledged a write with {status}" if status < 300 else None
 
         saved_ids = [f"L{number}" for number in range(20)]
         for document_id in saved_ids:
             call_checked(
-                first.url,
-                "PUT",
-                f"/listings/_doc/{document_id}?timeout=30s",
-                {"price": 1},
+                first.url, "PUT", f"/listings/_doc/{document_id}?timeout=30s", {"price": 1}
             )
         first.kill()
         moved.kill()
@@ -71,22 +60,17 @@ def main():
         except RuntimeError:
             if "refuses this process" not in third.read_log():
                 raise
-        status = call_api(
-            second.url, "PUT", "/listings/_doc/later?timeout=10s", {"price": 2}
-        )[0]
+        status = call_api(second.url, "PUT", "/listings/_doc/later?timeout=10s", {"price": 2})[0]
         print(f"status of a write without n0: {status}; n2 runs: {third.is_running()}")
         if not third.is_running():
             third.start()
 
         first.start().wait_for_port()
         time.sleep(10)
-        documents = call_checked(
-            second.url, "POST", "/listings/_mget", {"ids": saved_ids}
-        )["docs"]
+        documents = call_checked(second.url, "POST", "/listings/_mget", {"ids": saved_ids})["docs"]
         missing_count = sum(not document["found"] for document in documents)
         missing_event_count = len(
-            set(saved_ids)
-            - {event["id"] for event in read_feed(second.url, "audit")[0]}
+            set(saved_ids) - {event["id"] for event in read_feed(second.url, "audit")[0]}
         )
         if missing_count or missing_event_count:
             return (

@@ -5,13 +5,7 @@ The control moves the alias and the consumer before the backup.
 """
 
 from backup_support import create_indices, run_during_backup, switch_alias
-from operations_support import (
-    Deployment,
-    call_api,
-    call_checked,
-    run_checked,
-    run_command,
-)
+from operations_support import Deployment, call_api, call_checked, run_checked, run_command
 
 from cluster import CONTROL, run_reproduction
 
@@ -26,9 +20,7 @@ def main():
         def move_consumer():
             call_checked(url, "DELETE", "/_feed/pricing")
             switch_alias(url)
-            call_checked(
-                url, "PUT", "/_feed/pricing", {"index": "listings", "start": "earliest"}
-            )
+            call_checked(url, "PUT", "/_feed/pricing", {"index": "listings", "start": "earliest"})
 
         if CONTROL:
             move_consumer()
@@ -36,16 +28,10 @@ def main():
         run_checked("restore", backup, "--verify-only")
         for node in nodes:
             node.kill()
-        url = deployment.form_cluster(3, first_slot=10, directory_prefix="restored-")[
-            0
-        ].url
+        url = deployment.form_cluster(3, first_slot=10, directory_prefix="restored-")[0].url
         exit_code, output = run_command("restore", backup, "--url", url)
         if exit_code != 0:
-            print(
-                output,
-                run_command("restore", backup, "--url", url),
-                sep="\nsecond run: ",
-            )
+            print(output, run_command("restore", backup, "--url", url), sep="\nsecond run: ")
             statuses = {
                 name: call_api(url, "GET", f"/{name}/_count")[0]
                 for name in ("listings-1", "listings-1-archive", "listings-2")

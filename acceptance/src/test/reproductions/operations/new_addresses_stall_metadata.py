@@ -6,13 +6,7 @@ and n4, here because n1 and n2 were drained for a while. The control restarts n3
 addresses.
 """
 
-from operations_support import (
-    Deployment,
-    call_api,
-    call_checked,
-    get_health,
-    wait_for_green,
-)
+from operations_support import Deployment, call_api, call_checked, get_health, wait_for_green
 
 from cluster import CONTROL, run_reproduction, wait_until
 
@@ -44,9 +38,7 @@ def main():
         try:
             wait_for_green(nodes, 80)
         except TimeoutError:
-            status, _ = call_api(
-                url, "PUT", "/listings/_doc/L1?timeout=3s", {"price": 2}
-            )
+            status, _ = call_api(url, "PUT", "/listings/_doc/L1?timeout=3s", {"price": 2})
             return (
                 f"80 s after all nodes are running again, a write gets {status}: "
                 f"{get_health(nodes[0])['problems']}"

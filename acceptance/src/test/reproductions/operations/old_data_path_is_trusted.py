@@ -30,10 +30,7 @@ def main():
         wait_for_green(nodes)
 
         third.stop()
-        old_path, new_path = (
-            third.data_directory,
-            deployment.directory / "larger-volume",
-        )
+        old_path, new_path = third.data_directory, deployment.directory / "larger-volume"
         shutil.copytree(old_path, new_path)
         third.data_directory = new_path
         third.start()
@@ -43,10 +40,7 @@ def main():
         saved_ids = [f"L{number}" for number in range(20)]
         for document_id in saved_ids:
             call_checked(
-                first.url,
-                "PUT",
-                f"/listings/_doc/{document_id}?timeout=30s",
-                {"price": 1},
+                first.url, "PUT", f"/listings/_doc/{document_id}?timeout=30s", {"price": 1}
             )
         first.kill()
         third.kill()
@@ -66,13 +60,10 @@ def main():
 
         first.start().wait_for_port()
         time.sleep(20)
-        documents = call_checked(
-            second.url, "POST", "/listings/_mget", {"ids": saved_ids}
-        )["docs"]
+        documents = call_checked(second.url, "POST", "/listings/_mget", {"ids": saved_ids})["docs"]
         missing_count = sum(not document["found"] for document in documents)
         missing_event_count = len(
-            set(saved_ids)
-            - {event["id"] for event in read_feed(second.url, "audit")[0]}
+            set(saved_ids) - {event["id"] for event in read_feed(second.url, "audit")[0]}
         )
         if missing_count or missing_event_count:
             return (

@@ -16,9 +16,7 @@ def main():
 
         def write_document():
             sequences.append(
-                call_checked(
-                    url, "PUT", "/listings/_doc/L1", {"price": len(sequences)}
-                )["_seq_no"]
+                call_checked(url, "PUT", "/listings/_doc/L1", {"price": len(sequences)})["_seq_no"]
             )
 
         def replace_index(backup):

@@ -42,28 +42,19 @@ def run_proxy(listener, node):
             inbound = listener.accept()[0]
             outbound = socket.create_connection(("127.0.0.1", BASE_PORT + node.slot))
             for pair in ((inbound, outbound), (outbound, inbound)):
-                threading.Thread(
-                    target=forward_bytes, args=(*pair, node), daemon=True
-                ).start()
+                threading.Thread(target=forward_bytes, args=(*pair, node), daemon=True).start()
 
 
 def main():
-    with (
-        Deployment() as deployment,
-        socket.create_server(("127.0.0.1", PROXY_PORT)) as listener,
-    ):
+    with Deployment() as deployment, socket.create_server(("127.0.0.1", PROXY_PORT)) as listener:
         nodes = deployment.form_cluster(3)
         url = nodes[1].url
         write_documents(
-            url,
-            "listings",
-            ((f"L{number}", {"price": number}) for number in range(150_000)),
+            url, "listings", ((f"L{number}", {"price": number}) for number in range(150_000))
         )
         run_checked("backup", deployment.directory / "backup", "--url", url)
         call_checked(url, "DELETE", "/listings")
-        threading.Thread(
-            target=run_proxy, args=(listener, nodes[0]), daemon=True
-        ).start()
+        threading.Thread(target=run_proxy, args=(listener, nodes[0]), daemon=True).start()
         restore = start_command(
             "restore",
             deployment.directory / "backup",
@@ -74,9 +65,7 @@ def main():
         )
         try:
             wait_until(
-                lambda: call_api(url, "GET", "/listings/_doc/L1")[0] == 409,
-                100,
-                "restoring index",
+                lambda: call_api(url, "GET", "/listings/_doc/L1")[0] == 409, 100, "restoring index"
             )
             if not CONTROL:
                 nodes[0].process.send_signal(signal.SIGCONT)

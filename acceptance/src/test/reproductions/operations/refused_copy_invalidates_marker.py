@@ -8,13 +8,7 @@ refused starts.
 
 import shutil
 
-from operations_support import (
-    Deployment,
-    call_api,
-    call_checked,
-    get_health,
-    wait_for_green,
-)
+from operations_support import Deployment, call_api, call_checked, get_health, wait_for_green
 
 from cluster import CONTROL, run_reproduction
 
@@ -41,9 +35,7 @@ def main():
         call_checked(first.url, "PUT", "/listings/_doc/saved?timeout=30s", {"price": 1})
         third.kill()
         third.start().wait_for_port()
-        status = call_api(
-            first.url, "PUT", "/listings/_doc/later?timeout=15s", {"price": 2}
-        )[0]
+        status = call_api(first.url, "PUT", "/listings/_doc/later?timeout=15s", {"price": 2})[0]
         if status >= 300:
             health = get_health(first)["status"]
             return (

@@ -21,13 +21,9 @@ def main():
     executable = CURRENT_EXECUTABLE if CONTROL else os.environ["PREVIOUS_CEDARLINE"]
     with Deployment() as deployment:
         source = deployment.form_cluster(1, executable=executable)[0].url
-        target = deployment.form_cluster(1, first_slot=1, directory_prefix="target-")[
-            0
-        ].url
+        target = deployment.form_cluster(1, first_slot=1, directory_prefix="target-")[0].url
         brand = {"type": "keyword"}
-        call_checked(
-            source, "PUT", "/listings", {"mappings": {"properties": {"brand": brand}}}
-        )
+        call_checked(source, "PUT", "/listings", {"mappings": {"properties": {"brand": brand}}})
         call_checked(source, "PUT", "/listings/_doc/L1", {"brand": "cedarwood"})
         call_checked(
             source,
@@ -36,11 +32,7 @@ def main():
             {"properties": {"brand": {**brand, "ignore_above": 4}}},
         )
         run_checked(
-            "backup",
-            deployment.directory / "backup",
-            "--url",
-            source,
-            executable=executable,
+            "backup", deployment.directory / "backup", "--url", source, executable=executable
         )
         run_checked("restore", deployment.directory / "backup", "--url", target)
         if (expected := count_matches(source)) != (actual := count_matches(target)):

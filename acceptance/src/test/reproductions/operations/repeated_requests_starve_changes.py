@@ -22,11 +22,7 @@ TIMEOUT = os.environ.get("CHANGE_TIMEOUT", "30s")
 CHANGES = [
     ("PUT", "/listings/_settings", {"refresh_interval": "2s"}),
     ("POST", "/_feed/listings-feed/_pause", None),
-    (
-        "POST",
-        "/_aliases",
-        {"actions": [{"add": {"index": "listings", "alias": "shop"}}]},
-    ),
+    ("POST", "/_aliases", {"actions": [{"add": {"index": "listings", "alias": "shop"}}]}),
 ]
 
 
@@ -35,14 +31,9 @@ def main():
         nodes = deployment.form_cluster(3)
         for index_name in ("listings", "other"):
             call_checked(
-                nodes[0].url,
-                "PUT",
-                f"/{index_name}",
-                {"settings": {"number_of_shards": 1}},
+                nodes[0].url, "PUT", f"/{index_name}", {"settings": {"number_of_shards": 1}}
             )
-            call_checked(
-                nodes[0].url, "PUT", f"/_feed/{index_name}-feed", {"index": index_name}
-            )
+            call_checked(nodes[0].url, "PUT", f"/_feed/{index_name}-feed", {"index": index_name})
         wait_for_green(nodes)
         index_name = "other" if CONTROL else "listings"
         request = (
@@ -62,9 +53,7 @@ def main():
         def send_change(change):
             method, path, body = change
             start_seconds = time.monotonic()
-            status, response = call_api(
-                nodes[1].url, method, f"{path}?timeout={TIMEOUT}", body
-            )
+            status, response = call_api(nodes[1].url, method, f"{path}?timeout={TIMEOUT}", body)
             result = (
                 f"{method} {path}: {status} {response.get('error', {}).get('type', '')} "
                 f"after {time.monotonic() - start_seconds:.2f} s"

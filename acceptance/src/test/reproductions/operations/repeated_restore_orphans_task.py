@@ -22,9 +22,7 @@ def main():
         url = deployment.form_cluster(3)[0].url
         call_checked(url, "PUT", "/listings", {"settings": {"number_of_shards": 12}})
         write_documents(
-            url,
-            "listings",
-            ((f"L{number}", {"price": number}) for number in range(40_000)),
+            url, "listings", ((f"L{number}", {"price": number}) for number in range(40_000))
         )
         call_checked(url, "PUT", "/listings/_settings", {"index.repair.interval": "2s"})
         run_checked("backup", deployment.directory / "backup", "--url", url)
@@ -54,13 +52,9 @@ def main():
             if CONTROL:
                 call_checked(url, "DELETE", "/listings")
             run_checked("restore", deployment.directory / "backup", "--url", url)
-            call_checked(
-                url, "PUT", "/listings/_settings", {"index.repair.interval": "-1"}
-            )
+            call_checked(url, "PUT", "/listings/_settings", {"index.repair.interval": "-1"})
             try:
-                wait_until(
-                    lambda: not list_running_tasks(), 45, "completion of all tasks"
-                )
+                wait_until(lambda: not list_running_tasks(), 45, "completion of all tasks")
             except TimeoutError:
                 call_checked(url, "DELETE", "/listings")
                 if tasks := list_running_tasks():

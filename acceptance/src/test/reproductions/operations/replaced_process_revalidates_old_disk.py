@@ -11,13 +11,7 @@ import shutil
 import signal
 import time
 
-from operations_support import (
-    Deployment,
-    call_api,
-    call_checked,
-    trust_copied_disk,
-    wait_for_green,
-)
+from operations_support import Deployment, call_api, call_checked, trust_copied_disk, wait_for_green
 
 from cluster import CONTROL, run_reproduction, wait_until
 
@@ -25,9 +19,7 @@ from cluster import CONTROL, run_reproduction, wait_until
 def main():
     with Deployment() as deployment:
         nodes = first, second, original = deployment.form_cluster(3)
-        call_checked(
-            first.url, "PUT", "/listings", {"settings": {"number_of_shards": 1}}
-        )
+        call_checked(first.url, "PUT", "/listings", {"settings": {"number_of_shards": 1}})
         call_checked(first.url, "PUT", "/listings/_doc/initial", {"price": 0})
         wait_for_green(nodes)
         second.kill()
@@ -40,9 +32,7 @@ def main():
             node.start().wait_for_port()
         wait_until(lambda: trust_copied_disk(copy) == 200, 30, "trust-disk")
         for number in range(20):
-            call_checked(
-                first.url, "PUT", f"/listings/_doc/{number}?timeout=15s", {"price": 1}
-            )
+            call_checked(first.url, "PUT", f"/listings/_doc/{number}?timeout=15s", {"price": 1})
         copy.stop()
         first.stop()
         if not CONTROL:
@@ -51,9 +41,7 @@ def main():
 
         for node in [second.start(), original.start()]:
             node.wait_for_port()
-        status = call_api(
-            second.url, "PUT", "/listings/_doc/later?timeout=8s", {"price": 2}
-        )[0]
+        status = call_api(second.url, "PUT", "/listings/_doc/later?timeout=8s", {"price": 2})[0]
         print("status of a write without n0:", status)
         if status >= 300:
             return None

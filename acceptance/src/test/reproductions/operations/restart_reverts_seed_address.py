@@ -4,13 +4,7 @@ again, permanently.
 The control gives the replacement the address of the replaced node.
 """
 
-from operations_support import (
-    Deployment,
-    call_api,
-    call_checked,
-    get_health,
-    wait_for_green,
-)
+from operations_support import Deployment, call_api, call_checked, get_health, wait_for_green
 
 from cluster import CONTROL, run_reproduction
 
@@ -18,17 +12,13 @@ from cluster import CONTROL, run_reproduction
 def main():
     with Deployment() as deployment:
         nodes = deployment.form_cluster(3)
-        call_checked(
-            nodes[0].url, "PUT", "/listings", {"settings": {"number_of_shards": 6}}
-        )
+        call_checked(nodes[0].url, "PUT", "/listings", {"settings": {"number_of_shards": 6}})
         call_checked(nodes[0].url, "PUT", "/listings/_doc/L0", {"price": 1})
         wait_for_green(nodes)
         nodes[2].kill()
         slot = 2 if CONTROL else 7
         nodes[2] = (
-            deployment.add_node(
-                "n2", slot, {"n0": 0, "n1": 1, "n2": slot}, "replacement"
-            )
+            deployment.add_node("n2", slot, {"n0": 0, "n1": 1, "n2": slot}, "replacement")
             .start()
             .wait_for_port()
         )

@@ -7,13 +7,7 @@ guard: a consumer was created through the alias of both. After the restore, the 
 without a 409. The control leaves out the backup and the restore.
 """
 
-from operations_support import (
-    Deployment,
-    call_api,
-    call_checked,
-    run_checked,
-    run_command,
-)
+from operations_support import Deployment, call_api, call_checked, run_checked, run_command
 
 from cluster import CONTROL, run_reproduction
 
@@ -25,25 +19,16 @@ def main():
         target_url = (
             source_url
             if CONTROL
-            else deployment.form_cluster(1, first_slot=10, directory_prefix="target-")[
-                0
-            ].url
+            else deployment.form_cluster(1, first_slot=10, directory_prefix="target-")[0].url
         )
 
         def copy_indices(alias):
             if CONTROL:
                 return 0, ""
             run_checked(
-                "backup",
-                deployment.directory / alias,
-                "--url",
-                source_url,
-                "--index",
-                f"{alias}-*",
+                "backup", deployment.directory / alias, "--url", source_url, "--index", f"{alias}-*"
             )
-            return run_command(
-                "restore", deployment.directory / alias, "--url", target_url
-            )
+            return run_command("restore", deployment.directory / alias, "--url", target_url)
 
         call_checked(source_url, "PUT", "/listings-1", {"aliases": {"listings": {}}})
         call_checked(source_url, "PUT", "/_feed/pricing", {"index": "listings"})
@@ -51,17 +36,11 @@ def main():
             source_url,
             "PUT",
             "/listings-2",
-            {
-                "aliases": {
-                    "listings": {"is_write_index": True, "leave_consumers": ["pricing"]}
-                }
-            },
+            {"aliases": {"listings": {"is_write_index": True, "leave_consumers": ["pricing"]}}},
         )
         call_checked(source_url, "PUT", "/listings/_doc/L1", {"price": 1})
         exit_code, output = copy_indices("listings")
-        write_index = call_checked(
-            target_url, "PUT", "/listings/_doc/L2", {"price": 2}
-        )["_index"]
+        write_index = call_checked(target_url, "PUT", "/listings/_doc/L2", {"price": 2})["_index"]
         if exit_code != 0 or write_index != "listings-2":
             failures.append(
                 f"left_behind: exit code {exit_code}, and writes through the alias go to "
@@ -70,26 +49,16 @@ def main():
             )
 
         call_checked(
-            source_url,
-            "PUT",
-            "/orders-1",
-            {"aliases": {"orders": {"is_write_index": False}}},
+            source_url, "PUT", "/orders-1", {"aliases": {"orders": {"is_write_index": False}}}
         )
         call_checked(
-            source_url,
-            "PUT",
-            "/orders-2",
-            {"aliases": {"orders": {"is_write_index": True}}},
+            source_url, "PUT", "/orders-2", {"aliases": {"orders": {"is_write_index": True}}}
         )
-        status, response = call_api(
-            source_url, "PUT", "/_feed/audit", {"index": "orders"}
-        )
+        status, response = call_api(source_url, "PUT", "/_feed/audit", {"index": "orders"})
         if status != 200:
             call_checked(source_url, "DELETE", "/orders-1/_alias/orders")
             call_checked(source_url, "PUT", "/_feed/audit", {"index": "orders"})
-            call_checked(
-                source_url, "PUT", "/orders-1/_alias/orders", {"is_write_index": False}
-            )
+            call_checked(source_url, "PUT", "/orders-1/_alias/orders", {"is_write_index": False})
         if copy_indices("orders")[0] != 0:
             raise RuntimeError("the restore of orders-* failed")
         call_checked(target_url, "POST", "/_feed/audit/_resume")
@@ -100,20 +69,8 @@ def main():
             "/_aliases",
             {
                 "actions": [
-                    {
-                        "add": {
-                            "index": "orders-2",
-                            "alias": "orders",
-                            "is_write_index": False,
-                        }
-                    },
-                    {
-                        "add": {
-                            "index": "orders-3",
-                            "alias": "orders",
-                            "is_write_index": True,
-                        }
-                    },
+                    {"add": {"index": "orders-2", "alias": "orders", "is_write_index": False}},
+                    {"add": {"index": "orders-3", "alias": "orders", "is_write_index": True}},
                 ]
             },
         )

@@ -7,13 +7,7 @@ The control leaves out the backup and the restore, and retries in the original c
 import time
 import uuid
 
-from operations_support import (
-    Deployment,
-    call_api,
-    call_checked,
-    read_feed,
-    run_checked,
-)
+from operations_support import Deployment, call_api, call_checked, read_feed, run_checked
 
 from cluster import CONTROL, run_reproduction
 
@@ -30,12 +24,7 @@ def main():
         call_checked(url, "PUT", "/listings-1", {"aliases": {"listings": {}}})
         call_checked(url, "PUT", "/listings-2")
         call_checked(url, "PUT", "/_feed/pricing", {"index": "listings-2"})
-        edit = (
-            "PUT",
-            "/listings/_doc/L1",
-            {"price": 100},
-            {"Idempotency-Key": create_uuid_v7()},
-        )
+        edit = ("PUT", "/listings/_doc/L1", {"price": 100}, {"Idempotency-Key": create_uuid_v7()})
         original = call_api(url, *edit)
         call_checked(
             url,
@@ -49,19 +38,13 @@ def main():
             },
         )
         call_checked(
-            url,
-            "PUT",
-            "/listings/_doc/L1",
-            {"price": 200},
-            {"Idempotency-Key": create_uuid_v7()},
+            url, "PUT", "/listings/_doc/L1", {"price": 200}, {"Idempotency-Key": create_uuid_v7()}
         )
         if not CONTROL:
             run_checked("backup", deployment.directory / "backup", "--url", url)
             for node in nodes:
                 node.kill()
-            url = deployment.form_cluster(
-                3, first_slot=10, directory_prefix="restored-"
-            )[0].url
+            url = deployment.form_cluster(3, first_slot=10, directory_prefix="restored-")[0].url
             run_checked("restore", deployment.directory / "backup", "--url", url)
             call_checked(url, "POST", "/_feed/pricing/_resume")
         retry = call_api(url, *edit)

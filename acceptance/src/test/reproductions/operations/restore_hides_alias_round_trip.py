@@ -16,13 +16,7 @@ def move_alias(url, source, target):
         "/_aliases",
         {
             "actions": [
-                {
-                    "remove": {
-                        "index": source,
-                        "alias": "listings",
-                        "leave_consumers": ["pricing"],
-                    }
-                },
+                {"remove": {"index": source, "alias": "listings", "leave_consumers": ["pricing"]}},
                 {"add": {"index": target, "alias": "listings"}},
             ]
         },
@@ -44,9 +38,7 @@ def main():
         run_checked("backup", backup, "--url", url)
         for node in nodes:
             node.kill()
-        url = deployment.form_cluster(3, first_slot=10, directory_prefix="restored-")[
-            0
-        ].url
+        url = deployment.form_cluster(3, first_slot=10, directory_prefix="restored-")[0].url
         print(run_checked("restore", backup, "--url", url))
         call_checked(url, "POST", "/_feed/pricing/_resume")
         status = call_checked(url, "GET", "/_feed/pricing")

@@ -13,12 +13,7 @@ def main():
     with Deployment() as deployment:
         node = deployment.form_cluster(1)[0]
         url, settings = node.url, {"number_of_replicas": 0}
-        call_checked(
-            url,
-            "PUT",
-            "/listings-1",
-            {"aliases": {"listings": {}}, "settings": settings},
-        )
+        call_checked(url, "PUT", "/listings-1", {"aliases": {"listings": {}}, "settings": settings})
         call_checked(url, "PUT", "/listings-2", {"settings": settings})
         call_checked(url, "PUT", "/_feed/pricing", {"index": "listings"})
         call_checked(
@@ -41,9 +36,7 @@ def main():
         if not CONTROL:
             run_checked("backup", deployment.directory / "backup", "--url", url)
             node.kill()
-            url = deployment.form_cluster(
-                1, first_slot=10, directory_prefix="restored-"
-            )[0].url
+            url = deployment.form_cluster(1, first_slot=10, directory_prefix="restored-")[0].url
             run_checked("restore", deployment.directory / "backup", "--url", url)
             call_checked(url, "POST", "/_feed/pricing/_resume")
         call_checked(url, "PUT", "/listings/_doc/L1", {"price": 100})

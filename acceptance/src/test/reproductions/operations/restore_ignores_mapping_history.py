@@ -65,31 +65,22 @@ def count_matches(url):
 def main():
     with Deployment() as deployment:
         url = deployment.form_cluster(1)[0].url
-        for name, (
-            first_mappings,
-            later_mappings,
-            later_settings,
-            document,
-            _,
-        ) in CASES.items():
+        for name, (first_mappings, later_mappings, later_settings, document, _) in CASES.items():
             call_checked(url, "PUT", f"/{name}", {"mappings": first_mappings})
-            steps = [
-                (f"/{name}/_doc/L1", document),
-                (f"/{name}/_mapping", later_mappings),
-            ]
+            steps = [(f"/{name}/_doc/L1", document), (f"/{name}/_mapping", later_mappings)]
             for path, body in reversed(steps) if CONTROL else steps:
                 call_checked(url, "PUT", path, body)
             if later_settings:
                 call_checked(url, "PUT", f"/{name}/_settings", later_settings)
         expected_counts = count_matches(url)
         run_checked("backup", deployment.directory / "backup", "--url", url)
-        url = deployment.form_cluster(1, first_slot=10, directory_prefix="target-")[
-            0
-        ].url
+        url = deployment.form_cluster(1, first_slot=10, directory_prefix="target-")[0].url
         run_checked("restore", deployment.directory / "backup", "--url", url)
         restored_counts = count_matches(url)
         if restored_counts != expected_counts:
-            return f"hit counts in the source: {expected_counts}; after the restore: {restored_counts}"
+            return (
+                f"hit counts in the source: {expected_counts}; after the restore: {restored_counts}"
+            )
 
 
 run_reproduction(main)

@@ -26,8 +26,7 @@ def main():
 
         replace_index("second")
         lost_writes = [
-            call_checked(url, "PUT", "/listings/_doc/L1", {"price": price})
-            for price in (2, 3, 4)
+            call_checked(url, "PUT", "/listings/_doc/L1", {"price": price}) for price in (2, 3, 4)
         ]
         replace_index("second")
         later_write = call_checked(url, "PUT", "/listings/_doc/L1", {"price": 5})

@@ -39,16 +39,10 @@ def run_case(deployment, url, alias, alias_options):
     )
     call_checked(url, "PUT", f"/{alias}/_doc/L1", {"price": 200})
     exit_code, output = run_command(
-        "restore",
-        backup_directory,
-        "--url",
-        url,
-        *(["--as", former_index] if CONTROL else []),
+        "restore", backup_directory, "--url", url, *(["--as", former_index] if CONTROL else [])
     )
     status, response = call_api(url, "PUT", f"/{alias}/_doc/L1", {"price": 300})
-    prices = [
-        event["after"]["price"] for event in read_feed(url, f"pricing-{alias}")[0]
-    ]
+    prices = [event["after"]["price"] for event in read_feed(url, f"pricing-{alias}")[0]]
     state = call_checked(url, "GET", f"/_feed/pricing-{alias}")["state"]
     summary = (
         f"alias options {alias_options}: restore exited with {exit_code}, mentions an alias: "

@@ -9,18 +9,14 @@ from cluster import CONTROL, run_reproduction
 
 
 def main():
-    configuration = (
-        {"index": "listings"} if CONTROL else {"index": "listings", "start": "earliest"}
-    )
+    configuration = {"index": "listings"} if CONTROL else {"index": "listings", "start": "earliest"}
     with Deployment() as deployment:
         url = deployment.form_cluster(1)[0].url
         call_checked(url, "PUT", "/listings/_doc/L1", {"price": 1})
         for _ in range(2):
             call_checked(url, "PUT", "/_feed/pricing", configuration)
         run_checked("backup", deployment.directory / "backup", "--url", url)
-        url = deployment.form_cluster(1, first_slot=10, directory_prefix="target-")[
-            0
-        ].url
+        url = deployment.form_cluster(1, first_slot=10, directory_prefix="target-")[0].url
         run_checked("restore", deployment.directory / "backup", "--url", url)
         status, response = call_api(url, "PUT", "/_feed/pricing", configuration)
         if status != 200:

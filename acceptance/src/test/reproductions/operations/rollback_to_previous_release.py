@@ -44,9 +44,7 @@ def call_with_retries(url, method, path, body=None, repeated_statuses=()):
 
 def exercise_cluster(url, queue_url, name):
     """Creates the index name, and makes the nodes log each common kind of entry for it."""
-    call_with_retries(
-        url, "PUT", f"/{name}", {"settings": SETTINGS, "mappings": MAPPINGS}, [400]
-    )
+    call_with_retries(url, "PUT", f"/{name}", {"settings": SETTINGS, "mappings": MAPPINGS}, [400])
     actions = [{"add": {"index": name, "alias": "listings"}}]
     if call_api(url, "GET", "/_alias/listings")[0] == 200:
         actions.insert(0, {"remove": {"index": "*", "alias": "listings"}})
@@ -56,46 +54,26 @@ def exercise_cluster(url, queue_url, name):
     call_with_retries(url, "PUT", f"/_feed/{name}-push", {"index": name, "sink": sink})
     write_documents(url, "listings", [(each, {"price": 1}) for each in DOCUMENT_IDS])
     write_documents(url, "listings", [("expired", {"listed_at": "2000-01-01"})])
-    wait_until(
-        lambda: call_api(url, "GET", f"/{name}/_doc/expired")[0] == 404, 120, "expiry"
-    )
+    wait_until(lambda: call_api(url, "GET", f"/{name}/_doc/expired")[0] == 404, 120, "expiry")
     call_with_retries(url, "PUT", f"/{name}/_settings", {"expiry.interval": "1h"})
-    call_with_retries(
-        url, "PUT", f"/_feed/{name}-copy", {"index": name, "start": "snapshot"}
-    )
+    call_with_retries(url, "PUT", f"/_feed/{name}-copy", {"index": name, "start": "snapshot"})
     read_feed(url, f"{name}-copy", commits=True)
     call_with_retries(url, "DELETE", f"/_feed/{name}-copy", None, [404])
-    for task, body in [
-        ("_reshard", {"number_of_shards": 2}),
-        ("_rollover", {}),
-        ("_repair", None),
-    ]:
-        call_with_retries(
-            url, "POST", f"/{name}/{task}?wait_for_completion=true", body, [400, 409]
-        )
+    for task, body in [("_reshard", {"number_of_shards": 2}), ("_rollover", {}), ("_repair", None)]:
+        call_with_retries(url, "POST", f"/{name}/{task}?wait_for_completion=true", body, [400, 409])
 
 
 def check_index(url, queue_url, name):
     def read_topic():
-        events = call_api(queue_url, "GET", f"/topics/{name}/events")[1].get(
-            "events", []
-        )
+        events = call_api(queue_url, "GET", f"/topics/{name}/events")[1].get("events", [])
         return events if len(events) > len(DOCUMENT_IDS) else None
 
     call_with_retries(url, "POST", f"/{name}/_refresh")
-    hits = call_with_retries(url, "POST", f"/{name}/_search", {"size": 100})["hits"][
-        "hits"
-    ]
+    hits = call_with_retries(url, "POST", f"/{name}/_search", {"size": 100})["hits"]["hits"]
     if (ids := sorted(hit["_id"] for hit in hits)) != DOCUMENT_IDS:
         raise RuntimeError(f"index {name} has the documents {ids}")
-    for events in (
-        read_feed(url, f"{name}-pull")[0],
-        wait_until(read_topic, 120, "delivery"),
-    ):
-        if (ids := sorted(event["id"] for event in events)) != [
-            *DOCUMENT_IDS,
-            "expired",
-        ]:
+    for events in read_feed(url, f"{name}-pull")[0], wait_until(read_topic, 120, "delivery"):
+        if (ids := sorted(event["id"] for event in events)) != [*DOCUMENT_IDS, "expired"]:
             raise RuntimeError(f"a feed of index {name} has events for {ids}")
 
 
@@ -125,11 +103,7 @@ def main():
         except (RuntimeError, TimeoutError) as error:
             traceback.print_exc()
             for node in nodes:
-                print(
-                    node.name,
-                    node.read_log()[-3000:],
-                    node.is_running() and get_health(node),
-                )
+                print(node.name, node.read_log()[-3000:], node.is_running() and get_health(node))
             return f"in step {name}: {error}"
 
 

@@ -2,12 +2,7 @@
 
 import os
 
-from operations_support import (
-    CURRENT_EXECUTABLE,
-    Deployment,
-    call_checked,
-    wait_for_green,
-)
+from operations_support import CURRENT_EXECUTABLE, Deployment, call_checked, wait_for_green
 
 from cluster import run_reproduction
 
@@ -17,19 +12,12 @@ def main():
         nodes = deployment.form_cluster(3, executable=os.environ["PREVIOUS_CEDARLINE"])
         url = nodes[0].url
         call_checked(
-            url,
-            "PUT",
-            "/a",
-            {"settings": {"number_of_shards": 1, "number_of_replicas": 0}},
+            url, "PUT", "/a", {"settings": {"number_of_shards": 1, "number_of_replicas": 0}}
         )
         for number in range(8):
-            call_checked(
-                url, "PUT", f"/a/_doc/{number}?refresh=true", {"price": number + 0.49}
-            )
+            call_checked(url, "PUT", f"/a/_doc/{number}?refresh=true", {"price": number + 0.49})
         leader_name = call_checked(url, "GET", "/_cat/shards?format=json")[0]["node"]
-        leader, upgraded, released = sorted(
-            nodes, key=lambda node: node.name != leader_name
-        )
+        leader, upgraded, released = sorted(nodes, key=lambda node: node.name != leader_name)
 
         def upgrade_node(node):
             node.kill()
@@ -40,10 +28,7 @@ def main():
         def open_scrolls():
             return [
                 call_checked(
-                    released.url,
-                    "POST",
-                    "/a/_search?scroll=5m",
-                    {"size": 1, "sort": "price"},
+                    released.url, "POST", "/a/_search?scroll=5m", {"size": 1, "sort": "price"}
                 )["_scroll_id"]
                 for _ in range(2)
             ]
@@ -57,15 +42,13 @@ def main():
                         "/_search/scroll",
                         {"scroll_id": scroll_id},
                     )
-                    assert [hit["_id"] for hit in page["hits"]["hits"]] == [
-                        str(number)
-                    ] * (number < 8), page
+                    assert [hit["_id"] for hit in page["hits"]["hits"]] == [str(number)] * (
+                        number < 8
+                    ), page
                     scroll_id = page["_scroll_id"] if follows_latest else scroll_id
 
         scroll_ids = open_scrolls()
-        pit_id = call_checked(url, "POST", "/a/_search/point_in_time?keep_alive=5m")[
-            "pit_id"
-        ]
+        pit_id = call_checked(url, "POST", "/a/_search/point_in_time?keep_alive=5m")["pit_id"]
         upgrade_node(upgraded)
         check_scrolls(scroll_ids)
         page = call_checked(

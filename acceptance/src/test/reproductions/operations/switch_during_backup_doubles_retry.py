@@ -41,9 +41,7 @@ def main():
             edit, original = run_during_backup(url, backup, switch_and_write)
         for node in nodes:
             node.kill()
-        url = deployment.form_cluster(3, first_slot=10, directory_prefix="restored-")[
-            0
-        ].url
+        url = deployment.form_cluster(3, first_slot=10, directory_prefix="restored-")[0].url
         run_checked("restore", backup, "--url", url)
         call_checked(url, "GET", "/listings-2/_doc/L1")
         retry = call_api(url, *edit)

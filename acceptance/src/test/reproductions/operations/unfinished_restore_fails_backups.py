@@ -21,13 +21,9 @@ from cluster import CONTROL, run_reproduction
 def main():
     with Deployment() as deployment:
         node = deployment.form_cluster(1)[0]
-        call_checked(
-            node.url, "PUT", "/listings", {"settings": {"number_of_replicas": 0}}
-        )
+        call_checked(node.url, "PUT", "/listings", {"settings": {"number_of_replicas": 0}})
         write_documents(
-            node.url,
-            "listings",
-            ((f"L{number}", {"price": number}) for number in range(20000)),
+            node.url, "listings", ((f"L{number}", {"price": number}) for number in range(20000))
         )
         run_checked("backup", deployment.directory / "first", "--url", node.url)
         restore = start_command(
@@ -47,11 +43,7 @@ def main():
             "backup", deployment.directory / "second", "--url", node.url
         )
         verification = run_command(
-            "restore",
-            deployment.directory / "second",
-            "--verify-only",
-            "--index",
-            "listings",
+            "restore", deployment.directory / "second", "--verify-only", "--index", "listings"
         )
         if exit_code or verification[0]:
             health = get_health(node)

@@ -35,9 +35,7 @@ def main():
             "format": "YYYY-MM-dd",
             "null_value": "1970-01-01" if CONTROL else "0000-01-01",
         }
-        call_checked(
-            url, "PUT", "/listings", {"mappings": {"properties": {"sold_at": sold_at}}}
-        )
+        call_checked(url, "PUT", "/listings", {"mappings": {"properties": {"sold_at": sold_at}}})
         call_checked(url, "PUT", "/listings/_doc/L1", {"sold_at": "2026-03-01"})
         call_checked(url, "PUT", "/sellers/_doc/S1", {"rating": 5})
         wait_for_green(nodes)
@@ -78,7 +76,9 @@ def main():
                     if "[null_value]" in line
                 }
             )
-            return f"exit codes in 60 s: {exit_codes}; statuses: {statuses}; log of n0: {errors[:1]}"
+            return (
+                f"exit codes in 60 s: {exit_codes}; statuses: {statuses}; log of n0: {errors[:1]}"
+            )
 
 
 run_reproduction(main)

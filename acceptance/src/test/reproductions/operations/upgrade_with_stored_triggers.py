@@ -52,10 +52,7 @@ def main():
                 "settings": {
                     "analysis": {
                         "analyzer": {
-                            "default": {
-                                "char_filter": "html_strip",
-                                "tokenizer": "standard",
-                            }
+                            "default": {"char_filter": "html_strip", "tokenizer": "standard"}
                         }
                     }
                 }
@@ -79,9 +76,7 @@ def main():
             {
                 "settings": {
                     "analysis": {
-                        "char_filter": {
-                            "f": {"type": "pattern_replace", "pattern": PATTERN}
-                        }
+                        "char_filter": {"f": {"type": "pattern_replace", "pattern": PATTERN}}
                     }
                 }
             },
@@ -90,9 +85,9 @@ def main():
         print("running before the upgrade:", [node.is_running() for node in nodes])
         restart_nodes(nodes, CURRENT_EXECUTABLE)
         assert (
-            try_request(
-                url, "POST", "/pages/_count", {"query": {"match": {"text": "oak"}}}
-            )[1]["count"]
+            try_request(url, "POST", "/pages/_count", {"query": {"match": {"text": "oak"}}})[1][
+                "count"
+            ]
             == 1
         )
         assert try_request(url, "GET", "/listings/_doc/1")[0] == 200
@@ -107,21 +102,15 @@ def main():
         assert try_request(url, "DELETE", "/drafts")[1]["acknowledged"]
         assert (
             try_request(
-                url,
-                "POST",
-                "/listings/_rollover",
-                {"mappings": {"dynamic_templates": []}},
+                url, "POST", "/listings/_rollover", {"mappings": {"dynamic_templates": []}}
             )[0]
             < 300
         )
         wait_until(
             lambda: (
-                call_api(
-                    url,
-                    "POST",
-                    "/listings/_count",
-                    {"query": {"match": {"title": "lamp"}}},
-                )[1].get("count")
+                call_api(url, "POST", "/listings/_count", {"query": {"match": {"title": "lamp"}}})[
+                    1
+                ].get("count")
                 == 1
             ),
             60,

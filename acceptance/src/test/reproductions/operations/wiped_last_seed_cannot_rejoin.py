@@ -23,8 +23,7 @@ from cluster import CONTROL, run_reproduction, wait_until
 def main():
     with Deployment() as deployment:
         nodes = [
-            deployment.add_node(f"n{slot}", slot, {"n0": 0, "n3": 3}).start()
-            for slot in range(4)
+            deployment.add_node(f"n{slot}", slot, {"n0": 0, "n3": 3}).start() for slot in range(4)
         ]
         for node in nodes:
             node.wait_for_port()
@@ -34,9 +33,7 @@ def main():
             "bootstrap",
         )
         wait_for_green(nodes)
-        call_checked(
-            nodes[0].url, "PUT", "/listings", {"settings": {"number_of_shards": 1}}
-        )
+        call_checked(nodes[0].url, "PUT", "/listings", {"settings": {"number_of_shards": 1}})
         call_checked(nodes[0].url, "PUT", "/listings/_doc/saved", {"price": 1})
         wait_for_green(nodes)
         run_checked("node", "drain", "n3", "--url", nodes[0].url)
@@ -50,9 +47,7 @@ def main():
         wiped = nodes[0]
         wiped.kill()
         shutil.rmtree(wiped.data_directory)
-        call_checked(
-            nodes[1].url, "PUT", "/listings/_settings", {"refresh_interval": "2s"}
-        )
+        call_checked(nodes[1].url, "PUT", "/listings/_settings", {"refresh_interval": "2s"})
         wait_until(
             lambda: get_health(nodes[1]).get("number_of_nodes") == 2,
             40,

@@ -9,13 +9,7 @@ former n1.
 import shutil
 import time
 
-from operations_support import (
-    Deployment,
-    call_api,
-    call_checked,
-    get_health,
-    wait_for_green,
-)
+from operations_support import Deployment, call_api, call_checked, get_health, wait_for_green
 
 from cluster import CONTROL, run_reproduction, wait_until
 
@@ -31,10 +25,7 @@ def main():
         for node in former_nodes:
             node.kill()
         seeds = {"n0": 4, "n1": 5, "n2": 2}
-        nodes = [
-            deployment.add_node(name, slot, seeds).start()
-            for name, slot in seeds.items()
-        ]
+        nodes = [deployment.add_node(name, slot, seeds).start() for name, slot in seeds.items()]
         for node in nodes:
             node.wait_for_port()
         wait_until(
@@ -55,9 +46,7 @@ def main():
         for node in [node.start() for node in nodes[:2]]:
             node.wait_for_port()
         wait_until(
-            lambda: (
-                get_cluster_uuid(nodes[2]) in (former_uuid, get_cluster_uuid(nodes[0]))
-            ),
+            lambda: get_cluster_uuid(nodes[2]) in (former_uuid, get_cluster_uuid(nodes[0])),
             30,
             "join of n2",
         )

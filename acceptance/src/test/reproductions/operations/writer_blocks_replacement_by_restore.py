@@ -4,13 +4,7 @@ blocks the restore.
 The control sends the write after the restore.
 """
 
-from operations_support import (
-    Deployment,
-    call_api,
-    call_checked,
-    run_checked,
-    run_command,
-)
+from operations_support import Deployment, call_api, call_checked, run_checked, run_command
 
 from cluster import CONTROL, run_reproduction
 
@@ -29,17 +23,10 @@ def main():
         run_checked("backup", deployment.directory / "backup", "--url", url)
         call_checked(url, "DELETE", "/_feed/pricing")
         call_checked(url, "DELETE", "/listings-1")
-        edit = (
-            "PUT",
-            "/listings/_doc/L2",
-            {"price": 200},
-            {"Idempotency-Key": "edit-2"},
-        )
+        edit = ("PUT", "/listings/_doc/L2", {"price": 200}, {"Idempotency-Key": "edit-2"})
         if not CONTROL:
             response = call_checked(url, *edit)
-        exit_code, output = run_command(
-            "restore", deployment.directory / "backup", "--url", url
-        )
+        exit_code, output = run_command("restore", deployment.directory / "backup", "--url", url)
         if CONTROL:
             response = call_checked(url, *edit)
         if exit_code:
