@@ -6,4 +6,4 @@
   ids from the earlier load's path.
 - **Test.** `LoadIT.changedContentBehindASymbolicLinkIsAChangedFile`.
 - **Cost.** A link with a new target needs `--restart`.
-- **Not fixed.** A checkpoint of 0.2.0 lacks the link's path until the command is repeated once with the old target.
+- **Second fix.** A checkpoint of 0.2.0 lacks the link's path, so a new file behind a link that may have led there now stops the load. Test: `LoadIdentityIT.stopsIfALegacyLoadMayHaveUsedTheSymbolicLink`.

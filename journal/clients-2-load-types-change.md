@@ -9,4 +9,4 @@
 - **Cost.** Checkpoint format version 2, which 0.2.0 cannot read. A row is converted twice if the two sets of types differ.
 - **Rejected on paper.** Ids from the raw cells would double every row of a released load at its next `--restart`. Keeping the first types
   for documents too would reject `A12` in a keyword column that once had only numbers.
-- **Not fixed.** A checkpoint of version 1 has no types, so a load that 0.2.0 began under such a template can still double rows once.
+- **Second fix.** That fix left loads by 0.2.0 doubling once, and caused further bugs. [the design](load-identity.md) replaces its id types, and adopts the raw cells that were rejected above, with a lookup of the old ids. Test: `LoadIdentityIT.findsTheRowsOfALegacyLoad`.

@@ -6,5 +6,4 @@
 - **Fix.** A named zone with offset zero gives a date without an offset again, which is the same instant.
 - **Test.** `InputTest.aDateKeepsItsTimeAndZoneOrIsRejected`, whose `UTC` and `GMT` cases now expect exactly the released spelling instead of `Z`, and `load_doubles_released_rows_with_utc_dates.py`.
 - **Cost.** None.
-- **Not fixed.** 0.2.0 misread dates in other named zones. Such rows get other ids, so `--restart` loads them again, and a resumption
-  does so for the batch in flight. That follows from the code and has no test.
+- **Second fix.** Rows with other named zones were still doubled. Under [the design](load-identity.md), they are looked up with the zone dropped, and keep their misread documents. Test: `LoadIdentityIT.findsTheRowsOfALegacyLoad`.

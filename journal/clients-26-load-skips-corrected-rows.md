@@ -6,6 +6,5 @@
 - **Fix.** A code with leading zeros keeps them in the identity if the document does. A column of null markers has no numeric id type.
 - **Test.** `LoadIT.aRestartLoadsValuesThatTheFirstColumnTypesCannotRepresent` and `load_skips_corrected_rows.py`.
 - **Cost.** None.
-- **Not fixed.** Other spellings of one value under such a template, such as `1.10` after `1.1`, still count as unchanged. That follows
-  from the code and has no test.
+- **Second fix.** `1.10` after `1.1` still counted as unchanged, and the fix caused clients-29 and 33. [the design](load-identity.md) replaces it. A first load under such a template also sent `1.10` as the number 1.1, and now sends the text. Test: `LoadIdentityIT.anotherSpellingIsANewRowOnlyIfItsDocumentDiffers`.
 - **Rejected on paper.** Text as the id type of every column under a template would double numeric rows once the checkpoint is lost.

@@ -11,4 +11,4 @@
   another id at `--restart`, like an edited row.
 - **Wrong guess.** A test expected `2024-01-31 10:30` with `hh:mm` to be rejected, but the ISO spelling reads it correctly.
 - **Not changed.** In a file with commas, `45.000` is still 45 if only another column proves a decimal comma.
-- **Not fixed.** A load that 0.2.0 began keeps omitting a column of `NA` when it resumes, although the warning says that it is text.
+- **Second fix.** A resumed load of 0.2.0 kept omitting a column of `NA`. Under [the design](load-identity.md), its remaining rows have it. Test: `LoadIdentityIT.aLegacyRowInFlightGetsItsOutcomeAndLaterRowsKeepNa`.

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.LongNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -28,13 +29,12 @@ final class Column {
   private final @Nullable String geoPoint;
   private final @Nullable ValueParser parser;
   private final String expectation;
-  private final boolean isNumeric;
 
-  Column(ColumnTypes.Field target, ColumnProfile profile) {
+  /** {@code ignoresZoneNames} converts dates as release 0.2.0 did. */
+  Column(ColumnTypes.Field target, ColumnProfile profile, boolean ignoresZoneNames) {
     field = target.name();
     geoPoint = target.geoPoint();
     String type = target.type();
-    isNumeric = INTEGER_TYPES.contains(type) || DECIMAL_TYPES.contains(type);
     if (INTEGER_TYPES.contains(type)) {
       parser = restrictToIntegers(profile.selectNumberSpelling());
       expectation = "a whole number, without a unit";
@@ -42,9 +42,14 @@ final class Column {
       parser = profile.selectNumberSpelling();
       expectation = "a number, without a unit and with the column's decimal separator";
     } else if (type.equals("date")) {
-      parser =
+      ValueParser dates =
           ValueParser.combine(
               List.of(profile.selectDateSpelling(), DateStyle.ISO, Column::parseEpochMillis));
+      DateStyle customStyle = profile.getCustomDateStyle();
+      parser =
+          ignoresZoneNames && customStyle != null
+              ? ValueParser.combine(List.of(customStyle::parseTimeBeforeZoneName, dates))
+              : dates;
       expectation = "a date such as 2024-01-31, or one that matches --date-format";
     } else if (type.equals("boolean")) {
       parser = ValueParser.combine(List.of(BooleanStyle.values()));
@@ -71,12 +76,20 @@ final class Column {
         : null;
   }
 
-  boolean isNumeric() {
-    return isNumeric;
+  /** Adds a row's cells, by their index. Returns why one is invalid, or null. */
+  static @Nullable String putCells(
+      Map<Integer, Column> columns, List<String> values, ObjectNode document) {
+    for (Map.Entry<Integer, Column> column : columns.entrySet()) {
+      String problem = column.getValue().putCell(values.get(column.getKey()), document);
+      if (problem != null) {
+        return problem;
+      }
+    }
+    return null;
   }
 
   /** Adds the cell to {@code document} unless it is empty. Returns why it is invalid, or null. */
-  @Nullable String putCell(String cell, ObjectNode document) {
+  private @Nullable String putCell(String cell, ObjectNode document) {
     if (parser == null) {
       if (!cell.isEmpty()) {
         document.put(field, cell);

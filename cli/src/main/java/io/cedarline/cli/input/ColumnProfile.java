@@ -35,6 +35,7 @@ final class ColumnProfile {
   private final boolean defaultsToPoint;
   private final SpellingTally numbers;
   private final SpellingTally dates;
+  private final @Nullable DateStyle customDateStyle;
   private final SpellingTally booleans = new SpellingTally(List.of(BooleanStyle.TRUE_FALSE));
   private long valueCount;
   private long unitCount;
@@ -53,11 +54,12 @@ final class ColumnProfile {
             options.numberStyle == null
                 ? List.of(NumberStyle.values())
                 : List.of(options.numberStyle));
+    customDateStyle = options.datePattern == null ? null : new DateStyle(options.datePattern);
     dates =
         new SpellingTally(
-            options.datePattern == null
+            customDateStyle == null
                 ? DateStyle.COMMON_STYLES
-                : List.of(new DateStyle(options.datePattern), DateStyle.ISO));
+                : List.of(customDateStyle, DateStyle.ISO));
   }
 
   /**
@@ -79,10 +81,6 @@ final class ColumnProfile {
         && !text.equalsIgnoreCase(AMBIGUOUS_MARKER);
   }
 
-  static boolean isCode(String text) {
-    return CODE.matcher(text).matches();
-  }
-
   void addValue(long line, String rawText) {
     String text = rawText.length() > MAX_TYPED_LENGTH ? rawText : normalizeTypedValue(rawText);
     if (text == null) {
@@ -101,7 +99,7 @@ final class ColumnProfile {
       dates.addMisfit(value);
       return;
     }
-    hasCode |= isCode(text);
+    hasCode |= CODE.matcher(text).matches();
     unitCount += NUMBER_WITH_UNIT.matcher(text).matches() ? 1 : 0;
     if (numbers.addValue(value)) {
       hasComma |= text.contains(",");
@@ -167,6 +165,10 @@ final class ColumnProfile {
 
   ValueParser selectDateSpelling() {
     return dates.selectParser(name);
+  }
+
+  @Nullable DateStyle getCustomDateStyle() {
+    return customDateStyle;
   }
 
   private String describeValue(Example value) {

@@ -32,10 +32,7 @@ final class CsvSource implements RowSource {
   private final int idColumn;
   private final List<ColumnProfile> profiles;
   private final Map<Integer, Column> columns = new LinkedHashMap<>();
-
-  /** Empty if ids are derived from the document itself. */
-  private final Map<Integer, Column> idColumns = new LinkedHashMap<>();
-
+  private @Nullable LegacyConverter legacyConverter;
   private ColumnTypes columnTypes = ColumnTypes.NONE;
   private Cells lastRecord;
 
@@ -132,10 +129,9 @@ final class CsvSource implements RowSource {
 
   @Override
   public Map<String, String> resolveFields(
-      FieldMappings mappings, @Nullable ColumnTypes fixedTypes, Consumer<String> warnings) {
-    ColumnTypes fixed = Objects.requireNonNullElse(fixedTypes, ColumnTypes.NONE);
+      FieldMappings mappings, ColumnTypes fixedTypes, Consumer<String> warnings) {
     Map<String, ColumnTypes.Field> documentFields = new LinkedHashMap<>();
-    Map<String, ColumnTypes.Field> idFields = new HashMap<>(fixed.forIds());
+    Map<Integer, ColumnTypes.Field> fieldsByIndex = new LinkedHashMap<>();
     Map<String, String> newFields = new LinkedHashMap<>();
     for (int i = 0; i < profiles.size(); i++) {
       String name = header.values().get(i);
@@ -145,34 +141,29 @@ final class CsvSource implements RowSource {
         continue;
       }
       String path = resolvePath(name, mappings);
-      String mappedType = mappings.findType(path);
-      String type = mappedType;
+      String type = mappings.findType(path);
       if (type == null) {
         type = i == idColumn ? "keyword" : profile.inferType(warnings);
         if (type != null && mappings.acceptsNewField(path, type)) {
           newFields.put(path, type);
+        } else if (type != null && mappings.hasTextTemplate(path, type)) {
+          type = "text";
         }
       }
       // A column without values has only markers such as n/a, which any typed column omits.
-      ColumnTypes.Field omitted =
-          new ColumnTypes.Field(path, Column.NULL_TYPE, mappings.findGeoPoint(path));
       ColumnTypes.Field field =
-          type == null ? omitted : new ColumnTypes.Field(path, type, omitted.geoPoint());
-      // Loads that recorded no types also omitted a column of NA, and their ids must stay valid.
-      ColumnTypes.Field idField =
-          mappedType == null && profile.getFirstValue() == null && type != null && i != idColumn
-              ? omitted
-              : field;
-      documentFields.put(
-          name, fixed.forDocuments().getOrDefault(name, fixedTypes == null ? idField : field));
-      if (profile.getFirstValue() != null || type != null) {
-        idFields.putIfAbsent(name, idField);
-      }
-      columns.put(i, createColumn(i, documentFields));
+          new ColumnTypes.Field(
+              path,
+              Objects.requireNonNullElse(type, Column.NULL_TYPE),
+              mappings.findGeoPoint(path));
+      field = fixedTypes.fields().getOrDefault(name, field);
+      documentFields.put(name, field);
+      fieldsByIndex.put(i, field);
+      columns.put(i, new Column(field, profile, false));
     }
     checkDistinctFields(documentFields);
-    columnTypes = new ColumnTypes(documentFields, idFields);
-    createIdColumns();
+    columnTypes = new ColumnTypes(documentFields);
+    legacyConverter = new LegacyConverter(fieldsByIndex, profiles, idColumn, mappings);
     if (options.datePattern != null
         && documentFields.values().stream().noneMatch(field -> field.type().equals("date"))) {
       warnings.accept(
@@ -188,23 +179,15 @@ final class CsvSource implements RowSource {
     return columnTypes;
   }
 
+  @Override
+  public boolean needsIds() {
+    return idColumn == NO_COLUMN;
+  }
+
   private String resolvePath(String columnName, FieldMappings mappings) {
     // Data frames are saved with their row labels in a first column that has no name.
     String path = mappings.resolveName(columnName.isEmpty() ? "column_1" : columnName);
     return header.values().contains(path) && !columnName.isEmpty() ? columnName : path;
-  }
-
-  private Column createColumn(int index, Map<String, ColumnTypes.Field> fields) {
-    return new Column(
-        Objects.requireNonNull(fields.get(header.values().get(index))), profiles.get(index));
-  }
-
-  private void createIdColumns() {
-    Map<String, ColumnTypes.Field> fields = new HashMap<>(columnTypes.forDocuments());
-    fields.putAll(columnTypes.forIds());
-    if (idColumn == NO_COLUMN && !fields.equals(columnTypes.forDocuments())) {
-      columns.keySet().forEach(index -> idColumns.put(index, createColumn(index, fields)));
-    }
   }
 
   private void checkDistinctFields(Map<String, ColumnTypes.Field> fields) {
@@ -262,29 +245,12 @@ final class CsvSource implements RowSource {
               .formatted(header.values().get(idColumn), Messages.quoteValue(id)));
     }
     ObjectNode document = Json.MAPPER.createObjectNode();
-    for (Map.Entry<Integer, Column> column : columns.entrySet()) {
-      String problem = column.getValue().putCell(values.get(column.getKey()), document);
-      if (problem != null) {
-        return new Row.Rejected(cells.line(), problem);
-      }
+    String problem = Column.putCells(columns, values, document);
+    if (problem != null) {
+      return new Row.Rejected(cells.line(), problem);
     }
-    Row.Write write = Row.Write.ofDocument(cells.line(), id, document.toString());
-    return idColumns.isEmpty() ? write : write.withIdentity(formatIdentity(values));
-  }
-
-  private String formatIdentity(List<String> values) {
-    ObjectNode identity = Json.MAPPER.createObjectNode();
-    idColumns.forEach(
-        (index, column) -> {
-          // The document keeps the leading zeros of a code, so its identity must keep them too.
-          boolean isCode =
-              column.isNumeric()
-                  && !Objects.requireNonNull(columns.get(index)).isNumeric()
-                  && ColumnProfile.isCode(values.get(index));
-          if (isCode || column.putCell(values.get(index), identity) != null) {
-            identity.put(header.values().get(index), values.get(index));
-          }
-        });
-    return identity.toString();
+    return Row.Write.ofDocument(cells.line(), id, document.toString())
+        .withCsvRow(
+            new CsvRow(header.values(), values, options, Objects.requireNonNull(legacyConverter)));
   }
 }

@@ -97,7 +97,7 @@ final class DateStyle implements Spelling {
     ZoneOffset offset = parsed.query(TemporalQueries.offset());
     if (offset == null) {
       offset = findOffset(date.atTime(time), zone, text.toUpperCase(Locale.ROOT));
-      // UTC is the default, and the derived ids and keys of 0.2.0 depend on this spelling.
+      // UTC is the default of a date field.
       if (ZoneOffset.UTC.equals(offset)) {
         return TextNode.valueOf(ISO_LOCAL_DATE_TIME.format(date.atTime(time)));
       }
@@ -105,6 +105,17 @@ final class DateStyle implements Spelling {
     return offset == null
         ? null
         : TextNode.valueOf(ISO_OFFSET_DATE_TIME.format(date.atTime(time).atOffset(offset)));
+  }
+
+  /** Returns the local time of a date with a named zone, and null for any other text. */
+  @Nullable JsonNode parseTimeBeforeZoneName(String text) {
+    TemporalAccessor parsed = (TemporalAccessor) format.parseObject(text, new ParsePosition(0));
+    return parsed != null
+            && parsed.query(TemporalQueries.zone()) != null
+            && parsed.query(TemporalQueries.offset()) == null
+            && parsed.isSupported(ChronoField.INSTANT_SECONDS)
+        ? TextNode.valueOf(ISO_LOCAL_DATE_TIME.format(parsed))
+        : null;
   }
 
   /** A pattern such as {@code hh:mm} without {@code a} has such fields, but resolves no time. */

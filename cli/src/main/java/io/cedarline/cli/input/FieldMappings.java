@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -95,8 +96,22 @@ public final class FieldMappings {
         && field.path("enabled").asBoolean(true);
   }
 
+  /** Returns whether one template maps a new field as text, for {@code type} and for strings. */
+  boolean hasTextTemplate(String path, String type) {
+    Optional<DynamicTemplate> template = findTemplate(path, type);
+    return template.isPresent()
+        && template.equals(findTemplate(path, "string"))
+        && List.of("keyword", "text").contains(template.get().mapping().path("type").asText());
+  }
+
   private boolean hasTemplate(String path, String detectedType) {
+    return findTemplate(path, detectedType).isPresent();
+  }
+
+  private Optional<DynamicTemplate> findTemplate(String path, String detectedType) {
     String name = path.substring(path.lastIndexOf('.') + 1);
-    return templates.stream().anyMatch(template -> template.matches(path, name, detectedType));
+    return templates.stream()
+        .filter(template -> template.matches(path, name, detectedType))
+        .findFirst();
   }
 }

@@ -114,15 +114,12 @@ public final class InputOptions {
 
   /** Reads the whole file once, and calls {@code rowListener} for every row. */
   public RowSource scanFile(Runnable rowListener) throws IOException {
-    if (getFormat() != Format.CSV
-        && (delimiter != null || numberStyle != null || datePattern != null)) {
+    if (!isCsv() && (delimiter != null || numberStyle != null || datePattern != null)) {
       throw new IllegalArgumentException(
           "--delimiter, --decimal-separator and --date-format apply to CSV only");
     }
     try {
-      return getFormat() == Format.CSV
-          ? new CsvSource(this, rowListener)
-          : new NdjsonSource(this, rowListener);
+      return isCsv() ? new CsvSource(this, rowListener) : new NdjsonSource(this, rowListener);
     } catch (CharacterCodingException e) {
       throw new IOException(
           "[%s] is not valid %s; name its encoding, as in --encoding windows-1252 or --encoding UTF-16"
@@ -131,6 +128,10 @@ public final class InputOptions {
     } catch (EOFException | ZipException e) {
       throw new IOException("[" + file + "] is not a complete gzip file: " + e.getMessage(), e);
     }
+  }
+
+  public boolean isCsv() {
+    return getFormat() == Format.CSV;
   }
 
   private Format getFormat() {

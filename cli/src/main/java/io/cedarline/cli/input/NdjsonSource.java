@@ -19,23 +19,34 @@ import org.jspecify.annotations.Nullable;
 final class NdjsonSource implements RowSource {
   private final InputOptions options;
   private final JsonProfile profile;
+  private boolean needsIds;
 
   /** Scans the file. */
   NdjsonSource(InputOptions options, Runnable rowListener) throws IOException {
     this.options = options;
     profile = new JsonProfile(options);
-    readRows(_ -> rowListener.run(), profile::addDocument);
+    readRows(
+        row -> {
+          needsIds |= row instanceof Row.Write write && write.needsId();
+          rowListener.run();
+        },
+        profile::addDocument);
   }
 
   @Override
   public Map<String, String> resolveFields(
-      FieldMappings mappings, @Nullable ColumnTypes fixedTypes, Consumer<String> warnings) {
+      FieldMappings mappings, ColumnTypes fixedTypes, Consumer<String> warnings) {
     return profile.resolveFields(mappings, warnings);
   }
 
   @Override
   public ColumnTypes getColumnTypes() {
     return ColumnTypes.NONE;
+  }
+
+  @Override
+  public boolean needsIds() {
+    return needsIds;
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.cedarline.cli.input;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.common.json.Json;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One record of a file. */
@@ -17,21 +18,26 @@ public sealed interface Row {
    *
    * @param metadata the value of its action line, which may lack an id
    * @param body one line of JSON, or null for a delete
-   * @param identity the text from which a missing id is derived
+   * @param csvRow null in an NDJSON file
    */
   record Write(
-      long line,
-      String action,
-      ObjectNode metadata,
-      @Nullable String body,
-      @Nullable String identity)
+      long line, String action, ObjectNode metadata, @Nullable String body, @Nullable CsvRow csvRow)
       implements Row {
     Write(long line, String action, ObjectNode metadata, @Nullable String body) {
-      this(line, action, metadata, body, body);
+      this(line, action, metadata, body, null);
     }
 
-    Write withIdentity(String text) {
-      return new Write(line, action, metadata, body, text);
+    Write withCsvRow(CsvRow row) {
+      return new Write(line, action, metadata, body, row);
+    }
+
+    public boolean needsId() {
+      return body != null && !action.equals("update") && !metadata.has(ID);
+    }
+
+    /** Returns the text from which an id is derived. No mapping or other row affects it. */
+    public String formatIdentity() {
+      return csvRow == null ? Objects.requireNonNull(body) : csvRow.formatIdentity();
     }
 
     static Write ofDocument(long line, @Nullable String id, String body) {

@@ -3,7 +3,6 @@ package io.cedarline.cli.input;
 import java.io.IOException;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** A file that has been scanned once. One thread owns it. */
 public interface RowSource {
@@ -11,13 +10,16 @@ public interface RowSource {
    * Decides how values are read, and returns the types of the fields that should be mapped before
    * the load. Call it once, before {@link #readRows}.
    *
-   * @param fixedTypes take precedence over the mappings; null continues a load that recorded none
+   * @param fixedTypes take precedence over the mappings
    */
   Map<String, String> resolveFields(
-      FieldMappings mappings, @Nullable ColumnTypes fixedTypes, Consumer<String> warnings);
+      FieldMappings mappings, ColumnTypes fixedTypes, Consumer<String> warnings);
 
   /** Returns the types that {@link #resolveFields} has decided. */
   ColumnTypes getColumnTypes();
+
+  /** Returns whether some row {@linkplain Row.Write#needsId needs an id}. */
+  boolean needsIds();
 
   /** Passes as many rows as the scan did, in the file's order. */
   void readRows(Consumer<Row> consumer) throws IOException;

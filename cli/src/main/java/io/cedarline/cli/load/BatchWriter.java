@@ -40,7 +40,12 @@ final class BatchWriter {
   /** If the checkpoint has a batch in flight, {@code batch} must have exactly its rows. */
   void writeBatch(Batch batch) throws IOException {
     boolean isResumed = checkpoint.hasBatchInFlight();
-    if (!isResumed) {
+    if (checkpoint.alias() == null) {
+      checkpoint = checkpoint.withAlias(sender.getAlias());
+    }
+    if (isResumed) {
+      store.writeCheckpoint(checkpoint);
+    } else {
       beginBatch(batch);
     }
     List<BulkSender.Result> results = sendBulks(batch);

@@ -1,14 +1,19 @@
 package io.cedarline.cli.load;
 
+import io.cedarline.cli.input.CsvRow;
 import io.cedarline.cli.input.Row;
 import io.cedarline.client.CedarlineClient;
 import io.cedarline.client.Write;
 import io.cedarline.client.WriteResult;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Sends one bulk, and requires a definite answer for every row. Thread-safe. */
 final class BulkSender {
@@ -35,9 +40,13 @@ final class BulkSender {
     index.checkIdentity(description);
   }
 
+  @Nullable String getAlias() {
+    return description.alias();
+  }
+
   Result sendItems(List<Item> items, Checkpoint batch) throws IOException {
-    List<WriteResult> results =
-        sendWrites(items.stream().map(item -> item.toWrite(description, batch)).toList());
+    List<WriteResult> results = new ArrayList<>(settleItems(items, batch));
+    findLegacyOutcomes(items, batch, results);
     int writtenCount = 0;
     int unchangedCount = 0;
     int expiredCount = 0;
@@ -50,18 +59,82 @@ final class BulkSender {
         case WriteResult.Rejected(_, var error)
             when item.hasDerivedId() && VERSION_CONFLICT.equals(error.type()) ->
             unchangedCount++;
-        case WriteResult.Failure failure
-            when hasExpiredKey(failure) && !item.write().metadata().has("idempotency_key") ->
+        case WriteResult.Failure failure when hasExpiredKey(failure) && !item.hasOwnKey() ->
             expiredCount++;
         case WriteResult.Failure failure when isRowError(failure) || hasExpiredKey(failure) ->
             rejections.add(new Row.Rejected(item.write().line(), failure.error().reason()));
-        case WriteResult.Failure failure ->
-            throw new IOException(
-                "gave up on line %d: %s. Run the same command again to resume."
-                    .formatted(item.write().line(), failure.error().reason()));
+        case WriteResult.Failure failure -> {
+          if (hasErrorType(failure, "index_not_found_exception")) {
+            checkIndex();
+          }
+          throw new IOException(
+              "gave up on line %d: %s. Run the same command again to resume."
+                  .formatted(item.write().line(), failure.error().reason()));
+        }
       }
     }
     return new Result(writtenCount, unchangedCount, expiredCount, rejections);
+  }
+
+  /**
+   * If the alias of a resumed batch has moved, only that alias reaches every index that may have
+   * applied the rows with their own keys. The index gets the other rows, and those it refuses.
+   */
+  private List<WriteResult> settleItems(List<Item> items, Checkpoint batch) throws IOException {
+    String alias = batch.alias();
+    if (alias == null
+        || alias.equals(description.alias())
+        || index.isWriteIndex(description, alias)) {
+      return sendWrites(createWrites(items, batch));
+    }
+    Map<Long, WriteResult> resultsByRow = new TreeMap<>();
+    sendSubset(items.stream().filter(Item::hasOwnKey).toList(), batch, resultsByRow);
+    resultsByRow
+        .values()
+        .removeIf(
+            result ->
+                hasErrorType(result, "index_not_found_exception")
+                    || hasErrorType(result, "illegal_argument_exception"));
+    sendSubset(
+        items.stream().filter(item -> !resultsByRow.containsKey(item.rowNumber())).toList(),
+        batch.withAlias(null),
+        resultsByRow);
+    return List.copyOf(resultsByRow.values());
+  }
+
+  private void sendSubset(List<Item> items, Checkpoint batch, Map<Long, WriteResult> resultsByRow)
+      throws IOException {
+    List<WriteResult> results = sendWrites(createWrites(items, batch));
+    for (int i = 0; i < items.size(); i++) {
+      resultsByRow.put(items.get(i).rowNumber(), results.get(i));
+    }
+  }
+
+  private List<Write> createWrites(List<Item> items, Checkpoint batch) {
+    return items.stream()
+        .map(item -> item.toWrite(description, batch, item.write().body()))
+        .toList();
+  }
+
+  /** Release 0.2.0 may have sent a resumed row with other bytes, and only those get its outcome. */
+  private void findLegacyOutcomes(List<Item> items, Checkpoint batch, List<WriteResult> results)
+      throws IOException {
+    for (int bodyIndex = 0; ; bodyIndex++) {
+      Map<Integer, Write> writes = new TreeMap<>();
+      for (int i = 0; i < items.size(); i++) {
+        CsvRow row = items.get(i).write().csvRow();
+        if (row != null && hasErrorType(results.get(i), "idempotency_key_reused_exception")) {
+          List<String> bodies = row.formatLegacyBodies();
+          if (bodyIndex < bodies.size()) {
+            writes.put(i, items.get(i).toWrite(description, batch, bodies.get(bodyIndex)));
+          }
+        }
+      }
+      if (writes.isEmpty()) {
+        return;
+      }
+      resendWrites(writes, results);
+    }
   }
 
   /**
@@ -72,14 +145,15 @@ final class BulkSender {
     List<WriteResult> results = new ArrayList<>(client.writeBulk(writes));
     int sentCount = writes.size();
     while (true) {
-      List<Integer> refused =
-          IntStream.range(0, writes.size())
-              .filter(
-                  i ->
-                      results.get(i) instanceof WriteResult.Failure failure
-                          && failure.error().status() == CONTENT_TOO_LONG)
-              .boxed()
-              .toList();
+      // After a lost response, the client cannot tell whether a 400 is the key's stored outcome.
+      // That matters only for an alias without a write index, which checkIndex rules out.
+      resendWrites(
+          selectWrites(
+              results,
+              failure -> failure instanceof WriteResult.Unknown && failure.error().status() == 400),
+          results);
+      Map<Integer, Write> refused =
+          selectWrites(results, failure -> failure.error().status() == CONTENT_TOO_LONG);
       // A write that is left to the next run must not be overtaken.
       boolean hasUnsettledWrite =
           results.stream()
@@ -92,11 +166,27 @@ final class BulkSender {
         return results;
       }
       sentCount = refused.size();
-      List<WriteResult> newResults = client.writeBulk(refused.stream().map(writes::get).toList());
-      for (int i = 0; i < sentCount; i++) {
-        results.set(refused.get(i), newResults.get(i));
+      resendWrites(refused, results);
+    }
+  }
+
+  /** Returns the writes whose failure matches {@code filter}, by their index in {@code results}. */
+  private static Map<Integer, Write> selectWrites(
+      List<WriteResult> results, Predicate<WriteResult.Failure> filter) {
+    Map<Integer, Write> writes = new TreeMap<>();
+    for (int i = 0; i < results.size(); i++) {
+      if (results.get(i) instanceof WriteResult.Failure failure && filter.test(failure)) {
+        writes.put(i, failure.write());
       }
     }
+    return writes;
+  }
+
+  /** Replaces the element of {@code results} at the index of each write. */
+  private void resendWrites(Map<Integer, Write> writes, List<WriteResult> results)
+      throws IOException {
+    Iterator<WriteResult> newResults = client.writeBulk(List.copyOf(writes.values())).iterator();
+    writes.keySet().forEach(i -> results.set(i, newResults.next()));
   }
 
   /** Any other refusal concerns the index or the credential, so the row must be sent again. */
@@ -109,6 +199,10 @@ final class BulkSender {
   }
 
   private static boolean hasExpiredKey(WriteResult.Failure failure) {
-    return "idempotency_key_expired_exception".equals(failure.error().type());
+    return hasErrorType(failure, "idempotency_key_expired_exception");
+  }
+
+  private static boolean hasErrorType(WriteResult result, String type) {
+    return result instanceof WriteResult.Failure failure && type.equals(failure.error().type());
   }
 }

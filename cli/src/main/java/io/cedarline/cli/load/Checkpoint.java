@@ -1,5 +1,6 @@
 package io.cedarline.cli.load;
 
+import io.cedarline.cli.input.ColumnTypes;
 import io.cedarline.client.IdempotencyKeys;
 import java.time.Instant;
 import java.util.Set;
@@ -9,13 +10,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * How far a load has come. Rows are numbered from 0.
  *
- * @param path the file's path when its load began, from which derived ids are made
+ * @param path the file's path at its first load, from which derived ids are made
  * @param options the options with which the file is read
  * @param firstRow the rows before it have definite answers
  * @param endRow the rows from it were never sent; those in between may have been
  * @param keyMillis the time in the idempotency keys of the rows in between
  * @param keyNonce makes those keys differ from any others
  * @param counts the answers for the rows before {@code firstRow}
+ * @param alias to which the rows in between were sent if they have their own keys, or null
  * @param state null in format version 1
  */
 record Checkpoint(
@@ -26,28 +28,39 @@ record Checkpoint(
     long keyMillis,
     long keyNonce,
     RowCounts counts,
+    @Nullable String alias,
     @Nullable LoadState state) {
   static Checkpoint createInitial(String path, String options, LoadState state) {
-    return new Checkpoint(path, options, 0, 0, 0, 0, RowCounts.NONE, state);
+    return new Checkpoint(path, options, 0, 0, 0, 0, RowCounts.NONE, null, state);
   }
 
   LoadState resolveState() {
-    return state == null ? new LoadState(0, Set.of(path), null, false, false) : state;
+    return state == null
+        ? new LoadState(0, Set.of(path), ColumnTypes.NONE, false, false, true, getLoadedRowCount())
+        : state;
   }
 
   Checkpoint withState(LoadState newState) {
-    return new Checkpoint(path, options, firstRow, endRow, keyMillis, keyNonce, counts, newState);
+    return new Checkpoint(
+        path, options, firstRow, endRow, keyMillis, keyNonce, counts, alias, newState);
+  }
+
+  Checkpoint withAlias(@Nullable String newAlias) {
+    return new Checkpoint(
+        path, options, firstRow, endRow, keyMillis, keyNonce, counts, newAlias, state);
   }
 
   boolean hasBatchInFlight() {
     return endRow > firstRow;
   }
 
+  private long getLoadedRowCount() {
+    return counts.writtenCount() + counts.unchangedCount();
+  }
+
   /** Returns whether this load, or one that it restarts, may have rows in the index. */
   boolean mayHaveWritten() {
-    return hasBatchInFlight()
-        || counts.writtenCount() + counts.unchangedCount() > 0
-        || resolveState().isRestart();
+    return hasBatchInFlight() || getLoadedRowCount() > 0 || resolveState().isRestart();
   }
 
   /** Gives the rows up to {@code newEndRow} new keys. */
@@ -60,11 +73,13 @@ record Checkpoint(
         System.currentTimeMillis(),
         ThreadLocalRandom.current().nextLong(),
         counts,
+        alias,
         state);
   }
 
   Checkpoint finishBatch(RowCounts batchCounts) {
-    return new Checkpoint(path, options, endRow, endRow, 0, 0, counts.add(batchCounts), state);
+    return new Checkpoint(
+        path, options, endRow, endRow, 0, 0, counts.add(batchCounts), null, state);
   }
 
   /** Returns a UUIDv7, which the server refuses once it may have forgotten the key's outcome. */

@@ -34,6 +34,16 @@ record FileSnapshot(
     return Set.copyOf(List.of(givenPath.toString(), path.toString()));
   }
 
+  /** Returns whether {@code givenPath} would resolve to {@code other} with other link targets. */
+  boolean mayHaveResolvedTo(Path other) {
+    for (Path prefix = givenPath; prefix != null; prefix = prefix.getParent()) {
+      if (Files.isSymbolicLink(prefix)) {
+        return prefix.equals(givenPath) || other.endsWith(prefix.relativize(givenPath));
+      }
+    }
+    return false;
+  }
+
   void checkUnchanged() {
     try {
       if (Files.size(path) != size || !Files.getLastModifiedTime(path).equals(modifiedTime)) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.cli.input.Row;
 import io.cedarline.client.Write;
 import io.cedarline.common.json.Json;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A row that is ready to send.
@@ -15,19 +16,23 @@ record Item(long rowNumber, Row.Write write, boolean hasDerivedId) {
     return write.metadata().path(Row.ID).asText();
   }
 
+  boolean hasOwnKey() {
+    return write.metadata().has("idempotency_key");
+  }
+
   /**
-   * A key from the file takes precedence over the batch's. Its write goes to the alias, so that the
-   * server also looks for the key in the alias's former write indices.
+   * A key from the file takes precedence over the batch's. Its write goes to the batch's alias, so
+   * that the server also looks for the key in the alias's former write indices.
    */
-  Write toWrite(TargetIndex.Description index, Checkpoint batch) {
+  Write toWrite(TargetIndex.Description index, Checkpoint batch, @Nullable String body) {
     ObjectNode metadata = Json.MAPPER.createObjectNode();
     metadata.put("_index", index.name()).put("idempotency_key", batch.createKey(rowNumber));
     metadata.setAll(write.metadata());
-    if (index.alias() != null && write.metadata().has("idempotency_key")) {
-      metadata.put("_index", index.alias());
-    } else if (index.alias() != null) {
+    if (batch.alias() != null && hasOwnKey()) {
+      metadata.put("_index", batch.alias()).put("require_alias", true);
+    } else if (batch.alias() != null || index.alias() != null) {
       metadata.remove("require_alias");
     }
-    return Write.ofBulkItem(hasDerivedId ? "create" : write.action(), metadata, write.body());
+    return Write.ofBulkItem(hasDerivedId ? "create" : write.action(), metadata, body);
   }
 }

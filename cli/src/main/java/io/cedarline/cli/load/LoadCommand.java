@@ -1,8 +1,6 @@
 package io.cedarline.cli.load;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.cedarline.cli.input.ColumnTypes;
-import io.cedarline.cli.input.FieldMappings;
 import io.cedarline.cli.input.InputOptions;
 import io.cedarline.cli.input.Row;
 import io.cedarline.cli.input.RowSource;
@@ -73,6 +71,7 @@ public final class LoadCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     sendOptions.checkOptions();
     ApiClient client = connection.createClient();
+    client.selectResponsiveNode();
     client.get("/").requireSuccess();
     ObjectNode definition = TargetIndex.readDefinition(mappingsFile);
     FileSnapshot file = FileSnapshot.capture(input.getFile());
@@ -84,18 +83,35 @@ public final class LoadCommand implements Callable<Integer> {
     Path indexDirectory = stateDirectory.resolve(description.uuid().toString());
     RowCounts counts;
     try (CheckpointStore store = new CheckpointStore(indexDirectory, file.contentHash())) {
-      Checkpoint checkpoint = store.findStart(file, input.describeOptions(), rowCount, restarts);
+      LoadHistory.Request request =
+          new LoadHistory.Request(
+              file,
+              input.describeOptions(),
+              rowCount,
+              source.needsIds(),
+              restarts,
+              sendOptions.uncertainRows);
+      Checkpoint checkpoint = store.readHistory().findStart(request, this::printWarning);
       if (checkpoint.firstRow() > 0 && checkpoint.firstRow() == rowCount) {
         printResult("This file was loaded before, so nothing is sent; --restart loads it again.");
       } else {
         LoadState state = checkpoint.resolveState();
-        mapNewFields(source, index, description.mappings(), state.columnTypes());
-        checkpoint = checkpoint.withState(state.beginWriting(source.getColumnTypes()));
+        Map<String, String> newFields =
+            source.resolveFields(description.mappings(), state.columnTypes(), this::printWarning);
+        IdLog idLog =
+            input.isCsv() && source.needsIds()
+                ? new IdLog(store.lockIdLog(checkpoint.path()), checkpoint.path(), source)
+                : null;
+        boolean hasLegacyIds =
+            idLog != null && assignLegacyIds(source, checkpoint, idLog, index, description);
+        mapNewFields(index, newFields);
+        checkpoint =
+            checkpoint.withState(state.beginWriting(source.getColumnTypes(), hasLegacyIds));
         BulkSender sender =
             new BulkSender(new CedarlineClient(client, retryPolicy), index, description);
         BatchWriter writer =
             new BatchWriter(store, checkpoint, sender, sendOptions, this::printRejection);
-        checkpoint = loadRows(source, file, checkpoint, writer);
+        checkpoint = loadRows(source, file, checkpoint, idLog, writer);
       }
       index.refreshIndex();
       store.writeCheckpoint(checkpoint.withState(checkpoint.resolveState().finishRefresh()));
@@ -123,10 +139,30 @@ public final class LoadCommand implements Callable<Integer> {
     }
   }
 
-  private void mapNewFields(
-      RowSource source, TargetIndex index, FieldMappings mappings, @Nullable ColumnTypes fixedTypes)
+  /** Returns whether a resumption of this load must repeat the lookup. */
+  private boolean assignLegacyIds(
+      RowSource source,
+      Checkpoint start,
+      IdLog idLog,
+      TargetIndex index,
+      TargetIndex.Description description)
       throws IOException {
-    Map<String, String> newFields = source.resolveFields(mappings, fixedTypes, this::printWarning);
+    if (description.isNew() || !start.resolveState().needsLegacyLookup()) {
+      return false;
+    }
+    LegacyIdLookup lookup =
+        new LegacyIdLookup(start, idLog, ids -> index.findExistingIds(description, ids));
+    boolean hasLegacyIds;
+    try (ProgressBar progress = new ProgressBar(getErrorOutput(), "Looking up rows", rowCount)) {
+      hasLegacyIds = lookup.assignIds(source, () -> progress.advance(1));
+    }
+    if (sendOptions.uncertainRows != SendOptions.UncertainRows.RESEND) {
+      lookup.checkMissingRows();
+    }
+    return hasLegacyIds;
+  }
+
+  private void mapNewFields(TargetIndex index, Map<String, String> newFields) throws IOException {
     if (!newFields.isEmpty()) {
       index.addFields(newFields);
       printResult("Mapped new fields: " + newFields);
@@ -134,14 +170,18 @@ public final class LoadCommand implements Callable<Integer> {
   }
 
   private Checkpoint loadRows(
-      RowSource source, FileSnapshot file, Checkpoint start, BatchWriter writer)
+      RowSource source,
+      FileSnapshot file,
+      Checkpoint start,
+      @Nullable IdLog idLog,
+      BatchWriter writer)
       throws IOException {
     if (start.endRow() > 0) {
       printResult(String.format(Locale.ROOT, "Resuming after %,d rows.", start.firstRow()));
     }
     try (ProgressBar progress = new ProgressBar(getErrorOutput(), "Loading", rowCount)) {
       int batchRowCount = sendOptions.bulkSize * sendOptions.concurrency;
-      new RowPipeline(start, writer, batchRowCount, file::checkUnchanged, progress)
+      new RowPipeline(start, idLog, writer, batchRowCount, file::checkUnchanged, progress)
           .loadRows(source);
     }
     return writer.getCheckpoint();

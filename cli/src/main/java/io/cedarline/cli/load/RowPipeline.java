@@ -6,10 +6,12 @@ import io.cedarline.cli.support.ProgressBar;
 import io.cedarline.cli.support.Tasks;
 import io.cedarline.common.index.Limits;
 import java.io.IOException;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gathers rows into batches from a checkpoint on, and reads the next batch while one is written.
@@ -22,6 +24,7 @@ final class RowPipeline {
   private final Runnable fileCheck;
   private final ProgressBar progress;
   private final DerivedIds derivedIds;
+  private final @Nullable IdLog idLog;
   private final ExecutorService executor = Executors.newSingleThreadExecutor();
   private Future<?> previousBatch = CompletableFuture.completedFuture(null);
   private Batch batch = new Batch();
@@ -30,11 +33,13 @@ final class RowPipeline {
   /** {@code fileCheck} throws if the file has changed, and runs before each batch is written. */
   RowPipeline(
       Checkpoint start,
+      @Nullable IdLog idLog,
       BatchWriter writer,
       int maxRowCount,
       Runnable fileCheck,
       ProgressBar progress) {
     this.start = start;
+    this.idLog = idLog;
     this.writer = writer;
     this.maxRowCount = maxRowCount;
     this.fileCheck = fileCheck;
@@ -78,11 +83,13 @@ final class RowPipeline {
   }
 
   private Item createItem(long rowNumber, Row.Write write) {
-    String identity = write.identity();
-    boolean needsId =
-        identity != null && !write.action().equals("update") && !write.metadata().has(Row.ID);
-    if (identity != null && needsId) {
-      write.metadata().put(Row.ID, derivedIds.deriveId(identity));
+    boolean needsId = write.needsId();
+    if (needsId) {
+      String id = derivedIds.deriveId(write.formatIdentity());
+      if (idLog != null) {
+        id = idLog.resolveDocumentId(id, Objects.requireNonNull(write.body()));
+      }
+      write.metadata().put(Row.ID, id);
     }
     return new Item(rowNumber, write, needsId);
   }
@@ -96,6 +103,9 @@ final class RowPipeline {
     Batch fullBatch = batch;
     batch = new Batch();
     fileCheck.run();
+    if (idLog != null) {
+      idLog.flushEntries();
+    }
     Tasks.awaitResult(previousBatch);
     previousBatch =
         executor.submit(

@@ -7,7 +7,7 @@ import picocli.CommandLine.Option;
 
 /** The options that say how rows are sent, as a picocli mixin. */
 final class SendOptions {
-  /** What to do with the batch in flight, once the server has forgotten its keys. */
+  /** What to do with rows of which it cannot be known whether they are loaded. */
   enum UncertainRows {
     STOP,
     RESEND,
@@ -41,8 +41,8 @@ final class SendOptions {
       paramLabel = "ACTION",
       defaultValue = "stop",
       description =
-          "stop, resend or skip: for the rows that were in flight, when a load resumes after"
-              + " index.idempotency.retention.")
+          "stop, resend or skip: for rows that may have been loaded before. The load stops and"
+              + " says when this is needed.")
   UncertainRows uncertainRows;
 
   void checkOptions() {

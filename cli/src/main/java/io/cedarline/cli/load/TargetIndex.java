@@ -1,18 +1,25 @@
 package io.cedarline.cli.load;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.cli.input.FieldMappings;
 import io.cedarline.client.http.ApiClient;
+import io.cedarline.client.http.ApiResponse;
+import io.cedarline.client.http.Retries;
 import io.cedarline.client.http.RetryPolicy;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.json.Json;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The index that a file is loaded into. Thread-safe. */
@@ -26,9 +33,10 @@ final class TargetIndex {
 
   /**
    * The identity and the fields of an index. {@code name} is never an alias; {@code alias} is
-   * {@code --index} if that is one.
+   * {@code --index} if that is one. {@code isNew} is whether this command has created the index.
    */
-  record Description(String name, @Nullable String alias, UUID uuid, FieldMappings mappings) {}
+  record Description(
+      String name, @Nullable String alias, UUID uuid, FieldMappings mappings, boolean isNew) {}
 
   TargetIndex(ApiClient client, String name, RetryPolicy retryPolicy) {
     this.retryPolicy = retryPolicy;
@@ -54,20 +62,18 @@ final class TargetIndex {
 
   /** Creates the index, or adds the definition's mappings to it. */
   Description prepareIndex(ObjectNode definition, Consumer<String> warnings) throws IOException {
-    if (client.get(path).status() == 404) {
-      client.send("PUT", path, definition.toString()).requireSuccess();
-    } else {
+    boolean isNew = sendRequest("GET", path, null).status() == 404 && createIndex(definition);
+    if (!isNew) {
       if (definition.has("settings")) {
         warnings.accept(
             "index [" + name + "] exists, so the settings in --mappings are not applied");
       }
       if (definition.has("mappings")) {
-        client
-            .send("PUT", path + "/_mapping", definition.path("mappings").toString())
+        sendRequest("PUT", path + "/_mapping", definition.path("mappings").toString())
             .requireSuccess();
       }
     }
-    JsonNode indices = client.get(path).requireSuccess();
+    JsonNode indices = sendRequest("GET", path, null).requireSuccess();
     if (indices.size() != 1) {
       throw new IllegalArgumentException(
           "--index [" + name + "] names " + indices.size() + " indices, expected 1");
@@ -83,7 +89,47 @@ final class TargetIndex {
         indexName,
         index.path("aliases").has(name) ? name : null,
         UUID.fromString(index.at("/settings/index/uuid").asText()),
-        new FieldMappings(index.path("mappings")));
+        new FieldMappings(index.path("mappings")),
+        isNew);
+  }
+
+  /** Returns false if the index exists, as after a lost response. */
+  private boolean createIndex(ObjectNode definition) throws IOException {
+    ApiResponse response = sendRequest("PUT", path, definition.toString());
+    if (response.parseError().path("type").asText().equals("resource_already_exists_exception")) {
+      return false;
+    }
+    response.checkSuccess();
+    return true;
+  }
+
+  /** Returns those of {@code ids} that have a document. */
+  Set<String> findExistingIds(Description index, List<String> ids) {
+    String target =
+        "/%s/_mget?_source=false&timeout=%s"
+            .formatted(ApiClient.encodeComponent(index.name()), client.formatServerTimeout());
+    String body = Json.MAPPER.valueToTree(Map.of("ids", ids)).toString();
+    Retries retries = new Retries(client, retryPolicy);
+    try {
+      while (true) {
+        JsonNode documents = sendRequest("POST", target, body).requireSuccess().path("docs");
+        JsonNode error = documents.findPath("error");
+        if (error.isMissingNode()) {
+          return documents
+              .valueStream()
+              .filter(document -> document.path("found").asBoolean())
+              .map(document -> document.path("_id").asText())
+              .collect(Collectors.toSet());
+        }
+        String reason = error.path("reason").asText();
+        if (!retries.awaitRetry(reason)) {
+          throw new IOException(
+              "cannot read which rows index [%s] has: %s".formatted(index.name(), reason));
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Maps new fields. Text gets the same keyword multi-field as in dynamic mapping. */
@@ -101,14 +147,18 @@ final class TargetIndex {
                 .put("ignore_above", MAX_KEYWORD_LENGTH);
           }
         });
-    client.send("PUT", path + "/_mapping", body.toString()).requireSuccess();
+    sendRequest("PUT", path + "/_mapping", body.toString()).requireSuccess();
   }
 
   /** Throws if the index was deleted, or the alias has other indices. A bulk would not tell. */
   void checkIdentity(Description expected) throws IOException {
+    ApiResponse response = sendRequest("GET", path + "/_settings", null);
+    boolean isAlias = expected.alias() != null;
     JsonNode indices =
-        client.sendWithRetries("GET", path + "/_settings", null, retryPolicy).requireSuccess();
-    if (indices.size() != 1 || !indices.has(expected.name())) {
+        isAlias && response.status() == 404 ? MissingNode.getInstance() : response.requireSuccess();
+    if (indices.size() != 1
+        || !indices.has(expected.name())
+        || (isAlias && !isWriteIndex(expected, name))) {
       throw new IOException(
           "alias [%s] was changed during the load. To resume in its earlier index, pass --index %s"
               .formatted(name, expected.name()));
@@ -124,7 +174,23 @@ final class TargetIndex {
     }
   }
 
+  /** Returns whether {@code alias} has only {@code index}, and writes to it. */
+  boolean isWriteIndex(Description index, String alias) throws IOException {
+    ApiResponse response = sendRequest("GET", "/_alias/" + ApiClient.encodeComponent(alias), null);
+    if (response.status() == 404) {
+      return false;
+    }
+    JsonNode indices = response.requireSuccess();
+    JsonNode entry = indices.path(index.name()).path("aliases").path(alias);
+    return indices.size() == 1 && entry.isObject() && entry.path("is_write_index").asBoolean(true);
+  }
+
   void refreshIndex() throws IOException {
-    client.sendWithRetries("POST", path + "/_refresh", null, retryPolicy).requireSuccess();
+    sendRequest("POST", path + "/_refresh", null).requireSuccess();
+  }
+
+  private ApiResponse sendRequest(String method, String target, @Nullable String body)
+      throws IOException {
+    return client.sendWithRetries(method, target, body, retryPolicy);
   }
 }

@@ -5,6 +5,7 @@ import io.cedarline.cli.support.Foreground;
 import io.cedarline.cli.support.ProgressBar;
 import io.cedarline.cli.support.TextFiles;
 import io.cedarline.client.feed.FeedConsumer;
+import io.cedarline.client.http.ApiClient;
 import io.cedarline.client.http.RetryPolicy;
 import io.cedarline.relay.KafkaRelay;
 import io.cedarline.relay.RelayConfig;
@@ -107,9 +108,10 @@ public final class KafkaRelayCommand implements Callable<Integer> {
             writesTombstones,
             omitsOversizedDocuments,
             acceptedConsumerUuid);
+    ApiClient client = connection.createClient();
+    client.selectResponsiveNode();
     FeedConsumer feed =
-        new FeedConsumer(
-            connection.createClient(), RetryPolicy.withTimeout(CONNECT_TIMEOUT), consumer);
+        new FeedConsumer(client, RetryPolicy.withTimeout(CONNECT_TIMEOUT), consumer);
     PrintWriter errorOutput = command.commandLine().getErr();
     CountDownLatch stopped = interruptOnExit();
     try (ProgressBar progress = new ProgressBar(errorOutput, "Relayed events", 0)) {

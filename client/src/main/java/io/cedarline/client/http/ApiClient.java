@@ -12,12 +12,19 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.security.cert.CertificateException;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
@@ -31,6 +38,11 @@ import org.jspecify.annotations.Nullable;
 public final class ApiClient {
   private static final RetryPolicy GET_RETRY_POLICY =
       RetryPolicy.withTimeout(Duration.ofMinutes(2));
+
+  /** If connections have failed for this long, the remaining nodes are probed in parallel. */
+  private static final Duration SEQUENTIAL_CONNECT_TIME = Duration.ofSeconds(1);
+
+  private static final Duration FIRST_NODE_TIMEOUT = Duration.ofSeconds(5);
 
   private final List<URI> urls;
   private final ConnectionSettings settings;
@@ -118,15 +130,24 @@ public final class ApiClient {
   public ApiResponse send(String method, String path, byte[] body, Map<String, String> headers)
       throws IOException {
     IOException connectFailure = null;
-    for (URI url : selector.orderNodes()) {
-      URI target = URI.create(url.toString().replaceFirst("/$", "") + path);
+    long startNanos = System.nanoTime();
+    long deadlineNanos = startNanos + TimeUnit.NANOSECONDS.convert(settings.timeout());
+    Queue<URI> candidates = new ArrayDeque<>(selector.orderNodes());
+    while (!candidates.isEmpty()) {
+      URI url = candidates.remove();
       try {
-        ApiResponse response = exchange(buildRequest(method, target, body, headers));
+        ApiResponse response =
+            exchange(buildRequest(method, url, path, body, headers), deadlineNanos);
         selector.recordResponse(url);
         return response;
       } catch (ConnectException | HttpConnectTimeoutException e) {
         selector.recordFailure(url);
         connectFailure = e;
+        if (candidates.size() > 1
+            && System.nanoTime() - startNanos > SEQUENTIAL_CONNECT_TIME.toNanos()) {
+          URI responsiveUrl = selectFirstResponder(candidates, deadlineNanos - System.nanoTime());
+          candidates.removeIf(candidate -> !candidate.equals(responsiveUrl));
+        }
       } catch (NoResponseException | SSLHandshakeException e) {
         selector.recordFailure(url);
         throw e;
@@ -140,8 +161,60 @@ public final class ApiClient {
     selector.advance();
   }
 
+  /** Leaves the next node for another that responds, if it is frozen or unreachable. */
+  public void selectResponsiveNode() throws InterruptedIOException {
+    if (urls.size() > 1
+        && selectFirstResponder(List.of(selector.getNextNode()), FIRST_NODE_TIMEOUT.toNanos())
+            == null) {
+      selectFirstResponder(urls, TimeUnit.NANOSECONDS.convert(settings.timeout()));
+    }
+  }
+
+  /** Returns the first candidate that reacts to a probe, and makes it the next node. */
+  private @Nullable URI selectFirstResponder(Collection<URI> candidates, long timeoutNanos)
+      throws InterruptedIOException {
+    long deadlineNanos = System.nanoTime() + timeoutNanos;
+    BlockingQueue<Optional<URI>> results = new LinkedBlockingQueue<>();
+    List<Future<?>> probes = new ArrayList<>();
+    for (URI url : candidates) {
+      HttpRequest request = buildRequest("HEAD", url, "/", new byte[0], Map.of());
+      probes.add(
+          settings
+              .httpClient()
+              .sendAsync(request, HttpResponse.BodyHandlers.discarding())
+              .handle(
+                  (response, failure) ->
+                      results.add(
+                          failure != null && isConnectFailure(failure.getCause())
+                              ? Optional.empty()
+                              : Optional.of(url))));
+    }
+    try {
+      for (int i = 0; i < probes.size(); i++) {
+        Optional<URI> result =
+            results.poll(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+        if (result != null && result.isPresent()) {
+          selector.recordResponse(result.get());
+          selector.setNextNode(result.get());
+          return result.get();
+        }
+      }
+      return null;
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("the probe of " + candidates + " was interrupted");
+    } finally {
+      probes.forEach(probe -> probe.cancel(true));
+    }
+  }
+
+  NodeSelector getSelector() {
+    return selector;
+  }
+
   private HttpRequest buildRequest(
-      String method, URI target, byte[] body, Map<String, String> headers) {
+      String method, URI url, String path, byte[] body, Map<String, String> headers) {
+    URI target = URI.create(url.toString().replaceFirst("/$", "") + path);
     HttpRequest.Builder request =
         HttpRequest.newBuilder(target)
             .header("Content-Type", "application/json")
@@ -155,13 +228,14 @@ public final class ApiClient {
   }
 
   /** {@link HttpRequest#timeout} ends with the headers, so it misses a node that stalls later. */
-  private ApiResponse exchange(HttpRequest request) throws IOException {
+  private ApiResponse exchange(HttpRequest request, long deadlineNanos) throws IOException {
     String description = request.method() + " " + request.uri();
     Future<HttpResponse<byte[]>> exchange =
         settings.httpClient().sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());
     long timeoutMillis = settings.timeout().toMillis();
     try {
-      HttpResponse<byte[]> response = exchange.get(timeoutMillis, TimeUnit.MILLISECONDS);
+      HttpResponse<byte[]> response =
+          exchange.get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
       return new ApiResponse(description, response.statusCode(), response.body());
     } catch (ExecutionException e) {
       throw classifyFailure(description, Objects.requireNonNull(e.getCause()));
@@ -176,8 +250,12 @@ public final class ApiClient {
     }
   }
 
+  private static boolean isConnectFailure(@Nullable Throwable failure) {
+    return failure instanceof ConnectException || failure instanceof HttpConnectTimeoutException;
+  }
+
   private static IOException classifyFailure(String description, Throwable failure) {
-    if (failure instanceof ConnectException || failure instanceof HttpConnectTimeoutException) {
+    if (isConnectFailure(failure)) {
       return (IOException) failure;
     }
     if (Stream.iterate(failure, Objects::nonNull, Throwable::getCause)

@@ -59,6 +59,21 @@ final class NodeSelector {
     }
   }
 
+  synchronized URI getNextNode() {
+    return urls.get(nextIndex);
+  }
+
+  synchronized void setNextNode(URI url) {
+    nextIndex = urls.indexOf(url);
+  }
+
+  /** Advances unless that has happened already, so that concurrent failures count as one. */
+  synchronized void advanceFrom(URI failedUrl) {
+    if (getNextNode().equals(failedUrl)) {
+      advance();
+    }
+  }
+
   private int getIndexAfter(URI url) {
     return (urls.indexOf(url) + 1) % urls.size();
   }

@@ -1,6 +1,7 @@
 package io.cedarline.client.http;
 
 import java.io.InterruptedIOException;
+import java.net.URI;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 
@@ -9,13 +10,15 @@ public final class Retries {
   private static final long FIRST_DELAY_MILLIS = 50;
   private static final long MAX_DELAY_MILLIS = 2000;
 
-  private final ApiClient client;
+  private final NodeSelector selector;
   private final RetryPolicy policy;
   private final long startNanos = System.nanoTime();
   private long delayMillis = FIRST_DELAY_MILLIS;
+  private URI attemptUrl;
 
   public Retries(ApiClient client, RetryPolicy policy) {
-    this.client = client;
+    selector = client.getSelector();
+    attemptUrl = selector.getNextNode();
     this.policy = policy;
   }
 
@@ -28,7 +31,7 @@ public final class Retries {
     }
     policy.listener().accept(problem);
 
-    client.advanceToNextNode();
+    selector.advanceFrom(attemptUrl);
     delayMillis = Math.min(2 * delayMillis, MAX_DELAY_MILLIS);
     try {
       Thread.sleep(sleepMillis);
@@ -36,6 +39,7 @@ public final class Retries {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted before a retry of: " + problem);
     }
+    attemptUrl = selector.getNextNode();
     return true;
   }
 }

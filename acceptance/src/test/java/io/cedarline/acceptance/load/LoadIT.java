@@ -1,5 +1,6 @@
-package io.cedarline.acceptance;
+package io.cedarline.acceptance.load;
 
+import static io.cedarline.acceptance.load.LoadFixture.assertExit;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.mapping;
@@ -9,22 +10,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.net.httpserver.Headers;
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpHandlers;
-import com.sun.net.httpserver.HttpServer;
 import io.cedarline.acceptance.fixture.CommandProcess;
 import io.cedarline.acceptance.fixture.CommandProcess.Result;
 import io.cedarline.acceptance.fixture.FeedReader;
 import io.cedarline.acceptance.fixture.Polling;
 import io.cedarline.acceptance.fixture.TestCluster;
-import io.cedarline.client.http.ApiResponse;
 import io.cedarline.common.codec.Codec;
 import io.cedarline.storage.disk.AtomicFile;
 import io.cedarline.storage.disk.FileSystemDisk;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -86,62 +81,32 @@ class LoadIT {
   /** Kills a load with SIGKILL while its sixth bulk is unanswered, whether applied or not. */
   private void killLoad(boolean appliesBulk, String... options) throws Exception {
     AtomicInteger unansweredCount = new AtomicInteger();
-    HttpServer proxy =
-        startProxy(
+    FaultProxy proxy =
+        new FaultProxy(
+            cluster,
             "_bulk",
             5,
             exchange -> {
               if (appliesBulk) {
-                forwardRequest(exchange);
+                FaultProxy.forwardRequest(cluster, exchange);
               }
               unansweredCount.incrementAndGet();
             });
     try (CommandProcess load =
-        CommandProcess.start(directory, createArguments(getUrl(proxy), options))) {
+        CommandProcess.start(directory, createArguments(proxy.getUrl(), options))) {
       Polling.waitUntil("a bulk is unanswered", () -> unansweredCount.get() > 0);
       load.process().destroyForcibly();
     } finally {
-      proxy.stop(0);
+      proxy.close();
     }
   }
 
-  /** Of the requests to {@code endpoint}, {@code handler} gets all after {@code forwardedCount}. */
-  private static HttpServer startProxy(String endpoint, int forwardedCount, HttpHandler handler)
-      throws IOException {
-    AtomicInteger requestCount = new AtomicInteger();
-    HttpServer proxy =
-        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    proxy.createContext(
-        "/",
-        exchange -> {
-          if (exchange.getRequestURI().getPath().endsWith(endpoint)
-              && requestCount.incrementAndGet() > forwardedCount) {
-            handler.handle(exchange);
-          } else {
-            forwardExchange(exchange);
-          }
-        });
-    proxy.start();
-    return proxy;
-  }
-
-  private static String getUrl(HttpServer proxy) {
-    return "http://127.0.0.1:" + proxy.getAddress().getPort();
-  }
-
-  private Result runLoadThrough(HttpServer proxy, String... options) throws Exception {
+  private Result runLoadThrough(FaultProxy proxy, String... options) throws Exception {
     try {
-      return CommandProcess.runToExit(directory, createArguments(getUrl(proxy), options));
+      return CommandProcess.runToExit(directory, createArguments(proxy.getUrl(), options));
     } finally {
-      proxy.stop(0);
+      proxy.close();
     }
-  }
-
-  private static void forwardExchange(HttpExchange exchange) throws IOException {
-    ApiResponse response = forwardRequest(exchange);
-    exchange.sendResponseHeaders(response.status(), response.body().length);
-    exchange.getResponseBody().write(response.body());
-    exchange.close();
   }
 
   private static JsonNode sendRequest(String method, String path, String body) throws IOException {
@@ -151,18 +116,6 @@ class LoadIT {
   private static int countDocuments(String indexName) throws IOException {
     sendRequest("POST", "/" + indexName + "/_refresh", null);
     return sendRequest("GET", "/" + indexName + "/_count", null).get("count").asInt();
-  }
-
-  private static ApiResponse forwardRequest(HttpExchange exchange) throws IOException {
-    byte[] body = exchange.getRequestBody().readAllBytes();
-    return cluster
-        .getClient()
-        .send(exchange.getRequestMethod(), exchange.getRequestURI().toString(), body, Map.of());
-  }
-
-  private static void assertExit(Result result, int exitCode, String... expectedTexts) {
-    assertThat(result.exitCode()).as(result.output()).isEqualTo(exitCode);
-    assertThat(result.output()).contains(expectedTexts);
   }
 
   @Test
@@ -226,7 +179,8 @@ class LoadIT {
       Path path = files.filter(each -> each.toString().endsWith(".checkpoint")).toList().getFirst();
       Codec<ObjectNode> codec = Codec.ofJson(ObjectNode.class);
       ObjectNode checkpoint = new AtomicFile<>(new FileSystemDisk(), path, 2, codec).read();
-      new AtomicFile<>(new FileSystemDisk(), path, 1, codec).write(checkpoint.without("state"));
+      new AtomicFile<>(new FileSystemDisk(), path, 1, codec)
+          .write(checkpoint.without(List.of("state", "alias")));
     }
     assertExit(runLoad("--id-field=sku"), 0, "Resuming", "1,000 written");
     assertThat(feed.readAvailableEvents()).hasSize(ROW_COUNT);
@@ -240,7 +194,8 @@ class LoadIT {
 {"create": {"status": 409, "error": {"type": "index_restoring_exception", "reason": "restoring"}}}
 """;
     String response = "{\"items\":" + Collections.nCopies(100, item) + "}";
-    HttpServer proxy = startProxy("_bulk", 2, HttpHandlers.of(200, Headers.of(), response));
+    FaultProxy proxy =
+        new FaultProxy(cluster, "_bulk", 2, HttpHandlers.of(200, Headers.of(), response));
     assertExit(
         runLoadThrough(proxy, "--bulk-size=100", "--concurrency=1"), 1, "line 202: restoring");
     assertExit(runLoad(), 0, "1,000 written");
@@ -262,7 +217,8 @@ class LoadIT {
   @Test
   void aRestartAfterAFailedRefreshWritesNothingAgain() throws Exception {
     writeFile(ROW_COUNT);
-    HttpServer proxy = startProxy("_refresh", 0, HttpHandlers.of(403, Headers.of(), "{}"));
+    FaultProxy proxy =
+        new FaultProxy(cluster, "_refresh", 0, HttpHandlers.of(403, Headers.of(), "{}"));
     assertExit(runLoadThrough(proxy, "--id-field=sku", "--restart"), 1, "403");
     assertExit(runLoad("--id-field=sku", "--restart"), 0, "nothing is sent");
     assertThat(feed.readAvailableEvents()).hasSize(ROW_COUNT);
@@ -272,13 +228,14 @@ class LoadIT {
   void failsIfTheIndexIsDeleted() throws Exception {
     writeFile(ROW_COUNT);
     sendRequest("DELETE", "/_feed/" + index, null);
-    HttpServer proxy =
-        startProxy(
+    FaultProxy proxy =
+        new FaultProxy(
+            cluster,
             "_bulk",
             1,
             exchange -> {
               sendRequest("DELETE", "/" + index, null);
-              forwardExchange(exchange);
+              FaultProxy.forwardExchange(cluster, exchange);
             });
     assertExit(runLoadThrough(proxy, "--bulk-size=500", "--concurrency=1"), 1, "was deleted");
     // The new index has replicas, with which one node cannot be green.
@@ -297,13 +254,14 @@ class LoadIT {
              {"add": {"index": "next", "alias": "alias"}}]}
 """
             .formatted(index);
-    HttpServer proxy =
-        startProxy(
+    FaultProxy proxy =
+        new FaultProxy(
+            cluster,
             "_bulk",
             1,
             exchange -> {
               sendRequest("POST", "/_aliases", actions);
-              forwardExchange(exchange);
+              FaultProxy.forwardExchange(cluster, exchange);
             });
     assertExit(runLoadThrough(proxy, "--bulk-size=500", "--concurrency=1"), 1, "--index " + index);
     assertThat(countDocuments("next")).isZero();
@@ -315,14 +273,15 @@ class LoadIT {
     Path nextExport =
         Files.writeString(directory.resolve("next.csv"), Files.readString(file) + "s0,0\n");
     file = Files.createSymbolicLink(directory.resolve("latest.csv"), file);
-    HttpServer proxy =
-        startProxy(
+    FaultProxy proxy =
+        new FaultProxy(
+            cluster,
             "_mapping",
             0,
             exchange -> {
               Files.delete(file);
               Files.createSymbolicLink(file, nextExport);
-              forwardExchange(exchange);
+              FaultProxy.forwardExchange(cluster, exchange);
             });
     assertExit(runLoadThrough(proxy), 0, "1,000 written");
     assertExit(runLoad(), 1, "has changed");

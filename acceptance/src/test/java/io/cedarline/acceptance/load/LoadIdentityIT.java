@@ -1,0 +1,238 @@
+package io.cedarline.acceptance.load;
+
+import static io.cedarline.acceptance.load.LoadFixture.assertExit;
+import static io.cedarline.acceptance.load.LoadFixture.createName;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.sun.net.httpserver.HttpHandler;
+import io.cedarline.acceptance.fixture.CommandProcess.Result;
+import io.cedarline.acceptance.fixture.FeedReader;
+import io.cedarline.acceptance.fixture.TestCluster;
+import io.cedarline.client.IdempotencyKeys;
+import io.cedarline.common.codec.Codec;
+import io.cedarline.common.json.Json;
+import io.cedarline.storage.disk.AtomicFile;
+import io.cedarline.storage.disk.FileSystemDisk;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.apache.commons.codec.digest.DigestUtils;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which rows and files count as loaded before, also by release 0.2.0. */
+class LoadIdentityIT {
+  private static final String DATE_PATTERN = "yyyy-MM-dd HH:mm z";
+  private static final String DATE_OPTION = "--date-format=" + DATE_PATTERN;
+
+  @RegisterExtension static final TestCluster cluster = new TestCluster(1);
+
+  @TempDir Path directory;
+
+  private final String index = createName();
+  private LoadFixture loads;
+  private FeedReader feed;
+  private Path file;
+
+  @BeforeEach
+  void createIndex() throws IOException {
+    directory = directory.toRealPath();
+    loads = new LoadFixture(cluster, directory);
+    feed =
+        loads.createIndex(
+            index,
+            "{'dynamic_templates': [{'code': {'match': 'code', 'mapping': {'type': 'keyword'}}}]}");
+    file = directory.resolve("items.csv");
+  }
+
+  private Result loadText(String content, String... options) throws IOException {
+    return loads.runLoad(Files.writeString(file, content), index, options);
+  }
+
+  private List<String> readValues(String field) throws IOException {
+    return feed.readAvailableEvents().stream()
+        .map(event -> event.path("after").path(field).asText())
+        .toList();
+  }
+
+  @Test
+  void anotherSpellingIsANewRowOnlyIfItsDocumentDiffers() throws IOException {
+    assertExit(loadText("code,price\n1.1,12.50\n2.50,3.0\n"), 0, "2 written");
+    assertExit(
+        loadText("code,price\n1.10,12.5\n2.50,3\n", "--restart"), 0, "1 written, 1 unchanged");
+    assertExit(
+        loadText("code,price\n2.50,3\n2.50,3.0\n", "--restart"), 0, "1 written, 1 unchanged");
+    assertThat(readValues("code")).containsExactly("1.1", "2.50", "1.10", "2.50");
+  }
+
+  @Test
+  void anotherDateFormatLoadsTheRowsThatItChanges() throws IOException {
+    String content = "day\n01/02/2024\n03/03/2024\n";
+    assertExit(loadText(content, "--date-format=d/M/yyyy"), 0, "2 written");
+    assertExit(loadText(content, "--date-format=M/d/yyyy", "--restart"), 0, "1 written");
+    assertThat(readValues("day")).containsExactly("2024-02-01", "2024-03-03", "2024-01-02");
+  }
+
+  @Test
+  void aCopyHasItsOwnIdsAndAMovedFileKeepsThem() throws IOException {
+    assertExit(loadText("title\nlamp\n"), 0, "1 written");
+    file = directory.resolve("copy.csv");
+    assertExit(loadText("title\nlamp\n"), 0, "nothing is sent", "items.csv");
+    assertExit(loadText("title\nlamp\n", "--restart"), 0, "1 written");
+    assertExit(loadText("title\nlamp\nsofa\n", "--restart"), 0, "1 written, 1 unchanged");
+    file = Files.move(file, directory.resolve("moved.csv"));
+    assertExit(loads.runLoad(file, index, "--restart"), 0, "0 written, 2 unchanged");
+    assertExit(loadText("title\nsofa\ndesk\n", "--restart"), 0, "1 written, 1 unchanged");
+    file = directory.resolve("items.csv");
+    assertExit(loadText("title\nlamp\nsofa\n", "--restart"), 0, "1 written, 1 unchanged");
+    file = directory.resolve("copy.csv");
+    assertExit(loadText("title\ndesk\n", "--restart"), 1, "have changed separately");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, false", "false, true", "true, true"})
+  void rowsWithOwnKeysAreAppliedOnceAfterTheirAliasChanges(boolean moves, boolean removes)
+      throws IOException {
+    String alias = createName();
+    String nextIndex = createName();
+    FeedReader nextFeed = loads.createIndex(nextIndex, "{}");
+    loads.sendRequest("PUT", "/" + index + "/_alias/" + alias, "");
+    String item = "{\"index\":{\"_id\":\"ID\",\"idempotency_key\":\"edit\"}}\n{}\n";
+    file =
+        Files.writeString(
+            directory.resolve("outbox.ndjson"),
+            IntStream.range(0, 15).mapToObj(i -> item.replace("ID", "L" + i)).collect(joining()));
+    HttpHandler change =
+        exchange -> {
+          if (moves) {
+            loads.moveAlias(alias, index, nextIndex);
+          } else {
+            loads.sendRequest("DELETE", "/" + index + "/_alias/" + alias, "");
+          }
+          FaultProxy.forwardExchange(cluster, exchange);
+        };
+    assertExit(loads.runLoadWithFault(file, alias, 1, change), 1, "--index " + index);
+    if (moves && removes) {
+      loads.sendRequest("DELETE", "/" + nextIndex + "/_alias/" + alias, "");
+    }
+    assertExit(loads.runLoad(file, index), 0, "15 written");
+    assertThat(nextFeed.readAvailableEvents()).hasSize(moves ? 5 : 0);
+    assertThat(feed.readAvailableEvents()).hasSize(moves ? 10 : 15);
+    assertThat(cluster.getClient().get("/" + alias).status()).isEqualTo(removes ? 404 : 200);
+  }
+
+  @Test
+  void aBadRowIsRejectedAfterALostResponse() throws IOException {
+    loads.sendRequest("PUT", "/" + index + "/_settings", "{'index.mapping.total_fields.limit': 2}");
+    file =
+        Files.writeString(directory.resolve("a.ndjson"), "{\"a\":1}\n{\"b\":1,\"c\":1,\"d\":1}\n");
+    AtomicBoolean hasLostResponse = new AtomicBoolean();
+    HttpHandler fault =
+        exchange -> {
+          if (hasLostResponse.getAndSet(true)) {
+            FaultProxy.forwardExchange(cluster, exchange);
+          } else {
+            FaultProxy.forwardRequest(cluster, exchange);
+            exchange.close();
+          }
+        };
+    assertExit(loads.runLoadWithFault(file, index, 0, fault), 3, "Rejected line 2", "1 written");
+  }
+
+  /** Leaves the document and the checkpoint of release 0.2.0 for a file with one row. */
+  private void writeLegacyLoad(String content, String document, String id, boolean isFinished)
+      throws IOException {
+    String body = document.replace('\'', '"');
+    byte[] hash = Arrays.copyOf(DigestUtils.sha256(file + "\n" + body), 15);
+    Instant keyTime = Instant.ofEpochMilli(System.currentTimeMillis());
+    String action =
+        "{'%s': {'_id': '%s', 'idempotency_key': '%s'}}"
+            .formatted(
+                id == null ? "create" : "index",
+                id == null ? Base64.getUrlEncoder().encodeToString(hash) + "-1" : id,
+                IdempotencyKeys.deriveKey(keyTime, "7/0"));
+    loads.sendRequest("POST", "/" + index + "/_bulk", action + "\n" + body + "\n");
+    ObjectNode checkpoint = Json.MAPPER.createObjectNode();
+    checkpoint
+        .put("path", file.toString())
+        .put("options", "[null, CSV, UTF-8, 0, null, null, " + DATE_PATTERN + "]")
+        .put("firstRow", isFinished ? 1 : 0)
+        .put("endRow", 1)
+        .put("keyMillis", keyTime.toEpochMilli())
+        .put("keyNonce", 7)
+        .putObject("counts")
+        .put("writtenCount", isFinished ? 1 : 0)
+        .put("unchangedCount", 0)
+        .put("rejectedCount", 0)
+        .put("skippedCount", 0);
+    String uuid = loads.sendRequest("GET", "/" + index, "").findPath("uuid").asText();
+    Path path =
+        Files.createDirectories(loads.getStateDirectory().resolve(uuid))
+            .resolve(DigestUtils.sha256Hex(content) + ".checkpoint");
+    new AtomicFile<>(new FileSystemDisk(), path, 1, Codec.ofJson(ObjectNode.class))
+        .write(checkpoint);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"resumed", "restarted", "without checkpoint"})
+  void findsTheRowsOfALegacyLoad(String scenario) throws IOException {
+    String content = "code,listed,region,note\n7,2024-01-31 10:30 PST,NA,NULL\n";
+    writeLegacyLoad(
+        content, "{'code':7,'listed':'2024-01-31T10:30:00'}", null, !scenario.equals("resumed"));
+    if (scenario.equals("without checkpoint")) {
+      loads.discardCheckpoints();
+    } else {
+      assertExit(loadText(content, DATE_OPTION), 0, "1 written");
+    }
+    content += "8,2024-01-31 10:30 PST,NA,scratched\n";
+    assertExit(loadText(content, DATE_OPTION, "--restart"), 0, "1 written, 1 unchanged");
+    loads.discardCheckpoints();
+    assertExit(loadText(content, DATE_OPTION), 0, "2 unchanged");
+    assertThat(readValues("region")).containsExactly("", "NA");
+  }
+
+  @Test
+  void aLegacyRowInFlightGetsItsOutcomeAndLaterRowsKeepNa() throws IOException {
+    String content = "_id,code,region\na,7,NA\nb,8,NA\n";
+    writeLegacyLoad(content, "{'code':7}", "a", false);
+    assertExit(loadText(content, DATE_OPTION), 0, "2 written");
+    assertThat(readValues("region")).containsExactly("", "NA");
+  }
+
+  @Test
+  void stopsIfTheTypesOfALegacyLoadAreUnknown() throws Exception {
+    String content = "size\n7\n";
+    writeLegacyLoad(content, "{'size':'7'}", null, true);
+    loads.rollOver(index, "size", "long");
+    assertExit(loadText(content, DATE_OPTION), 0, "nothing is sent");
+    assertExit(loadText(content, DATE_OPTION, "--restart"), 1, "only 0 of them", "line 2");
+    assertThat(feed.readAvailableEvents()).hasSize(1);
+    assertExit(loadText("size\n8\n", "--restart", "--uncertain-rows=resend"), 0, "1 written");
+  }
+
+  @Test
+  void stopsIfALegacyLoadMayHaveUsedTheSymbolicLink() throws IOException {
+    writeLegacyLoad("size\n7\n", "{'size':7}", null, true);
+    Path link = directory.resolve("latest.csv");
+    Files.createSymbolicLink(
+        link, Files.writeString(directory.resolve("next.csv"), "size\n7\n8\n"));
+    assertExit(loads.runLoad(link, index, DATE_OPTION, "--restart"), 1, "symbolic link");
+    Files.copy(link, file);
+    Files.delete(link);
+    Files.createSymbolicLink(link, file);
+    assertExit(loads.runLoad(link, index, DATE_OPTION, "--restart"), 0, "1 written, 1 unchanged");
+  }
+}
