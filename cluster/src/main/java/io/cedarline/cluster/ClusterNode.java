@@ -111,7 +111,7 @@ public final class ClusterNode {
             ports.disk(),
             ports.logStore(),
             config.dataDirectory().resolve("replication"),
-            config.replication());
+            config.replication().withMinUsableDiskBytes(config.shards().minUsableDiskBytes()));
     info =
         new NodeInfo(
             transport.getLocalNode(),

@@ -9,23 +9,34 @@ import java.time.Duration;
  * @param loopCount the number of event loops for shards; the metadata group has its own
  * @param copyBytesPerSecond the rate at which one node serves replica copies
  * @param tickInterval the time between heartbeats, and the unit of the timeouts in {@code raft}
+ * @param minUsableDiskBytes the usable space below which this node's shards refuse writes
  */
 public record ReplicationSettings(
-    int loopCount, RaftConfig raft, long copyBytesPerSecond, Duration tickInterval) {
+    int loopCount,
+    RaftConfig raft,
+    long copyBytesPerSecond,
+    Duration tickInterval,
+    long minUsableDiskBytes) {
 
   public ReplicationSettings(int loopCount, RaftConfig raft, long copyBytesPerSecond) {
-    this(loopCount, raft, copyBytesPerSecond, RaftConfig.TICK_INTERVAL);
+    this(loopCount, raft, copyBytesPerSecond, RaftConfig.TICK_INTERVAL, 0);
   }
 
   public ReplicationSettings withTickInterval(Duration interval) {
-    return new ReplicationSettings(loopCount, raft, copyBytesPerSecond, interval);
+    return new ReplicationSettings(
+        loopCount, raft, copyBytesPerSecond, interval, minUsableDiskBytes);
   }
 
   /** At a lower rate, the chunk requests of concurrent copies would time out. */
   public static final long MIN_COPY_BYTES_PER_SECOND = 2 << 20;
 
   public ReplicationSettings withCopyRate(long bytesPerSecond) {
-    return new ReplicationSettings(loopCount, raft, bytesPerSecond, tickInterval);
+    return new ReplicationSettings(
+        loopCount, raft, bytesPerSecond, tickInterval, minUsableDiskBytes);
+  }
+
+  public ReplicationSettings withMinUsableDiskBytes(long byteCount) {
+    return new ReplicationSettings(loopCount, raft, copyBytesPerSecond, tickInterval, byteCount);
   }
 
   public static ReplicationSettings createDefault(int processorCount) {

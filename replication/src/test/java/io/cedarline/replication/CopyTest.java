@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cedarline.common.id.ReplicaId;
+import io.cedarline.common.runtime.WorkerPool;
 import io.cedarline.common.simulation.NetworkConditions;
 import io.cedarline.raft.LogEntry;
 import io.cedarline.raft.Membership;
@@ -281,5 +282,95 @@ class CopyTest extends ListClusterFixture {
     cluster.runFor(Duration.ofSeconds(4));
 
     assertThat(join).isCompleted();
+  }
+
+  @Test
+  void refusedCopyReleasesTheExportAndTheLogOfItsSource() {
+    n0.getFactory().setExportPaddingBytes(2 * MEBIBYTE);
+    n3.getDisk().setCapacity(MEBIBYTE);
+    cluster.runFor(Duration.ofSeconds(2));
+    assertThatThrownBy(() -> cluster.awaitResult(n3.getHost().joinGroup(SHARD, n0.getId())))
+        .hasMessageContaining("are usable");
+    long exportedIndex = getStatus(n0, SHARD).commitIndex();
+
+    cluster.runFor(Duration.ofSeconds(10));
+    appendValues(SHARD, 20);
+    n0.getFactory().getMachine(SHARD).getGroup().trimPrefix(exportedIndex + 10);
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(listCopyFiles(n0)).isEmpty();
+    assertThat(getFirstIndex(n0)).isEqualTo(exportedIndex + 11);
+  }
+
+  private static long getFirstIndex(TestNode<ListStore> node) {
+    return node.getFactory().getMachine(SHARD).getGroup().getFirstIndex();
+  }
+
+  @Test
+  void newMemberLeavesTheSpaceThatWritesNeed() {
+    n0.getFactory().setExportPaddingBytes(2 * MEBIBYTE);
+    n3.kill();
+    n3.setSettings(ReplicationSettings.createDefault(2).withMinUsableDiskBytes(3 * MEBIBYTE));
+    restart(n3);
+    limitUsableSpace(n3, 4 * MEBIBYTE);
+
+    assertThatThrownBy(() -> cluster.awaitResult(n3.getHost().joinGroup(SHARD, n0.getId())))
+        .hasMessageContaining("writes need " + 3 * MEBIBYTE);
+  }
+
+  private void limitUsableSpace(TestNode<ListStore> node, long usableBytes) {
+    long capacity = node.getDisk().getUsedBytes() + 16 * MEBIBYTE;
+    node.getDisk().setCapacity(capacity);
+    cluster.runFor(Duration.ofSeconds(2));
+    node.getDisk().setCapacity(capacity - node.getLogStore().getUsableBytes() + usableBytes);
+    cluster.runFor(Duration.ofSeconds(2));
+  }
+
+  @Test
+  void followerDropsItsOutdatedLogIfTheCopyDoesNotFitBesideIt() {
+    appendValues(SHARD, 2000);
+    cluster.getNetwork().isolate(n2.getId());
+    appendValues(SHARD, 20);
+    cluster.runFor(Duration.ofSeconds(2));
+    trimLog(SHARD);
+    limitUsableSpace(n2, 1000);
+
+    cluster.getNetwork().heal();
+    cluster.runFor(Duration.ofSeconds(30));
+
+    assertThat(n2.getFactory().getInstallCount()).isEqualTo(1);
+    assertThat(getStatus(n2, SHARD).replicaId().number()).isZero();
+    awaitAllValues(n2);
+  }
+
+  @Test
+  void followerThatAnswersButStoresNothingDoesNotHoldTheLog() {
+    n2.getRuntime().setMaxPoolDelay(WorkerPool.LOG, Duration.ofDays(100));
+    appendValues(SHARD, 20);
+    long commitIndex = getStatus(n0, SHARD).commitIndex();
+    n0.getFactory().getMachine(SHARD).getGroup().trimPrefix(commitIndex);
+
+    cluster.runFor(Duration.ofSeconds(20));
+    assertThat(getFirstIndex(n0)).isLessThan(commitIndex);
+
+    cluster.runFor(Duration.ofSeconds(45));
+    assertThat(getFirstIndex(n0)).isEqualTo(commitIndex + 1);
+  }
+
+  @Test
+  void deletesAnIndexOnADiskWithoutFreeSpace() {
+    appendValues(SHARD, 200);
+    trimLog(SHARD);
+    cluster.runFor(Duration.ofSeconds(2));
+    // The first round makes the node release its reserve.
+    for (int round = 0; round < 3; round++) {
+      n2.getDisk().setCapacity(n2.getDisk().getUsedBytes());
+      cluster.runFor(Duration.ofSeconds(2));
+    }
+
+    n2.getHost().deleteIndex(SHARD.indexUuid());
+    cluster.runFor(Duration.ofSeconds(2));
+
+    assertThat(n2.getLogStore().getGroups()).isEmpty();
   }
 }

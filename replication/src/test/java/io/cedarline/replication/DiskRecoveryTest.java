@@ -13,6 +13,7 @@ import io.cedarline.storage.disk.DiskFile;
 import io.cedarline.storage.disk.DiskFullException;
 import io.cedarline.storage.disk.SimulatedDisk;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -270,5 +271,18 @@ class DiskRecoveryTest extends ListClusterFixture {
     restart(n2);
     cluster.runUntil(() -> getStatus(n0, SHARD).state() == ReplicaState.FAILED);
     awaitAllValues(n2);
+  }
+
+  @Test
+  void replicaThatFailedOnAWriteErrorReopens() {
+    Throwable failure = new UncheckedIOException(new IOException("EIO"));
+    n1.getFactory().getMachine(SHARD).getGroup().reportCorruption(failure);
+    cluster.runUntil(() -> getStatus(n1, SHARD).state() == ReplicaState.FAILED);
+    appendValues(SHARD, 1);
+
+    cluster.runFor(Duration.ofSeconds(35));
+
+    assertThat(getStatus(n1, SHARD).state()).isEqualTo(ReplicaState.FOLLOWER);
+    awaitAllValues(n1);
   }
 }

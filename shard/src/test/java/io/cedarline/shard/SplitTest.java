@@ -9,20 +9,32 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarline.common.id.ShardId;
 import io.cedarline.replication.testing.TestNode;
+import io.cedarline.search.index.LuceneOptions;
+import io.cedarline.search.index.LuceneSearchIndexStore;
+import io.cedarline.search.index.SearchIndex;
 import io.cedarline.search.index.SearchIndexId;
+import io.cedarline.search.index.SearchIndexStore;
 import io.cedarline.shard.command.ShardCommand;
 import io.cedarline.shard.event.Event;
 import io.cedarline.shard.event.EventType;
 import io.cedarline.shard.event.Origin;
 import io.cedarline.shard.host.ShardHost;
 import io.cedarline.shard.mutation.WriteOutcome;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -139,5 +151,51 @@ class SplitTest {
     } finally {
       Reference.reachabilityFence(idleCluster);
     }
+  }
+
+  /**
+   * Returns a proxy of {@code target} that passes each method's name and result to {@code filter}.
+   */
+  private static <T> T createProxy(
+      Class<T> type, T target, BiFunction<String, Object, Object> filter) {
+    return type.cast(
+        Proxy.newProxyInstance(
+            type.getClassLoader(),
+            new Class<?>[] {type},
+            (_, method, arguments) ->
+                filter.apply(method.getName(), method.invoke(target, arguments))));
+  }
+
+  @Test
+  @Timeout(120)
+  void cleanupMergeIsRepeatedAfterAFailure(@TempDir Path directory) {
+    AtomicInteger mergeCount = new AtomicInteger();
+    BiFunction<String, Object, Object> failFirstMerge =
+        (name, result) -> {
+          if (name.equals("dropDeletedDocuments") && mergeCount.incrementAndGet() == 1) {
+            throw new UncheckedIOException(new IOException("injected"));
+          }
+          return result;
+        };
+    ShardCluster cluster =
+        new ShardCluster(
+            1,
+            "{}",
+            (node, _) ->
+                createProxy(
+                    SearchIndexStore.class,
+                    new LuceneSearchIndexStore(
+                        directory.resolve(node.toString()), LuceneOptions.DEFAULT),
+                    (_, result) ->
+                        result instanceof SearchIndex index
+                            ? createProxy(SearchIndex.class, index, failFirstMerge)
+                            : result));
+    cluster.awaitSearchableIds(1, cluster.loadDocuments(40, "{'price':1}"));
+
+    cluster.execute(ROOT, new ShardCommand.Split());
+    cluster.nodes.runFor(Duration.ofSeconds(20));
+
+    assertThat(mergeCount).as("merges of six replicas, and one repetition").hasValue(7);
+    cluster.nodes.getNodes().forEach(node -> cluster.nodes.awaitResult(node.getHost().close()));
   }
 }

@@ -11,6 +11,7 @@ import io.cedarline.cluster.health.HealthStatus;
 import io.cedarline.cluster.simulation.EditWorkload;
 import io.cedarline.cluster.simulation.SimulatedCluster;
 import io.cedarline.cluster.simulation.SimulatedNode;
+import io.cedarline.cluster.simulation.TestSearches;
 import io.cedarline.cluster.state.Task;
 import io.cedarline.cluster.task.TaskService;
 import io.cedarline.common.id.ShardId;
@@ -24,6 +25,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -197,5 +199,29 @@ class DiskFaultTest {
     assertThat(fixture.describeHistory(damaged, shard))
         .filteredOn(event -> event.contains("CLIENT"))
         .hasSize(100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void rolloverThatWaitsForDiskSpaceReleasesTheLog(boolean isLeader) {
+    fixture.saveDocuments("d", 10, "{}");
+    SimulatedNode node = selectNode(isLeader);
+    limitUsableSpace(node, 7 * MIN_USABLE_BYTES / 5);
+    CompletableFuture<Task> rollover =
+        fixture
+            .getProcess()
+            .getTasks()
+            .startRollover(INDEX, SimulatedCluster.parseJson("{}"), TIMEOUT);
+    cluster.runFor(SETTLE_DURATION);
+    fixture.saveDocuments("e", 20, "{}");
+    long lastIndex = node.getLogStore().getGroups().get(shard).getLastIndex();
+
+    cluster.runFor(Duration.ofSeconds(30));
+
+    assertThat(node.getLogStore().getGroups().get(shard).getFirstIndex())
+        .isGreaterThan(lastIndex - 10);
+    node.getDisk().removeCapacityLimit();
+    fixture.finishTask(rollover);
+    assertThat(cluster.await(TestSearches.countDocuments(node.getProcess(), INDEX))).isEqualTo(30);
   }
 }

@@ -5,6 +5,7 @@ import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.runtime.EventLoop;
+import io.cedarline.common.runtime.Futures;
 import io.cedarline.common.runtime.SerialExecutor;
 import io.cedarline.common.runtime.WorkerPool;
 import io.cedarline.raft.LogPosition;
@@ -13,7 +14,9 @@ import io.cedarline.replication.group.NodeContext;
 import io.cedarline.storage.disk.Disk;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -34,6 +37,9 @@ public final class CopyClient {
   /** Longer than a source keeps an idle session, after which staged files are useless. */
   private static final Duration STAGING_RETENTION = Duration.ofSeconds(90);
 
+  /** Each attempt makes its source export and read the whole replica. */
+  private static final Duration DELAY_AFTER_LACK_OF_SPACE = Duration.ofSeconds(20);
+
   private final NodeContext context;
   private final Disk disk;
   private final EventLoop loop;
@@ -45,6 +51,7 @@ public final class CopyClient {
   /** The cancellation flag of each running copy. */
   private final Map<ShardId, AtomicBoolean> running = new TreeMap<>();
 
+  private final Set<ShardId> delayedShards = new HashSet<>();
   private final Map<Path, EventLoop.Timer> scheduledDeletions = new TreeMap<>();
 
   public CopyClient(NodeContext context, EventLoop loop, Path directory) {
@@ -66,6 +73,7 @@ public final class CopyClient {
   /** Returns whether {@link #copyGroup} would start. */
   public boolean canCopy(ShardId shardId) {
     return running.size() < MAX_DOWNLOAD_COUNT
+        && !delayedShards.contains(shardId)
         && running.keySet().stream().noneMatch(shardId::overlaps);
   }
 
@@ -73,11 +81,14 @@ public final class CopyClient {
    * Downloads a copy, and passes it to {@code installer} on the loop, where the future completes.
    *
    * @param committed an entry that is known to be committed; the copy fails if the source lacks it
+   * @param reservedBytes the usable space that must remain, or the copy fails with {@link
+   *     CopyTooLargeException}
    */
   public CompletableFuture<Void> copyGroup(
       NodeId source,
       ShardId shardId,
       LogPosition committed,
+      long reservedBytes,
       Function<StagedCopy, CompletableFuture<Void>> installer) {
     if (!canCopy(shardId)) {
       return CompletableFuture.failedFuture(
@@ -98,6 +109,7 @@ public final class CopyClient {
             source,
             new BeginRequest(shardId, committed),
             groupDirectory,
+            reservedBytes,
             cancelled::get);
     return CompletableFuture.supplyAsync(download::start, cleaner)
         .thenCompose(Function.identity())
@@ -118,6 +130,10 @@ public final class CopyClient {
               running.remove(shardId);
               if (failure != null) {
                 scheduleDeletion(groupDirectory);
+                if (Futures.unwrap(failure) instanceof CopyTooLargeException) {
+                  delayedShards.add(shardId);
+                  loop.schedule(DELAY_AFTER_LACK_OF_SPACE, () -> delayedShards.remove(shardId));
+                }
               }
             },
             loop);

@@ -47,6 +47,7 @@ final class CopyDownload {
   private final BeginRequest beginRequest;
   private final ShardId shardId;
   private final Path groupDirectory;
+  private final long reservedBytes;
   private final BooleanSupplier cancelled;
   private final CompletableFuture<StagedCopy> result = new CompletableFuture<>();
   private final RequestWindow window = new RequestWindow();
@@ -67,7 +68,9 @@ final class CopyDownload {
       NodeId source,
       BeginRequest beginRequest,
       Path groupDirectory,
+      long reservedBytes,
       BooleanSupplier cancelled) {
+    this.reservedBytes = reservedBytes;
     this.context = context;
     this.timerLoop = timerLoop;
     this.source = source;
@@ -93,15 +96,22 @@ final class CopyDownload {
 
   private void startFiles(CopyManifest manifest) {
     StagedCopy copy = new StagedCopy(context.disk(), groupDirectory, manifest);
-    long requiredBytes = copy.prepareDirectories();
-    long usableBytes = context.logStore().getUsableBytes();
-    if (requiredBytes >= usableBytes) {
-      throw new CedarlineException(
-          ErrorType.REJECTED,
-          "the copy of [%s] needs %d bytes, but %d are usable"
-              .formatted(shardId, requiredBytes, usableBytes));
-    }
+    requireSpace(copy, copy.prepareDirectories());
     continueDownload(copy);
+  }
+
+  /** A refusal ends the session, whose export would otherwise hold the source's log and files. */
+  private void requireSpace(StagedCopy copy, long requiredBytes) {
+    long usableBytes = context.logStore().getUsableBytes();
+    if (requiredBytes >= usableBytes - reservedBytes) {
+      CopyManifest manifest = copy.getManifest();
+      context.transport().send(source, CopyProtocol.END, manifest.sessionId());
+      copy.deleteFiles();
+      throw new CopyTooLargeException(
+          "the copy of [%s] needs %d bytes, but %d are usable, of which writes need %d"
+              .formatted(shardId, manifest.getTotalByteCount(), usableBytes, reservedBytes),
+          manifest.lastPosition());
+    }
   }
 
   private void continueDownload(StagedCopy copy) {
@@ -165,11 +175,7 @@ final class CopyDownload {
 
   private void writeChunk(StagedCopy copy, Chunk chunk) {
     window.recordResponse(chunk.length, chunk.bytes.length, chunk.latency);
-    if (context.logStore().getUsableBytes() == 0) {
-      copy.deleteFiles();
-      throw new CedarlineException(
-          ErrorType.REJECTED, "the disk filled during the copy of [" + shardId + "]");
-    }
+    requireSpace(copy, 0);
     FileEntry entry = copy.getManifest().files().get(chunk.fileIndex);
     copy.writeChunk(entry, chunk.offset, chunk.bytes);
     long endOffset = chunk.offset + chunk.bytes.length;

@@ -1,7 +1,11 @@
 package io.cedarline.replication.group;
 
+import io.cedarline.common.id.ReplicaId;
 import io.cedarline.raft.FollowerStatus;
 import io.cedarline.raft.RaftNode;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 
@@ -10,6 +14,12 @@ import java.util.Queue;
  * the entries. Otherwise a slow copy would be out of date when it ends. The loop owns it.
  */
 final class LogRetention {
+  private static final Duration OBSERVATION_PERIOD = Duration.ofSeconds(30);
+
+  /** A follower's progress at the end of a period, and whether the log stays for it in the next. */
+  private record Observation(long matchIndex, long lag, boolean retained) {}
+
+  private final NodeContext context;
   private final RaftNode raft;
   private final BufferedRaftLog log;
 
@@ -17,8 +27,12 @@ final class LogRetention {
   private final Queue<Long> holds = new PriorityQueue<>();
 
   private long allowedIndex;
+  private Map<ReplicaId, Observation> observations = Map.of();
+  private long observationNanos;
 
-  LogRetention(RaftNode raft, BufferedRaftLog log) {
+  LogRetention(NodeContext context, RaftNode raft, BufferedRaftLog log) {
+    this.context = context;
+    observationNanos = context.runtime().getClock().getNanoTime();
     this.raft = raft;
     this.log = log;
   }
@@ -35,7 +49,34 @@ final class LogRetention {
     holds.remove(index);
   }
 
+  /**
+   * A follower that answers but stores nothing, or that falls behind while this disk is low, must
+   * not fill the disk. One that catches up is never given up, or its copy would repeat forever.
+   */
+  private void observeFollowers() {
+    boolean isDiskLow =
+        context.logStore().getUsableBytes() / 2 < context.settings().minUsableDiskBytes();
+    Map<ReplicaId, Observation> next = new HashMap<>();
+    for (FollowerStatus follower : raft.getFollowerStatuses()) {
+      if (follower.active() && !follower.needsCopy()) {
+        long lag = log.getLastIndex() - follower.matchIndex();
+        Observation last = observations.get(follower.replica());
+        boolean retained =
+            last == null
+                || last.lag == 0
+                || (follower.matchIndex() != last.matchIndex && !(isDiskLow && lag > last.lag));
+        next.put(follower.replica(), new Observation(follower.matchIndex(), lag, retained));
+      }
+    }
+    observations = next;
+  }
+
   void trimLog(long appliedIndex) {
+    long nowNanos = context.runtime().getClock().getNanoTime();
+    if (nowNanos - observationNanos >= OBSERVATION_PERIOD.toNanos()) {
+      observationNanos = nowNanos;
+      observeFollowers();
+    }
     long index = Math.min(allowedIndex, appliedIndex);
     if (index < log.getFirstIndex()) {
       return;
@@ -44,7 +85,10 @@ final class LogRetention {
       index = Math.min(index, holds.element());
     }
     for (FollowerStatus follower : raft.getFollowerStatuses()) {
-      if (follower.active() && !follower.needsCopy()) {
+      Observation observation = observations.get(follower.replica());
+      if (follower.active()
+          && !follower.needsCopy()
+          && (observation == null || observation.retained)) {
         index = Math.min(index, follower.matchIndex());
       }
     }

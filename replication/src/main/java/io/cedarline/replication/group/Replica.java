@@ -24,6 +24,7 @@ import io.cedarline.replication.StateMachine;
 import io.cedarline.replication.StateMachineFactory;
 import io.cedarline.storage.disk.DiskFullException;
 import io.cedarline.storage.log.GroupLog;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -88,7 +89,7 @@ public final class Replica {
     reads = new PendingReads(raft, this::createNotLeaderException);
     membershipAge = new MembershipAge(context.runtime().getClock(), log.getMembershipIndex());
     readHistory = new ReadIndexHistory(raft, context.runtime().getClock());
-    retention = new LogRetention(raft, log);
+    retention = new LogRetention(context, raft, log);
     followers = new FollowerMonitor(this, raft, listener);
     membershipChanger = new MembershipChanger(this, raft, log, followers);
     handle =
@@ -188,7 +189,8 @@ public final class Replica {
     status.publishInactive(isDiskFull ? ReplicaState.OPENING : ReplicaState.FAILED);
     if (isDiskFull) {
       listener.onDiskFull(this);
-    } else if (Futures.unwrap(cause) instanceof UnreadableDataException) {
+    } else if (Futures.unwrap(cause) instanceof UnreadableDataException
+        || Futures.unwrap(cause) instanceof UncheckedIOException) {
       listener.onUnreadableData(this);
     }
   }

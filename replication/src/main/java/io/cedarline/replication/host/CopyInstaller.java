@@ -13,6 +13,7 @@ import io.cedarline.raft.LogPosition;
 import io.cedarline.replication.ReplicaState;
 import io.cedarline.replication.StateMachineFactory;
 import io.cedarline.replication.copy.CopyClient;
+import io.cedarline.replication.copy.CopyTooLargeException;
 import io.cedarline.replication.copy.StagedCopy;
 import io.cedarline.replication.group.NodeContext;
 import io.cedarline.storage.log.GroupLog;
@@ -24,6 +25,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -75,6 +77,7 @@ final class CopyInstaller {
             replicaId ->
                 copyMember(
                     shardId,
+                    shardId.equals(ShardId.METADATA) ? 0 : context.settings().minUsableDiskBytes(),
                     replicaId,
                     HardState.INITIAL,
                     leader,
@@ -87,6 +90,7 @@ final class CopyInstaller {
    */
   CompletableFuture<Void> copyMember(
       ShardId shardId,
+      long reservedBytes,
       ReplicaId replicaId,
       HardState hardState,
       NodeId source,
@@ -98,7 +102,7 @@ final class CopyInstaller {
         copy ->
             check.get().thenCompose(_ -> installCopy(shardId, shardId, replicaId, hardState, copy));
     return lifecycle.runOperation(
-        slot, () -> client.copyGroup(source, shardId, LogPosition.START, installer));
+        slot, () -> client.copyGroup(source, shardId, LogPosition.START, reservedBytes, installer));
   }
 
   private void requireJoinable(ShardId shardId) {
@@ -120,7 +124,20 @@ final class CopyInstaller {
     }
     LogPosition committed = findVacancy(shardId).map(Vacancy::committed).orElse(LogPosition.START);
     client
-        .copyGroup(source, shardId, committed, copy -> replaceOwner(shardId, member, copy))
+        .copyGroup(
+            source,
+            shardId,
+            committed,
+            /* reservedBytes= */ 0,
+            copy -> replaceOwner(shardId, member, copy.getManifest().lastPosition(), copy))
+        .exceptionallyComposeAsync(
+            failure ->
+                // Only a copy can replace the outdated data, so it must not take the copy's space.
+                Futures.unwrap(failure) instanceof CopyTooLargeException refusal
+                    ? replaceOwner(shardId, member, refusal.getLastPosition(), null)
+                        .thenCompose(_ -> CompletableFuture.failedFuture(refusal))
+                    : CompletableFuture.failedFuture(failure),
+            controlLoop)
         .whenCompleteAsync(
             (_, failure) -> {
               if (failure != null) {
@@ -136,14 +153,19 @@ final class CopyInstaller {
             controlLoop);
   }
 
-  private CompletableFuture<Void> replaceOwner(ShardId shardId, ReplicaId member, StagedCopy copy) {
+  /**
+   * Without {@code copy}, the member becomes a vacancy, as after a crash during the installation.
+   */
+  private CompletableFuture<Void> replaceOwner(
+      ShardId shardId, ReplicaId member, LogPosition lastPosition, @Nullable StagedCopy copy) {
     ReplicaSlot slot = table.findOwner(shardId);
     if (slot == null
         || !slot.replicaId.equals(member)
         || slot.getStatus().state() == ReplicaState.FAILED) {
       return CompletableFuture.completedFuture(null);
     }
-    return lifecycle.runOperation(slot, () -> replaceStoppedOwner(slot, shardId, copy));
+    return lifecycle.runOperation(
+        slot, () -> replaceStoppedOwner(slot, shardId, lastPosition, copy));
   }
 
   /**
@@ -151,9 +173,9 @@ final class CopyInstaller {
    * majority without this member holds everything that is dropped here.
    */
   private CompletableFuture<Void> replaceStoppedOwner(
-      ReplicaSlot slot, ShardId shardId, StagedCopy copy) {
+      ReplicaSlot slot, ShardId shardId, LogPosition lastPosition, @Nullable StagedCopy copy) {
     Vacancy vacancy = createVacancy(slot);
-    LogPosition lastPosition = copy.getManifest().lastPosition();
+
     if (slot.shardId.equals(shardId)
         && (lastPosition.index() < vacancy.committed().index() || holdsEntry(slot, lastPosition))) {
       return CompletableFuture.completedFuture(null);
@@ -161,8 +183,11 @@ final class CopyInstaller {
     slot.installingCopy = true;
     table.notifyListeners();
     List<Vacancy> vacancies = vacancy.splitTowards(shardId, lastPosition);
-    return registry
-        .replaceVacancies(slot.shardId, vacancies)
+    CompletableFuture<Void> recorded = registry.replaceVacancies(slot.shardId, vacancies);
+    if (copy == null) {
+      return recorded.thenCompose(_ -> lifecycle.deleteData(slot.shardId));
+    }
+    return recorded
         .thenCompose(
             _ ->
                 installCopy(

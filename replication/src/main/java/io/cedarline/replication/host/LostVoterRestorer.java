@@ -40,6 +40,7 @@ record LostVoterRestorer(
                 confirmed && lifecycle.canCreateMember(shardId, voter)
                     ? installer.copyMember(
                         shardId,
+                        /* reservedBytes= */ 0,
                         voter,
                         HardState.INITIAL.withSuspect(true),
                         peer,

@@ -19,6 +19,7 @@ import io.cedarline.replication.group.Replica;
 import io.cedarline.replication.group.ReplicaListener;
 import io.cedarline.replication.group.ReplicationLoop;
 import io.cedarline.replication.host.HostProtocol.CopyOffer;
+import io.cedarline.storage.disk.DiskFullException;
 import io.cedarline.storage.log.GroupLog;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -235,15 +236,30 @@ final class ReplicaLifecycle implements ReplicaListener {
             });
   }
 
+  /**
+   * The log and its vote must stay until the record is durable. If the disk has no room for it, the
+   * state of a deleted index, which nobody needs any more, provides the room.
+   */
+  private CompletableFuture<Void> recordDeletion(ReplicaSlot slot) {
+    return registry
+        .recordReplicaDeletion(slot.shardId, slot.replicaId)
+        .exceptionallyComposeAsync(
+            failure ->
+                Futures.unwrap(failure) instanceof DiskFullException
+                        && registry.isIndexDeleted(slot.shardId.indexUuid())
+                    ? CompletableFuture.runAsync(
+                            () -> factories.apply(slot.shardId).delete(slot.shardId), background)
+                        .thenComposeAsync(
+                            _ -> registry.recordReplicaDeletion(slot.shardId, slot.replicaId),
+                            controlLoop)
+                    : CompletableFuture.failedFuture(failure),
+            controlLoop);
+  }
+
   CompletableFuture<Void> deleteSlot(ReplicaSlot slot) {
     if (slot.deletion == null) {
       slot.deletion =
-          runOperation(
-                  slot,
-                  () ->
-                      registry
-                          .recordReplicaDeletion(slot.shardId, slot.replicaId)
-                          .thenCompose(_ -> deleteData(slot.shardId)))
+          runOperation(slot, () -> recordDeletion(slot).thenCompose(_ -> deleteData(slot.shardId)))
               .thenRun(
                   () -> LOGGER.info("deleted replica {} of [{}]", slot.replicaId, slot.shardId));
     }
@@ -279,11 +295,14 @@ final class ReplicaLifecycle implements ReplicaListener {
   }
 
   CompletableFuture<Void> deleteIndex(UUID indexUuid) {
-    return registry
-        .recordIndexDeletion(indexUuid)
+    CompletableFuture<Void> recorded = registry.recordIndexDeletion(indexUuid);
+    // The deletion of each slot saves the registry again.
+    return recorded
+        .exceptionally(_ -> null)
         .thenComposeAsync(
             _ -> processSlots(shardId -> shardId.indexUuid().equals(indexUuid), this::deleteSlot),
-            controlLoop);
+            controlLoop)
+        .thenCompose(_ -> recorded);
   }
 
   CompletableFuture<Void> close() {

@@ -113,6 +113,11 @@ public final class LuceneSearchIndexStore implements SearchIndexStore {
         () -> {
           Files.createDirectories(getPath(id));
           IOUtils.fsync(root, true);
+          // Lucene refuses a lock file with content, which no writer can be holding.
+          Path lockFile = getPath(id).resolve(IndexWriter.WRITE_LOCK_NAME);
+          if (Files.exists(lockFile) && Files.size(lockFile) > 0) {
+            Files.delete(lockFile);
+          }
           verifiedIndices.remove(id);
           if (!verifiedForks.remove(id) && isCommitted(id.toString())) {
             CommitFiles.verifyChecksums(getPath(id));

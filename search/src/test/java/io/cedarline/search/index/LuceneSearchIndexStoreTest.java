@@ -317,4 +317,15 @@ class LuceneSearchIndexStoreTest extends SearchIndexStoreContract {
       assertThat(index.countMerges()).isOne();
     }
   }
+
+  @Test
+  void opensAnIndexWhoseLockFileHasContent() throws IOException {
+    commitDocuments(3);
+    Files.writeString(directory.resolve("store").resolve(ID.toString()).resolve("write.lock"), "x");
+
+    try (SearchIndex index = store.open(ID)) {
+      index.commit(2, USER_DATA);
+      assertThat(scanAll(index)).hasSize(3);
+    }
+  }
 }

@@ -55,6 +55,13 @@ public record ReplicaContext(
     return group.getLowestUsableDiskBytes() / 2 < options.minUsableDiskBytes();
   }
 
+  /**
+   * Returns whether a voter's space is closer to {@link #isDiskFull} than to {@link #isDiskLow}.
+   */
+  public boolean isDiskNearlyFull() {
+    return group.getLowestUsableDiskBytes() / 3 * 2 < options.minUsableDiskBytes();
+  }
+
   /** The result of a step of background work, and the pause that must follow it. */
   public record PacedResult<T>(T value, Duration pause) {}
 

@@ -82,6 +82,16 @@ final class IndexWorker {
     runStep(() -> startBuild(definition, snapshot, logIndex), _ -> needsRebuild = false);
   }
 
+  /** Ends an unfinished build. The next {@link #open} starts another from a new snapshot. */
+  void discardBuild() {
+    runStep(
+        () -> {
+          closeIndexer();
+          return Empty.INSTANCE;
+        },
+        _ -> needsRebuild = true);
+  }
+
   private boolean resumeExisting() {
     indexer =
         catalog

@@ -103,6 +103,8 @@ final class ViewMaintainer {
   private boolean viewStarted;
   private boolean rebuildRequested;
   private boolean verifying;
+  private boolean buildDiscarded;
+  private boolean siblingRemovalRequested;
 
   /** Tells the views of the current index from those of a discarded one that are still held. */
   private int discardedIndexCount;
@@ -250,12 +252,9 @@ final class ViewMaintainer {
     Indexer.Progress progress = worker.getProgress();
     long appliedIndex = context.getState().appliedIndex();
     if (progress == null) {
-      worker.open(definition);
+      openIndex();
     } else if (!progress.built()) {
-      // A rollover's build waits for disk space; the active generation is needed regardless.
-      if (!context.isDiskLow() || !isPending()) {
-        runPreparation(Indexer::continueBuild);
-      }
+      continueBuild();
     } else if (!viewStarted
         && isPending()
         && requests.isEmpty()
@@ -282,6 +281,30 @@ final class ViewMaintainer {
       worker
           .run(indexer -> indexer.catchUp(appliedIndex))
           .thenRun(() -> indexedByteCount = byteCount);
+    }
+  }
+
+  /** A rollover's build waits for disk space; the active generation is needed regardless. */
+  private boolean awaitsDiskSpace() {
+    return context.isDiskLow() && isPending();
+  }
+
+  private void openIndex() {
+    if (!buildDiscarded || !awaitsDiskSpace()) {
+      buildDiscarded = false;
+      // The last commit may precede a merge that has failed.
+      siblingRemovalRequested = false;
+      worker.open(definition);
+    }
+  }
+
+  private void continueBuild() {
+    if (!awaitsDiskSpace()) {
+      runPreparation(Indexer::continueBuild);
+    } else if (context.isDiskNearlyFull()) {
+      // A waiting build holds a snapshot and the log after it, which would grow until writes stop.
+      buildDiscarded = true;
+      worker.discardBuild();
     }
   }
 
@@ -397,7 +420,8 @@ final class ViewMaintainer {
     viewNanos = context.getNanoTime();
     HashRange range = id.shardId().range();
     boolean holdsSibling = view.getReader().holdsDocumentsOutside(range);
-    if (holdsSibling && !viewHoldsSibling) {
+    if (holdsSibling && !siblingRemovalRequested) {
+      siblingRemovalRequested = true;
       requests.add(new Request(Indexer::dropDeletedDocuments, new CompletableFuture<>()));
     }
     viewHoldsSibling = holdsSibling;
@@ -448,6 +472,9 @@ final class ViewMaintainer {
 
   /** Returns the highest log index that this search index no longer needs after a crash. */
   long getReleasedLogIndex() {
+    if (buildDiscarded) {
+      return context.getState().appliedIndex();
+    }
     Indexer.Progress progress = worker.getProgress();
     return progress == null ? 0 : progress.committedLogIndex();
   }

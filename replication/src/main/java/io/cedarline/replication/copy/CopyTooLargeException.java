@@ -1,0 +1,20 @@
+package io.cedarline.replication.copy;
+
+import io.cedarline.raft.LogPosition;
+
+/** The target of a copy has too little disk space for it. */
+public final class CopyTooLargeException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  private final transient LogPosition lastPosition;
+
+  CopyTooLargeException(String reason, LogPosition lastPosition) {
+    super(reason);
+    this.lastPosition = lastPosition;
+  }
+
+  /** Returns the last entry of the copy, which is committed. */
+  public LogPosition getLastPosition() {
+    return lastPosition;
+  }
+}
