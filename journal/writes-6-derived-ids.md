@@ -34,7 +34,7 @@ The last was built, with a fence.
 
 ## Tests
 
-`DerivedIdTest`. `keyed_write_without_id_is_doubled.py` and `java_create_without_id_doubles_under_one_key.py` pass.
+`DerivedIdTest`. Its first test fails without the fix, and three of the four races fail without the fence. `keyed_write_without_id_is_doubled.py` and `java_create_without_id_doubles_under_one_key.py` pass.
 The first draft of the test of step 4 failed, because a running measurement does not count for a mark that is set during it.
 
 ## Cost and limits

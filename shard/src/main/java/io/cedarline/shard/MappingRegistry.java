@@ -2,6 +2,7 @@ package io.cedarline.shard;
 
 import io.cedarline.common.index.IndexDefinition;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 
 /** Lets shard leaders agree on the types of new dynamic fields. Thread-safe. */
 @FunctionalInterface
@@ -11,6 +12,10 @@ public interface MappingRegistry {
    * in a rollover) is at the preceding version. Completes with the definition of that generation
    * that is then current, whether or not it is the proposed one. Fails within a bounded time if the
    * metadata group has no leader or the generation no longer exists.
+   *
+   * @param extender adds the fields of the same documents to the other generation of a rollover,
+   *     which is stored in the same change; any thread may call it
    */
-  CompletableFuture<IndexDefinition> compareAndSet(IndexDefinition proposed);
+  CompletableFuture<IndexDefinition> compareAndSet(
+      IndexDefinition proposed, UnaryOperator<IndexDefinition> extender);
 }

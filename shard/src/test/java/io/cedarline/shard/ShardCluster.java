@@ -100,7 +100,7 @@ final class ShardCluster {
                   context.disk(),
                   store,
                   searchStoreSelector.apply(node, searchStore),
-                  this::compareAndSet,
+                  (proposed, _) -> compareAndSet(proposed),
                   this::listNodeIds,
                   OPTIONS,
                   64 << 20);

@@ -8,6 +8,7 @@ import io.cedarline.cluster.state.IndexNames;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.index.IndexDefinition;
+import io.cedarline.common.runtime.FeatureLevel;
 import java.util.List;
 import java.util.UUID;
 
@@ -46,8 +47,13 @@ public record ReplaceDefinitions(List<IndexDefinition> definitions, boolean cove
               .findDefinition(definition.generation())
               .filter(stored -> stored.version() + 1 == definition.version())
               .isPresent();
+      // A field that only the active generation gains could get another type in the pending one.
+      boolean needsAllGenerations =
+          coversAllGenerations
+              || (state.featureLevel() >= FeatureLevel.SECOND
+                  && definition.generation() == index.definition().generation());
       if (!succeedsStored
-          || (coversAllGenerations
+          || (needsAllGenerations
               && countDefinitions(index.uuid()) < index.getDefinitions().size())) {
         throw createOutdatedError(index);
       }

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,7 +90,9 @@ public final class RolloverValidator implements Job {
   /** After an extension the same pages are checked again, against the definition that won. */
   private CompletableFuture<Long> logResult(int generation, Result result) {
     if (result.extendedDefinition.isPresent()) {
-      return leadership.queue().extendDefinition(result.extendedDefinition.get());
+      return leadership
+          .queue()
+          .extendDefinition(result.extendedDefinition.get(), UnaryOperator.identity());
     }
     LogRecord progress =
         new LogRecord.RolloverProgress(generation, result.nextHash, result.failure);

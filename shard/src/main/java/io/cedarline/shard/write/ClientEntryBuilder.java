@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -123,6 +124,10 @@ final class ClientEntryBuilder {
   /** Returns a definition that must be logged first; the records are then not valid. */
   Optional<IndexDefinition> findExtendedDefinition() {
     return validator.findExtendedDefinition();
+  }
+
+  UnaryOperator<IndexDefinition> createExtender() {
+    return validator.createExtender();
   }
 
   /**

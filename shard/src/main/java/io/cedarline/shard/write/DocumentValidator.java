@@ -1,6 +1,7 @@
 package io.cedarline.shard.write;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.search.mapping.IndexSchema;
 import java.util.ArrayList;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /**
  * Checks a run of documents against one or more definitions, and collects the dynamic fields that
@@ -18,6 +20,7 @@ public final class DocumentValidator {
 
   private final List<IndexDefinition> definitions;
   private List<IndexSchema> schemas;
+  private final List<ObjectNode> extendingDocuments = new ArrayList<>();
   private long cost;
 
   public DocumentValidator(List<IndexDefinition> definitions) {
@@ -66,6 +69,9 @@ public final class DocumentValidator {
               : DocumentErrors.callConfined(
                   () -> IndexSchema.of(definition.withMappings(mappings.get()))));
     }
+    if (!extended.equals(schemas)) {
+      extendingDocuments.add(document);
+    }
     schemas = extended;
   }
 
@@ -90,5 +96,25 @@ public final class DocumentValidator {
         .map(IndexSchema::getDefinition)
         .filter(definition -> !definitions.contains(definition))
         .findFirst();
+  }
+
+  /**
+   * Returns a function that maps the documents with new fields in another generation, so that the
+   * same values decide each field's type there. Any thread may call it.
+   */
+  UnaryOperator<IndexDefinition> createExtender() {
+    List<ObjectNode> documents = List.copyOf(extendingDocuments);
+    return definition -> {
+      DocumentValidator validator = new DocumentValidator(List.of(definition));
+      for (ObjectNode document : documents) {
+        try {
+          validator.validate(document, _ -> {});
+        } catch (CedarlineException _) {
+          // The write is refused when that generation is enforced, or its document aborts the
+          // rollover.
+        }
+      }
+      return validator.getActiveSchema().getDefinition();
+    };
   }
 }

@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /**
  * Admits work for a leader, and evaluates it as fast as replication and indexing keep up.
@@ -183,7 +184,7 @@ public final class WriteQueue {
     Optional<IndexDefinition> extended = builder.findExtendedDefinition();
     if (extended.isPresent()) {
       removeFirstRequest(request);
-      awaitFields(item, extended.get());
+      awaitFields(item, extended.get(), builder.createExtender());
     } else if (request.getAnalysisChecks().hasPending()) {
       startAnalysis(request.getAnalysisChecks());
     } else {
@@ -225,12 +226,13 @@ public final class WriteQueue {
             });
   }
 
-  private void awaitFields(ClientItem item, IndexDefinition extended) {
+  private void awaitFields(
+      ClientItem item, IndexDefinition extended, UnaryOperator<IndexDefinition> extender) {
     awaitingFields.add(item);
     if (awaitingFields.size() > 1) {
       return;
     }
-    extendDefinition(extended)
+    extendDefinition(extended, extender)
         .whenComplete(
             (_, failure) -> {
               for (ClientItem waiting : awaitingFields) {
@@ -252,9 +254,10 @@ public final class WriteQueue {
    * Proposes {@code extended} to the metadata group, and logs whichever definition is then current,
    * so that all shards agree on each field's type. The caller evaluates again afterwards.
    */
-  public CompletableFuture<Long> extendDefinition(IndexDefinition extended) {
+  public CompletableFuture<Long> extendDefinition(
+      IndexDefinition extended, UnaryOperator<IndexDefinition> extender) {
     return scope
-        .resume(mappingRegistry.compareAndSet(extended))
+        .resume(mappingRegistry.compareAndSet(extended, extender))
         .thenCompose(
             current -> {
               if (current.version() < extended.version()) {
