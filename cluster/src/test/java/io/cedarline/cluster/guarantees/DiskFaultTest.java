@@ -206,13 +206,17 @@ class DiskFaultTest {
   void rolloverThatWaitsForDiskSpaceReleasesTheLog(boolean isLeader) {
     fixture.saveDocuments("d", 10, "{}");
     SimulatedNode node = selectNode(isLeader);
-    limitUsableSpace(node, 7 * MIN_USABLE_BYTES / 5);
+    // The disk must become low after the build has begun, and before it ends.
+    node.getRuntime().setMaxPoolDelay(WorkerPool.INDEXING, Duration.ofSeconds(30));
     CompletableFuture<Task> rollover =
         fixture
             .getProcess()
             .getTasks()
             .startRollover(INDEX, SimulatedCluster.parseJson("{}"), TIMEOUT);
     cluster.runFor(SETTLE_DURATION);
+    limitUsableSpace(node, 7 * MIN_USABLE_BYTES / 5);
+    node.getRuntime().setMaxPoolDelay(WorkerPool.INDEXING, Duration.ofMillis(1));
+    cluster.runFor(Duration.ofSeconds(35));
     fixture.saveDocuments("e", 20, "{}");
     long lastIndex = node.getLogStore().getGroups().get(shard).getLastIndex();
 
