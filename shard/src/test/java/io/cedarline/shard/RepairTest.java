@@ -128,6 +128,20 @@ class RepairTest {
   }
 
   @Test
+  void roundWaitsForAStoppedVoter() {
+    TestNode<ShardHost> node = cluster.getFollowerNode(ROOT);
+    node.kill();
+    cluster.getSearchStore(node).crash();
+    cluster.execute(ROOT, new ShardCommand.StartRepair(1));
+    cluster.nodes.runFor(Duration.ofMinutes(2));
+    assertThat(cluster.getLeader(ROOT).getStatus().repair().completed()).isFalse();
+
+    cluster.nodes.startAll();
+    cluster.nodes.runFor(Duration.ofSeconds(30));
+    assertThat(cluster.getLeader(ROOT).getStatus().repair().completed()).isTrue();
+  }
+
+  @Test
   void withoutAKnownValueRepairOnlyReports() {
     for (int i = 0; i < 3; i++) {
       overwrite(cluster.nodes.getNode(i), "d1", "{'price':%d}".formatted(2 + i));

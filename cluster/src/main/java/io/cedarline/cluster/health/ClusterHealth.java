@@ -2,6 +2,7 @@ package io.cedarline.cluster.health;
 
 import io.cedarline.cluster.state.ClusterState;
 import io.cedarline.common.id.NodeId;
+import io.cedarline.common.id.ShardId;
 import io.cedarline.common.runtime.FeatureLevel;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -79,6 +80,11 @@ public record ClusterHealth(
         .map(ShardHealth::status)
         .max(Comparator.naturalOrder())
         .orElse(HealthStatus.GREEN);
+  }
+
+  /** Returns the shards that have no leader, so that their members cannot change. */
+  public List<ShardId> listLeaderlessShards() {
+    return shards.stream().filter(shard -> !shard.hasLeader()).map(ShardHealth::shardId).toList();
   }
 
   public List<ShardHealth> getShards(String indexName) {

@@ -12,6 +12,7 @@ import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.id.ReplicaId;
 import io.cedarline.common.id.ShardId;
+import io.cedarline.raft.Membership;
 import io.cedarline.replication.ReplicaState;
 import io.cedarline.replication.ReplicaStatus;
 import io.cedarline.shard.ShardStatus;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Derives health from the reports of the nodes that answered. */
@@ -115,7 +117,7 @@ final class HealthEvaluator {
         state,
         reachableNodes,
         leader == null ? null : leader.replicaId().node(),
-        leader == null ? explainNoLeader(route) : findLaggingVoters(route, leader),
+        leader == null ? explainNoLeader(route) : findMetadataProblem(route, leader),
         shards,
         List.of());
   }
@@ -128,7 +130,7 @@ final class HealthEvaluator {
   }
 
   /** Green tells an operator that the next node may stop, so it must cover the metadata voters. */
-  private @Nullable String findLaggingVoters(ShardRoute route, ReplicaStatus leader) {
+  private @Nullable String findMetadataProblem(ShardRoute route, ReplicaStatus leader) {
     List<NodeId> lagging =
         leader.followers().stream()
             .filter(
@@ -136,7 +138,47 @@ final class HealthEvaluator {
             .map(follower -> follower.replicaId().node())
             .filter(reachableNodes::contains)
             .toList();
-    return lagging.isEmpty() ? null : "the voters on nodes " + lagging + " have not caught up";
+    if (!lagging.isEmpty()) {
+      return "the voters on nodes " + lagging + " have not caught up";
+    }
+    return VoterCounts.canTolerateFault(state) && !hasSpareVoter(route)
+        ? explainNoSpareVoter(route)
+        : null;
+  }
+
+  /** Returns whether the group keeps a quorum if any one node stops. */
+  private boolean hasSpareVoter(ShardRoute route) {
+    return streamVoterSets(route.membership())
+        .allMatch(
+            voters -> countAvailable(route, voters) > Membership.ofVoters(voters).getQuorumSize());
+  }
+
+  private static Stream<List<ReplicaId>> streamVoterSets(Membership membership) {
+    return Stream.of(membership.voters(), membership.previousVoters())
+        .filter(voters -> !voters.isEmpty());
+  }
+
+  private long countAvailable(ShardRoute route, List<ReplicaId> voters) {
+    return voters.stream().filter(voter -> findProblem(route, voter).isEmpty()).count();
+  }
+
+  private String explainNoSpareVoter(ShardRoute route) {
+    Membership membership = route.membership();
+    List<String> problems = new ArrayList<>();
+    for (ReplicaId member : membership.getMembers()) {
+      if (streamVoterSets(membership).allMatch(voters -> voters.contains(member))) {
+        findProblem(route, member).ifPresent(problems::add);
+      } else {
+        problems.add("node [" + member.node() + "] has yet to become a voter");
+      }
+    }
+    if (problems.isEmpty()) {
+      problems.add(
+          "no node is assigned to "
+              + (VoterCounts.MIN_FAULT_TOLERANT_COUNT - membership.voters().size())
+              + " of its voters");
+    }
+    return "stopping a node can lose the majority: " + String.join("; ", problems);
   }
 
   private ShardHealth evaluateShard(IndexMetadata index, ShardRoute route, int copyCount) {
@@ -173,6 +215,8 @@ final class HealthEvaluator {
       problems.add(
           "%d of %d replicas are started: %s"
               .formatted(startedCount, copyCount, explainUnstartedCopies(route, copyCount)));
+    } else if (copyCount >= VoterCounts.MIN_FAULT_TOLERANT_COUNT && !hasSpareVoter(route)) {
+      problems.add(explainNoSpareVoter(route));
     }
     return problems.isEmpty()
         ? new ShardHealth(indexName, shardId, 0, HealthStatus.GREEN, copies, null)
@@ -277,10 +321,14 @@ final class HealthEvaluator {
       return isStalled(replica) ? Optional.of(subject + STALL_PROBLEM) : Optional.empty();
     }
     List<NodeId> awaited = replica.awaitedPeers().stream().map(ReplicaId::node).toList();
+    String unnamedPeers =
+        route.membership().voters().size() > 1
+            ? "the other voters"
+            : "the cluster to confirm that it is the only voter,";
     return Optional.of(
         subject
             + "may have restarted on an old disk, and waits for "
-            + (awaited.isEmpty() ? "the other voters" : "nodes " + awaited)
+            + (awaited.isEmpty() ? unnamedPeers : "nodes " + awaited)
             + " or for [cedarline node trust-disk]");
   }
 }

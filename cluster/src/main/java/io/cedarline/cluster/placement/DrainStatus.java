@@ -4,6 +4,7 @@ import io.cedarline.cluster.state.ClusterState;
 import io.cedarline.cluster.state.NodeMetadata;
 import io.cedarline.cluster.state.ShardRoute;
 import io.cedarline.common.id.NodeId;
+import io.cedarline.common.id.ShardId;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -22,20 +23,48 @@ public record DrainStatus(
         node,
         metadata.draining(),
         NodeCommands.countReplicas(state, node),
-        findProblem(state, metadata).orElse(null));
+        findProblem(state, metadata, List.of()).orElse(null));
+  }
+
+  /** Returns this status with the problem that the {@code leaderlessShards} cause, if any. */
+  public DrainStatus withLeaderlessShards(ClusterState state, List<ShardId> leaderlessShards) {
+    return new DrainStatus(
+        node,
+        draining,
+        replicaCount,
+        findLeaderProblem(state, node, leaderlessShards).orElse(problem));
   }
 
   /** Returns the {@link #problem} of each drain that has one. */
-  public static List<String> listProblems(ClusterState state) {
+  public static List<String> listProblems(ClusterState state, List<ShardId> leaderlessShards) {
     return state.nodes().values().stream()
-        .flatMap(node -> findProblem(state, node).stream())
+        .flatMap(node -> findProblem(state, node, leaderlessShards).stream())
         .toList();
   }
 
-  private static Optional<String> findProblem(ClusterState state, NodeMetadata node) {
-    if (!node.draining()) {
-      return Optional.empty();
-    }
+  private static Optional<String> findProblem(
+      ClusterState state, NodeMetadata node, List<ShardId> leaderlessShards) {
+    return node.draining()
+        ? findLeaderProblem(state, node.id(), leaderlessShards)
+            .or(() -> findCapacityProblem(state, node))
+        : Optional.empty();
+  }
+
+  private static Optional<String> findLeaderProblem(
+      ClusterState state, NodeId node, List<ShardId> leaderlessShards) {
+    long blockedCount =
+        leaderlessShards.stream()
+            .map(state.routes()::get)
+            .filter(route -> route != null && route.getNodes().contains(node))
+            .count();
+    return blockedCount == 0
+        ? Optional.empty()
+        : Optional.of(
+            "the drain of node [%s] waits: %d of its replicas belong to shards without a leader; start the nodes that [cedarline status] names for them, or delete their indices"
+                .formatted(node, blockedCount));
+  }
+
+  private static Optional<String> findCapacityProblem(ClusterState state, NodeMetadata node) {
     long blockedCount =
         state.routes().values().stream()
             .filter(

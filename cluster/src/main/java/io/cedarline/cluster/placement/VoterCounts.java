@@ -6,7 +6,7 @@ import io.cedarline.cluster.state.IndexMetadata;
 /** The number of voters that placement gives each shard, and that health and metrics expect. */
 public final class VoterCounts {
   /** The smallest group that keeps a majority when one voter stops. */
-  private static final int MIN_FAULT_TOLERANT_COUNT = 3;
+  public static final int MIN_FAULT_TOLERANT_COUNT = 3;
 
   private VoterCounts() {}
 
@@ -17,7 +17,7 @@ public final class VoterCounts {
    */
   public static int computeTarget(ClusterState state, IndexMetadata index) {
     int requestedCount = index.parseSettings().getReplicaCount() + 1;
-    return requestedCount > 1 && countRemainingNodes(state) >= MIN_FAULT_TOLERANT_COUNT
+    return requestedCount > 1 && canTolerateFault(state)
         ? Math.max(requestedCount, MIN_FAULT_TOLERANT_COUNT)
         : requestedCount;
   }
@@ -28,13 +28,17 @@ public final class VoterCounts {
     return count % 2 == 0 ? count - 1 : count;
   }
 
+  /** Returns whether enough nodes remain for the metadata group to survive the stop of any one. */
+  public static boolean canTolerateFault(ClusterState state) {
+    return countRemainingNodes(state) >= MIN_FAULT_TOLERANT_COUNT;
+  }
+
   /**
    * Returns whether the change from {@code before} to {@code after} lowers targets below three
    * voters, so that the controller would remove healthy voters without replacing them.
    */
   static boolean losesFaultTolerance(ClusterState before, ClusterState after) {
-    return countRemainingNodes(before) >= MIN_FAULT_TOLERANT_COUNT
-        && countRemainingNodes(after) < MIN_FAULT_TOLERANT_COUNT;
+    return canTolerateFault(before) && !canTolerateFault(after);
   }
 
   /** Counts the nodes that are not draining, whether or not they are live. */

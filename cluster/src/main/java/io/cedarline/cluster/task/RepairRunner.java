@@ -45,9 +45,14 @@ record RepairRunner(CommandPacer pacer) implements TaskRunner {
         .forEach(shard -> pacer.send(shard, new ShardCommand.StartRepair(task.target())));
 
     boolean done = completedCount == routes.size();
+    boolean lacksVoter =
+        routes.stream()
+            .flatMap(route -> route.getVoterNodes().stream())
+            .anyMatch(node -> !state.isLive(node));
+    String phase = lacksVoter ? "waiting_for_nodes" : "repairing";
     Task.Progress progress =
         new Task.Progress(
-            done ? "done" : "repairing",
+            done ? "done" : phase,
             done
                 ? 1
                 : rounds.stream().mapToDouble(ShardStatus.Repair::progress).sum() / routes.size(),

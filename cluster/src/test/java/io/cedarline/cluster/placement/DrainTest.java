@@ -4,10 +4,13 @@ import static io.cedarline.cluster.simulation.SimulatedCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cedarline.cluster.health.ClusterHealth;
+import io.cedarline.cluster.health.HealthStatus;
 import io.cedarline.cluster.simulation.SimulatedCluster;
 import io.cedarline.cluster.simulation.SimulatedNode;
 import io.cedarline.common.id.NodeId;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -37,7 +40,8 @@ class DrainTest {
     assertThat(fixture.isConverged(3, 3)).isTrue();
     String problem = getDrainStatus(fixture).problem();
     assertThat(problem).contains("node [n1]", "3 of its replicas", "add a node");
-    assertThat(DrainStatus.listProblems(fixture.cluster.getState())).containsExactly(problem);
+    assertThat(DrainStatus.listProblems(fixture.cluster.getState(), List.of()))
+        .containsExactly(problem);
 
     spare.start();
     fixture.cluster.awaitAllNodes();
@@ -45,6 +49,24 @@ class DrainTest {
     assertThat(getDrainStatus(fixture).problem()).isNull();
     fixture.writeUntil(() -> getDrainStatus(fixture).isCompleted() && fixture.isConverged(3, 3));
     fixture.checkFeedAndDocuments();
+  }
+
+  @Test
+  void drainOfADeadNodeReportsItsShardsWithoutALeader() {
+    PlacementFixture fixture = new PlacementFixture(1, 4, 4, 0);
+    fixture.cluster.getNode(DRAINED_NODE).kill();
+    fixture.startDrain(DRAINED_NODE);
+    fixture.cluster.runFor(Duration.ofSeconds(20));
+
+    ClusterHealth health = fixture.cluster.awaitStatus(HealthStatus.RED);
+    String problem =
+        getDrainStatus(fixture)
+            .withLeaderlessShards(health.state(), health.listLeaderlessShards())
+            .problem();
+
+    assertThat(problem).contains("node [n1]", "1 of its replicas", "without a leader");
+    assertThat(DrainStatus.listProblems(health.state(), health.listLeaderlessShards()))
+        .containsExactly(problem);
   }
 
   @Test

@@ -88,7 +88,7 @@ public final class HealthRoutes {
         .put("task_max_waiting_in_queue_millis", 0);
     ArrayNode problems = body.putArray("problems");
     health.listProblems().forEach(problems::add);
-    DrainStatus.listProblems(health.state()).forEach(problems::add);
+    DrainStatus.listProblems(health.state(), health.listLeaderlessShards()).forEach(problems::add);
     return body;
   }
 

@@ -57,7 +57,7 @@ final class Routes {
     new FeedRoutes(node.getFeed(), node.getBackups()).register(router);
     new AliasRoutes(node.getIndices(), metadataReader).register(router);
     new TaskRoutes(node.getTasks()).register(router);
-    new NodeRoutes(node.getPlacement()).register(router);
+    new NodeRoutes(node.getPlacement(), node.getHealth()).register(router);
     new BootstrapRoutes(node).register(router);
     new BackupRoutes(node.getBackups(), node.getFences()).register(router);
     new ConsoleRoutes(node.getFeed().getRecentEvents()).register(router);

@@ -8,6 +8,7 @@ import static io.cedarline.server.index.IndexChangeRoutes.parseTimeout;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.cluster.health.HealthService;
 import io.cedarline.cluster.placement.DrainStatus;
 import io.cedarline.cluster.placement.PlacementService;
 import io.cedarline.common.id.NodeId;
@@ -24,7 +25,7 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /** Drains and removes nodes, and overrides the suspicion of a disk. */
-public record NodeRoutes(PlacementService placement) {
+public record NodeRoutes(PlacementService placement, HealthService health) {
   private static final String NODE_PATH = "/_nodes/{node}";
   private static final String DRAIN_PATH = NODE_PATH + "/_drain";
   private static final String ALLOW_SHRINK = "allow_shrink";
@@ -50,7 +51,10 @@ public record NodeRoutes(PlacementService placement) {
         createRoute(
             Route.of(Role.ADMIN, GET),
             DRAIN_PATH,
-            (node, request) -> placement.getDrainStatus(node, parseTimeout(request)),
+            (node, request) ->
+                placement
+                    .getDrainStatus(node, parseTimeout(request))
+                    .thenCompose(this::addHealthProblem),
             NodeRoutes::renderDrain));
     router.add(
         createRoute(
@@ -64,6 +68,18 @@ public record NodeRoutes(PlacementService placement) {
             NODE_PATH + "/_trust_disk",
             (node, request) -> placement.trustDisk(node, parseTimeout(request)),
             NodeRoutes::renderTrusted));
+  }
+
+  /** The cluster state does not show which shards have a leader. */
+  private CompletableFuture<DrainStatus> addHealthProblem(DrainStatus status) {
+    if (!status.draining() || status.isCompleted()) {
+      return CompletableFuture.completedFuture(status);
+    }
+    return health
+        .getHealth("_all")
+        .thenApply(
+            current -> status.withLeaderlessShards(current.state(), current.listLeaderlessShards()))
+        .exceptionally(_ -> status);
   }
 
   private static <T> Route createRoute(

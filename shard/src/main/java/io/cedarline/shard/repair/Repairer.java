@@ -28,10 +28,14 @@ public final class Repairer implements Job {
   private static final double MAX_GROWTH_FACTOR = 16;
   private static final Duration STEP_DELAY = Duration.ofMillis(50);
 
-  /** A voter that does not answer is awaited for this many attempts, and then left out. */
+  /**
+   * After this many attempts without a voter, the comparison of a copy leaves it out, because the
+   * copy may be its replacement. A round never does, and only slows down.
+   */
   private static final int MAX_INCOMPLETE_ATTEMPTS = 10;
 
   private static final Duration INCOMPLETE_DELAY = Duration.ofSeconds(1);
+  private static final Duration MAX_INCOMPLETE_DELAY = Duration.ofSeconds(10);
 
   private interface ProgressRecorder {
     CompletableFuture<?> record(long nextHash, SliceRepair.Result result);
@@ -59,6 +63,7 @@ public final class Repairer implements Job {
       return repairNextSlice(
           Objects.requireNonNull(state.findRemainder(copyComparison.getNextHash())),
           copyComparison.getLearner(),
+          /* requiresAllVoters= */ false,
           copyComparison::recordSlice);
     }
     ShardId remainder = state.findRemainder(state.repair().nextHash());
@@ -73,6 +78,7 @@ public final class Repairer implements Job {
     return repairNextSlice(
         remainder,
         null,
+        /* requiresAllVoters= */ true,
         (nextHash, result) ->
             leadership
                 .queue()
@@ -89,16 +95,22 @@ public final class Repairer implements Job {
   }
 
   private CompletableFuture<Duration> repairNextSlice(
-      ShardId remainder, @Nullable ReplicaId learner, ProgressRecorder recorder) {
+      ShardId remainder,
+      @Nullable ReplicaId learner,
+      boolean requiresAllVoters,
+      ProgressRecorder recorder) {
     long start = remainder.range().start();
     HashRange slice = new HashRange(start, Math.min(start + sliceSize, remainder.range().end()));
     return new SliceRepair(leadership, transport, slice, learner)
         .run()
-        .thenCompose(result -> finishSlice(slice, result, recorder));
+        .thenCompose(result -> finishSlice(slice, result, requiresAllVoters, recorder));
   }
 
   private CompletableFuture<Duration> finishSlice(
-      HashRange slice, SliceRepair.Result result, ProgressRecorder recorder) {
+      HashRange slice,
+      SliceRepair.Result result,
+      boolean requiresAllVoters,
+      ProgressRecorder recorder) {
     double growthFactor =
         Math.min(MAX_GROWTH_FACTOR, (double) TARGET_KEY_COUNT / Math.max(1, result.keyCount()));
     sliceSize = Math.clamp((long) (slice.size() * growthFactor), 1, HashRange.HASH_COUNT);
@@ -107,14 +119,18 @@ public final class Repairer implements Job {
     }
     if (result.allVotersAnswered()) {
       incompleteAttemptCount = 0;
-    } else if (incompleteAttemptCount++ < MAX_INCOMPLETE_ATTEMPTS) {
+    } else if (incompleteAttemptCount++ < MAX_INCOMPLETE_ATTEMPTS || requiresAllVoters) {
       sliceSize = Math.min(sliceSize, slice.size());
       if (incompleteAttemptCount == MAX_INCOMPLETE_ATTEMPTS) {
         LOG.warn(
-            "repair of shard [{}] goes on without the replicas that do not answer",
-            leadership.context().getShardId());
+            "repair of shard [{}] {} the replicas that do not answer",
+            leadership.context().getShardId(),
+            requiresAllVoters ? "waits for" : "goes on without");
       }
-      return CompletableFuture.completedFuture(INCOMPLETE_DELAY);
+      return CompletableFuture.completedFuture(
+          incompleteAttemptCount > MAX_INCOMPLETE_ATTEMPTS
+              ? MAX_INCOMPLETE_DELAY
+              : INCOMPLETE_DELAY);
     }
     return recorder.record(slice.end(), result).thenApply(_ -> STEP_DELAY);
   }
