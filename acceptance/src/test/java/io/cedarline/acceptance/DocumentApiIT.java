@@ -255,4 +255,17 @@ class DocumentApiIT {
                 .findValuesAsText("publish_address"))
         .isEqualTo(cluster.getNodes().stream().map(node -> node.getUrl().getAuthority()).toList());
   }
+
+  @Test
+  void detectsNoNoopInARespelledNumber() throws IOException {
+    assertStatus(send("PUT", "/items/_doc/respelled", "{\"firmware\":[1.1]}"), 201);
+    String update = "{\"doc\":{\"firmware\":[ %s ]},\"detect_noop\":true}";
+
+    assertFields(
+        assertStatus(send("POST", "/items/_update/respelled", update.formatted("1.1")), 200),
+        "{\"result\":\"noop\"}");
+    assertFields(
+        assertStatus(send("POST", "/items/_update/respelled", update.formatted("1.10")), 200),
+        "{\"result\":\"updated\"}");
+  }
 }

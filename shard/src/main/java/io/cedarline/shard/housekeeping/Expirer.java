@@ -76,8 +76,13 @@ public final class Expirer implements Job {
       return Job.skipStep();
     }
     lastScanNanos = context.getNanoTime();
-    scanDue = scanner.isNeeded(field.get());
-    return scanDue ? runScan(field.get(), settings.getExpiryAfter()) : Job.skipStep();
+    return scanner
+        .isNeeded(field.get())
+        .thenCompose(
+            needed -> {
+              scanDue = needed;
+              return needed ? runScan(field.get(), settings.getExpiryAfter()) : Job.skipStep();
+            });
   }
 
   private CompletableFuture<Duration> runScan(String field, Duration expiryAfter) {

@@ -15,8 +15,11 @@ interface ExpiryScanner {
    */
   record Candidates(List<String> ids, boolean hasMore) {}
 
-  /** Returns whether the shard may hold documents that this scanner finds by {@code field}. */
-  boolean isNeeded(String field);
+  /**
+   * Completes on the loop with whether the shard may hold documents that this scanner finds by
+   * {@code field}.
+   */
+  CompletableFuture<Boolean> isNeeded(String field);
 
   /**
    * Finds documents whose {@code field} may be at or before {@code cutoffMillis}.

@@ -26,8 +26,8 @@ final class IndexExpiryScanner implements ExpiryScanner {
   }
 
   @Override
-  public boolean isNeeded(String field) {
-    return true;
+  public CompletableFuture<Boolean> isNeeded(String field) {
+    return CompletableFuture.completedFuture(true);
   }
 
   @Override

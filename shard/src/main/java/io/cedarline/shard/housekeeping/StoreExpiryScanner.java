@@ -2,6 +2,7 @@ package io.cedarline.shard.housekeeping;
 
 import static java.util.Objects.requireNonNull;
 
+import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.common.runtime.WorkerPool;
 import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.shard.Document;
@@ -46,6 +47,8 @@ final class StoreExpiryScanner implements ExpiryScanner {
   private Selection selection = new Selection("", "", MappingHistory.EMPTY);
   private @Nullable StoreKey lastKey;
   private boolean passComplete;
+  private @Nullable Selection checkedSelection;
+  private boolean needed;
   private long firstEvictedMillis = Long.MAX_VALUE;
 
   StoreExpiryScanner(ReplicaContext context, TaskScope scope) {
@@ -54,13 +57,30 @@ final class StoreExpiryScanner implements ExpiryScanner {
   }
 
   @Override
-  public boolean isNeeded(String field) {
+  public CompletableFuture<Boolean> isNeeded(String field) {
     Generations generations = context.getState().generations();
-    IndexSchema schema = IndexSchema.of(requireNonNull(generations.active()));
-    return generations
-        .history()
-        .streamDefinitions()
-        .anyMatch(previous -> schema.addsValuesTo(field, IndexSchema.of(previous)));
+    IndexDefinition active = requireNonNull(generations.active());
+    Selection current = new Selection(field, active.mappingsJson(), generations.history());
+    if (current.equals(checkedSelection)) {
+      return CompletableFuture.completedFuture(needed);
+    }
+    // Building the schemas of a long history takes longer than an election timeout.
+    return scope
+        .supplyAsync(
+            WorkerPool.BACKGROUND,
+            () -> {
+              IndexSchema schema = IndexSchema.of(active);
+              return current
+                  .history
+                  .streamDefinitions()
+                  .anyMatch(previous -> schema.addsValuesTo(field, IndexSchema.of(previous)));
+            })
+        .thenApply(
+            result -> {
+              checkedSelection = current;
+              needed = result;
+              return result;
+            });
   }
 
   @Override

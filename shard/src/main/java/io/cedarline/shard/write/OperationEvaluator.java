@@ -1,5 +1,6 @@
 package io.cedarline.shard.write;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
@@ -133,11 +134,18 @@ final class OperationEvaluator {
     ObjectNode merged = DocumentSources.parseMerged(mergedSource);
     if (update.detectsNoop()
         && (Arrays.equals(mergedSource, current.source())
-            || merged.equals(DocumentSources.parseStored(current.source())))) {
+            || merged.equals(
+                OperationEvaluator::compareSpelling,
+                DocumentSources.parseStored(current.source())))) {
       byte[] source = update.returnsSource() ? current.source() : null;
       return new Unchanged(new WriteOutcome.Noop(current.sequence(), current.version(), source));
     }
     return new Put(EventType.UPDATE, mergedSource, merged);
+  }
+
+  /** A keyword or text field indexes a number as it is spelled, so 1.10 differs from 1.1. */
+  private static int compareSpelling(JsonNode left, JsonNode right) {
+    return left.equals(right) ? left.asText().compareTo(right.asText()) : 1;
   }
 
   private static void checkPrecondition(ClientMutation mutation, @Nullable Document current) {
