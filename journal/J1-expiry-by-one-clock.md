@@ -26,3 +26,12 @@ One small request per voter and scan, `shard.read_clock`. Nodes of 0.2.0 lack it
 one voter expires nothing while it reaches neither of its other nodes. A cluster of one node has only one clock, and a majority of clocks
 that are all ahead still deletes early. Comparing the wall clock with the monotonic one was rejected on paper: it cannot tell a wrong
 step from a correction, and misses a clock that is wrong from the start.
+
+## A sole clock
+
+That comparison is now used where there is no second clock: on a sole node, and below level 2. It need not tell a wrong step from a correction,
+because a late expiry loses nothing. Expiry ignores a forward step of over 10 s for ten minutes, so a step that is reverted by then deletes nothing.
+`ClockErrorTest.soleNodeExpiresByAForwardStepOnlyOnceItHasLasted` shows it. After a real correction or a suspension of the machine, expiry is up to ten minutes late.
+
+A sole clock that stays wrong, or is wrong at the start, still deletes early. No fix is possible: a node that starts two days ahead has the same
+inputs as one that was off for two days, and that one must delete. Ignoring a step for ever would leave expiry behind after each suspension.

@@ -55,6 +55,7 @@ import io.cedarline.shard.LocalShards;
 import io.cedarline.shard.ShardListener;
 import io.cedarline.shard.ShardReplica;
 import io.cedarline.shard.host.ShardHost;
+import io.cedarline.shard.housekeeping.ClusterClock;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
@@ -78,6 +79,7 @@ public final class ClusterNode {
   private final ClusterFormation formation;
   private final HeartbeatSender heartbeats;
   private final ReplicationHost replication;
+  private final ClusterClock clusterClock;
   private final ShardHost shards;
   private final ShardRouter router;
   private final FenceWaiter fenceWaiter;
@@ -141,9 +143,11 @@ public final class ClusterNode {
             () -> formation.compareStateWithPeer(isRestored),
             this::readLatestState);
     replication.setMembershipCheck(membershipCheck);
+    clusterClock = new ClusterClock(runtime, transport, this::listNodesLiveFirst);
     metadataGroup =
         new MetadataGroup(
             runtime,
+            clusterClock,
             transport,
             formation,
             ports.disk(),
@@ -162,7 +166,7 @@ public final class ClusterNode {
             ports.documentStores(),
             ports.searchIndexStore(),
             new MetadataMappingRegistry(metadata),
-            this::listNodesLiveFirst,
+            clusterClock,
             config.shards(),
             config.maxInFlightWriteBytes());
     router = new RetryingShardRouter(clock, leaders, endpoint, shards);
@@ -232,7 +236,7 @@ public final class ClusterNode {
     segments = new SegmentService(transport, metadata, shards);
     tasks = new TaskService(clock, timers, editor);
     metadataGroup.addController(new WriteHistoryAger(clock, metadata));
-    metadataGroup.addController(new TaskController(clock, controlLoop, metadata, router));
+    metadataGroup.addController(new TaskController(clusterClock, controlLoop, metadata, router));
     placement =
         new PlacementService(
             clock, transport, metadata, replication, ports.logStore(), shards, config.placement());
@@ -279,6 +283,7 @@ public final class ClusterNode {
           reconciler.requestReconciliation();
         });
     localState.startListeners();
+    clusterClock.checkPeriodically(controlLoop);
     reconciler.reconcilePeriodically();
     heartbeats.runStep();
     progress.samplePeriodically();

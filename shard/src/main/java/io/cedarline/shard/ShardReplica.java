@@ -45,6 +45,9 @@ public interface ShardReplica {
     return write(mutations, Long.MAX_VALUE);
   }
 
+  /** Returns the epoch milliseconds below which the shard refuses a generated key. */
+  long getGeneratedKeyWatermark();
+
   /** Completes once the leader has applied {@code command}. Fails as {@link #write} does. */
   CompletableFuture<Void> execute(ShardCommand command);
 

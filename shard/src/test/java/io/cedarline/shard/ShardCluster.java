@@ -21,6 +21,7 @@ import io.cedarline.shard.event.Event;
 import io.cedarline.shard.event.EventPage;
 import io.cedarline.shard.event.Origin;
 import io.cedarline.shard.host.ShardHost;
+import io.cedarline.shard.housekeeping.ClusterClock;
 import io.cedarline.shard.mutation.ClientMutation;
 import io.cedarline.shard.mutation.WriteOutcome;
 import io.cedarline.storage.document.DocumentStore;
@@ -101,7 +102,7 @@ final class ShardCluster {
                   store,
                   searchStoreSelector.apply(node, searchStore),
                   (proposed, _) -> compareAndSet(proposed),
-                  this::listNodeIds,
+                  new ClusterClock(context.runtime(), context.transport(), this::listNodeIds),
                   OPTIONS,
                   64 << 20);
             });

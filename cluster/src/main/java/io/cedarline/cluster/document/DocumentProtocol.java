@@ -5,6 +5,7 @@ import io.cedarline.cluster.fence.Fences;
 import io.cedarline.cluster.routing.ShardRouter;
 import io.cedarline.cluster.routing.ShardRpc;
 import io.cedarline.common.codec.Codec;
+import io.cedarline.common.codec.Empty;
 import io.cedarline.common.transport.Lane;
 import io.cedarline.shard.DocumentRead;
 import io.cedarline.shard.ShardReplica;
@@ -97,6 +98,11 @@ final class DocumentProtocol {
       new ShardRpc<>(
           "document.get", Lane.WRITE, GET_CODEC.toListCodec(), DocumentRead.CODEC.toListCodec());
 
+  /** Needs feature level 2. */
+  static final ShardRpc<Empty, Long> READ_KEY_WATERMARK =
+      new ShardRpc<>(
+          "document.read_key_watermark", Lane.WRITE, Empty.CODEC, Codec.ofJson(Long.class));
+
   private DocumentProtocol() {}
 
   static void registerHandlers(ShardRouter router, Fences fences) {
@@ -112,6 +118,9 @@ final class DocumentProtocol {
     router.register(
         FIND_OUTCOMES_AT_LEVEL_1,
         (replica, queries) -> findOutcomes(replica, queries, Long.MAX_VALUE));
+    router.register(
+        READ_KEY_WATERMARK,
+        (replica, _) -> CompletableFuture.completedFuture(replica.getGeneratedKeyWatermark()));
     router.register(GET, (replica, gets) -> readDocuments(replica, gets, fences));
   }
 

@@ -278,8 +278,9 @@ final class MutationFactory {
           item.operation(),
           item.precondition(),
           usesBulkKey(item)
-              ? key.withOccurrence(computeOccurrence(new DocumentId(id), idRank, indexName))
-              : key,
+              ? getKey(item)
+                  .withOccurrence(computeOccurrence(new DocumentId(id), idRank, indexName))
+              : getKey(item),
           fingerprint,
           resolution);
     }
@@ -294,6 +295,12 @@ final class MutationFactory {
   private IdempotencyKey getKey(WriteItem item) {
     String ownKeyText = item.idempotencyKey();
     return ownKeyText != null ? new IdempotencyKey(ownKeyText, 0, false) : getRequestKey();
+  }
+
+  /** Dates the generated key of later attempts, whose writes must not have been applied. */
+  void raiseGeneratedKeyTime(long epochMillis) {
+    IdempotencyKey key = getRequestKey();
+    requestKey = key.withIssueTime(Math.max(epochMillis, key.findIssueTime().orElseThrow()));
   }
 
   private IdempotencyKey getRequestKey() {

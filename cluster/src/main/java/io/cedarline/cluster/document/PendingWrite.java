@@ -10,6 +10,7 @@ import io.cedarline.shard.mutation.NameResolution;
 import io.cedarline.shard.mutation.Operation;
 import io.cedarline.shard.mutation.ReplicaCounts;
 import io.cedarline.shard.mutation.WriteOutcome;
+import io.cedarline.shard.write.StoredOutcomes;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -68,6 +69,16 @@ final class PendingWrite implements ShardBatches.Part<ClientMutation, WriteOutco
   /** Returns whether a prepared write was not applied because its resolution is out of date. */
   boolean isFenced() {
     return isPrepared() && isRefusedWith(Fences::isStaleResolution);
+  }
+
+  /** Returns whether no attempt was applied, because the request's generated key is too old. */
+  boolean needsLaterKey() {
+    return isRefusedWith(StoredOutcomes.GENERATED_KEY_EXPIRED::equals);
+  }
+
+  private static boolean isInternalRefusal(ErrorType type) {
+    return type.equals(ErrorType.STALE_METADATA)
+        || type.equals(StoredOutcomes.GENERATED_KEY_EXPIRED);
   }
 
   boolean isSaved() {
@@ -192,7 +203,7 @@ final class PendingWrite implements ShardBatches.Part<ClientMutation, WriteOutco
           new WriteOutcome.Refused(
               ErrorType.OUTCOME_UNKNOWN,
               "an attempt may have been applied, and the last one failed: " + error.getReason());
-    } else if (!uncertain && type.status() > 500 && !type.equals(ErrorType.STALE_METADATA)) {
+    } else if (!uncertain && type.status() > 500 && !isInternalRefusal(type)) {
       outcome = new WriteOutcome.Refused(ErrorType.NO_QUORUM, error.getReason());
     } else {
       outcome = new WriteOutcome.Refused(type, error.getReason());
@@ -200,7 +211,7 @@ final class PendingWrite implements ShardBatches.Part<ClientMutation, WriteOutco
   }
 
   private ErrorType toClientErrorType(ErrorType type) {
-    if (type.equals(ErrorType.STALE_METADATA)) {
+    if (isInternalRefusal(type)) {
       // Clients know only this 503 as a promise that nothing was applied.
       return ErrorType.NO_QUORUM;
     }

@@ -7,9 +7,11 @@ import io.cedarline.cluster.document.WriteTargetResolver.TargetName;
 import io.cedarline.cluster.fence.Fences;
 import io.cedarline.cluster.index.IndexAdministration;
 import io.cedarline.cluster.metadata.MetadataClient;
+import io.cedarline.cluster.routing.CallResult;
 import io.cedarline.cluster.routing.Deadline;
 import io.cedarline.cluster.routing.Failures;
 import io.cedarline.cluster.routing.LeaderDirectory;
+import io.cedarline.common.codec.Empty;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.ShardId;
@@ -18,6 +20,7 @@ import io.cedarline.common.runtime.Futures;
 import io.cedarline.common.runtime.MemoryReservation;
 import io.cedarline.shard.ShardBudget;
 import io.cedarline.shard.mutation.Operation;
+import io.cedarline.shard.state.RetentionClock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -91,10 +94,9 @@ final class WriteCoordinator {
     }
     factory.addItems(items);
     ReturnedSources sources = new ReturnedSources(directory, memory == null ? _ -> {} : memory);
-    return resolveAndSend(
-            validWrites,
-            true,
-            new Request(factory, credentialCheck, deadline, sources, memory != null))
+    Request request = new Request(factory, credentialCheck, deadline, sources, memory != null);
+    return resolveAndSend(validWrites, true, request)
+        .thenCompose(_ -> repeatWithLaterKey(validWrites, request))
         .thenCompose(_ -> finishWrites(writes, refresh, deadline));
   }
 
@@ -193,6 +195,42 @@ final class WriteCoordinator {
       }
     }
     return prepared;
+  }
+
+  /**
+   * Sends again what shards refused because this node's clock is behind their watermarks. The new
+   * key outlasts the deadline, because a watermark rises at most twice as fast as time.
+   */
+  private CompletableFuture<Void> repeatWithLaterKey(List<PendingWrite> writes, Request request) {
+    List<PendingWrite> refused = writes.stream().filter(PendingWrite::needsLaterKey).toList();
+    if (refused.isEmpty() || metadata.getState().featureLevel() < FeatureLevel.SECOND) {
+      return completedFuture(null);
+    }
+    LeaderDirectory.ShardLookup lookup = directory.createLookup();
+    List<CompletableFuture<CallResult<Long>>> watermarks =
+        refused.stream()
+            .flatMap(write -> lookup.findShard(write.getIndexUuid(), write.getHash()).stream())
+            .distinct()
+            .map(
+                shard ->
+                    directory.call(
+                        shard,
+                        DocumentProtocol.READ_KEY_WATERMARK,
+                        Empty.INSTANCE,
+                        request.deadline,
+                        false))
+            .toList();
+    return Futures.collectAll(watermarks)
+        .thenCompose(
+            results -> {
+              for (CallResult<Long> result : results) {
+                if (result instanceof CallResult.Completed<Long> watermark) {
+                  request.factory.raiseGeneratedKeyTime(
+                      watermark.value() + RetentionClock.GENERATED_KEY_RETENTION.toMillis());
+                }
+              }
+              return resolveAndSend(refused, true, request);
+            });
   }
 
   /** Resolves and sends again what a fence refused. Without a newer state, the refusals stand. */

@@ -6,6 +6,7 @@ import io.cedarline.cluster.routing.ShardRpc;
 import io.cedarline.cluster.state.StateDelta;
 import io.cedarline.common.codec.Codec;
 import io.cedarline.common.id.ShardId;
+import io.cedarline.common.runtime.Clock;
 import io.cedarline.common.runtime.EventLoop;
 import io.cedarline.common.runtime.NodeRuntime;
 import io.cedarline.common.runtime.WorkerPool;
@@ -33,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 public final class MetadataGroup implements StateMachineFactory {
 
   private final NodeRuntime runtime;
+  private final Clock clusterClock;
   private final Transport transport;
   private final ClusterFormation formation;
   private final Disk disk;
@@ -46,6 +48,7 @@ public final class MetadataGroup implements StateMachineFactory {
 
   public MetadataGroup(
       NodeRuntime runtime,
+      Clock clusterClock,
       Transport transport,
       ClusterFormation formation,
       Disk disk,
@@ -54,6 +57,7 @@ public final class MetadataGroup implements StateMachineFactory {
       LocalState localState,
       CommandTypes commandTypes) {
     this.runtime = runtime;
+    this.clusterClock = clusterClock;
     this.transport = transport;
     this.formation = formation;
     this.disk = disk;
@@ -98,7 +102,7 @@ public final class MetadataGroup implements StateMachineFactory {
   MetadataLeader startLeader(ReplicatedGroup group, MetadataImage image) {
     MetadataLeader started =
         new MetadataLeader(
-            runtime.getClock(),
+            clusterClock,
             transport,
             formation,
             group,

@@ -14,6 +14,7 @@ import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.common.index.IndexSettings;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -33,6 +34,8 @@ final class TaskCommands {
           RecordProgress.class,
           DecideRollover.class,
           CompleteTask.class);
+
+  private static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(1);
 
   private TaskCommands() {}
 
@@ -110,11 +113,16 @@ final class TaskCommands {
           .build();
     }
 
+    /** A last repair in the future was dated by a wrong clock, and must not postpone the next. */
     static boolean isDue(ClusterState state, IndexMetadata index, long epochMillis) {
+      long elapsedMillis = epochMillis - index.lastRepairMillis();
       return index
               .parseSettings()
               .getRepairInterval()
-              .filter(interval -> epochMillis - index.lastRepairMillis() >= interval.toMillis())
+              .filter(
+                  interval ->
+                      elapsedMillis >= interval.toMillis()
+                          || elapsedMillis < -MAX_CLOCK_SKEW.toMillis())
               .isPresent()
           && findRunningTask(state, index.uuid(), Task.Type.REPAIR).isEmpty();
     }

@@ -21,6 +21,8 @@ import io.cedarline.feed.pull.PullRequest;
 import io.cedarline.search.request.SearchRequest;
 import io.cedarline.shard.consumer.ConsumerStart;
 import io.cedarline.shard.event.Origin;
+import io.cedarline.shard.mutation.Operation;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -75,6 +77,11 @@ class RpcFuzzTest {
     fixture.rebuildNode(cluster.getNode(2));
     sendReads(fixture);
     retryAcrossAliasSwitch(cluster);
+    Operation update =
+        new Operation.Update("{}".getBytes(StandardCharsets.UTF_8), null, false, true);
+    cluster.await(
+        TestDocuments.writeBulk(
+            fixture.getProcess(), List.of(new WriteItem(INDEX, "d0", update, null, null)), null));
     return cluster.getNetwork().getRegisteredRpcs();
   }
 

@@ -20,6 +20,7 @@ import io.cedarline.storage.log.LogStore;
 import io.cedarline.storage.log.LogStoreOptions;
 import io.cedarline.storage.log.RestartMarker;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -40,6 +41,7 @@ public final class SimulatedNode {
   private final ClusterConfig config;
 
   private LevelRange supportedLevels = LevelRange.SUPPORTED;
+  private Duration wallClockOffset = Duration.ZERO;
   private SimulatedDisk disk;
   private SimulatedDisk markerDisk;
   private InMemorySearchIndexStore searchIndices;
@@ -67,11 +69,17 @@ public final class SimulatedNode {
     supportedLevels = levels;
   }
 
+  /** Sets the clock error with which later processes start. */
+  public void setWallClockOffset(Duration offset) {
+    wallClockOffset = offset;
+  }
+
   /** Starts a process, always with the same configuration. It does not wait for its recovery. */
   public void start() {
     requireStopped();
     SimulatedRuntime newRuntime = new SimulatedRuntime(cluster.getScheduler(), id.name());
     newRuntime.setSupportedLevels(supportedLevels);
+    newRuntime.shiftWallClock(wallClockOffset);
     LocalState.loadFeatureLevel(disk, config.getMetadataDirectory(), newRuntime.getFeatureLevel());
     runtime = newRuntime;
     markerDisk.createDirectories(RUNTIME_DIRECTORY);

@@ -210,4 +210,9 @@ final class ModelReplica implements ShardReplica {
   public boolean isSnapshotSuspended(UUID consumerUuid) {
     throw new AssertionError("the model has no snapshots");
   }
+
+  @Override
+  public long getGeneratedKeyWatermark() {
+    throw new AssertionError("the feed must not write");
+  }
 }

@@ -6,6 +6,7 @@ import io.cedarline.shard.MappingRegistry;
 import io.cedarline.shard.ShardBudget;
 import io.cedarline.shard.ShardListener;
 import io.cedarline.shard.ShardOptions;
+import io.cedarline.shard.housekeeping.ClusterClock;
 import io.cedarline.shard.housekeeping.MajorityClock;
 import io.cedarline.shard.housekeeping.SnapshotThrottle;
 import io.cedarline.shard.view.IndexCatalog;
@@ -25,4 +26,5 @@ record HostServices(
     ShardBudget analysisBudget,
     SnapshotThrottle snapshotThrottle,
     MajorityClock majorityClock,
+    ClusterClock clusterClock,
     List<ShardListener> listeners) {}

@@ -133,8 +133,18 @@ final class LocalReplica implements ShardReplica, ShardStateMachine.Observer {
             getShardId(),
             request.getByteCount(),
             () ->
-                writeBatcher.submit(
-                    mutations.size(), () -> callIfOpen(() -> submitWrite(request))));
+                services
+                    .clusterClock()
+                    .awaitStepComparison()
+                    .thenCompose(
+                        _ ->
+                            writeBatcher.submit(
+                                mutations.size(), () -> callIfOpen(() -> submitWrite(request)))));
+  }
+
+  @Override
+  public long getGeneratedKeyWatermark() {
+    return context.getState().retention().generatedKeyWatermark();
   }
 
   private CompletableFuture<List<WriteOutcome>> submitWrite(ClientRequest request) {

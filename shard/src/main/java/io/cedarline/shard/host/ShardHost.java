@@ -3,7 +3,6 @@ package io.cedarline.shard.host;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.HashRange;
-import io.cedarline.common.id.NodeId;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.runtime.EventLoop;
 import io.cedarline.common.runtime.Futures;
@@ -23,6 +22,7 @@ import io.cedarline.shard.ShardOptions;
 import io.cedarline.shard.ShardReplica;
 import io.cedarline.shard.ShardUnavailableException;
 import io.cedarline.shard.ShardView;
+import io.cedarline.shard.housekeeping.ClusterClock;
 import io.cedarline.shard.housekeeping.MajorityClock;
 import io.cedarline.shard.housekeeping.SnapshotThrottle;
 import io.cedarline.shard.repair.RepairProtocol;
@@ -43,7 +43,6 @@ import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -60,7 +59,6 @@ public final class ShardHost implements LocalShards, StateMachineFactory {
 
   /**
    * {@code maxRequestBytes} bounds the writes, and separately the gets, that wait in all replicas.
-   * {@code clusterNodes} yields all nodes of the cluster, the live ones first.
    */
   public ShardHost(
       NodeRuntime runtime,
@@ -69,7 +67,7 @@ public final class ShardHost implements LocalShards, StateMachineFactory {
       DocumentStores stores,
       SearchIndexStore searchIndexStore,
       MappingRegistry mappingRegistry,
-      Supplier<List<NodeId>> clusterNodes,
+      ClusterClock clusterClock,
       ShardOptions options,
       long maxRequestBytes) {
     this.disk = disk;
@@ -86,7 +84,8 @@ public final class ShardHost implements LocalShards, StateMachineFactory {
             new ShardBudget("gets", maxRequestBytes),
             new ShardBudget("analysis checks", maxRequestBytes),
             new SnapshotThrottle(runtime.getClock().getNanoTime()),
-            new MajorityClock(runtime, transport, clusterNodes),
+            new MajorityClock(runtime, transport, clusterClock),
+            clusterClock,
             listeners);
     transport.register(
         RepairProtocol.INSPECT,

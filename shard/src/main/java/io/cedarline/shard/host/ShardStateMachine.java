@@ -93,7 +93,14 @@ final class ShardStateMachine implements StateMachine {
     this.group = group;
     this.observer = observer;
     state = initialState;
-    context = new ReplicaContext(services.runtime(), services.options(), group, store, () -> state);
+    context =
+        new ReplicaContext(
+            services.runtime(),
+            services.clusterClock(),
+            services.options(),
+            group,
+            store,
+            () -> state);
     scope = context.createScope();
     views = new ReplicaViews(context, scope, services.catalog(), services.viewRegistry());
     history = new HistoryReader(group);

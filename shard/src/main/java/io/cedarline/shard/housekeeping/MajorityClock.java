@@ -17,7 +17,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * cannot raise it. Thread-safe.
  */
 public final class MajorityClock {
-  private static final Rpc<Empty, Long> READ_CLOCK =
+  static final Rpc<Empty, Long> READ_CLOCK =
       new Rpc<>(
           "shard.read_clock",
           Lane.CONTROL,
@@ -34,7 +33,7 @@ public final class MajorityClock {
           new Codec<>(
               (epochMillis, output) -> output.writeLong(epochMillis), BinaryReader::readLong));
 
-  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+  static final Duration TIMEOUT = Duration.ofSeconds(2);
 
   /** A majority time that lags the local clock by less than this awaits no further answers. */
   private static final long TOLERATED_LAG_MILLIS = 1000;
@@ -43,14 +42,12 @@ public final class MajorityClock {
 
   private final NodeRuntime runtime;
   private final Transport transport;
-  private final Supplier<List<NodeId>> clusterNodes;
+  private final ClusterClock clusterClock;
 
-  /** {@code clusterNodes} yields all nodes of the cluster, the live ones first. */
-  public MajorityClock(
-      NodeRuntime runtime, Transport transport, Supplier<List<NodeId>> clusterNodes) {
+  public MajorityClock(NodeRuntime runtime, Transport transport, ClusterClock clusterClock) {
     this.runtime = runtime;
     this.transport = transport;
-    this.clusterNodes = clusterNodes;
+    this.clusterClock = clusterClock;
     transport.register(
         READ_CLOCK,
         (_, _) -> CompletableFuture.completedFuture(runtime.getClock().getEpochMillis()));
@@ -58,15 +55,15 @@ public final class MajorityClock {
 
   /**
    * Samples the voters of {@code membership}, or other nodes if it has only one. The result is at
-   * most the local time. Nodes of the first feature level report no time, so there it is the local
-   * time.
+   * most the local time. Nodes of the first feature level report no time, so there, as on a sole
+   * node, it is the local time without its recent steps.
    */
   CompletableFuture<Long> readEpochMillis(Membership membership) {
     long localMillis = runtime.getClock().getEpochMillis();
-    if (runtime.getFeatureLevel().getCommitted() < FeatureLevel.SECOND) {
-      return CompletableFuture.completedFuture(localMillis);
-    }
     List<NodeId> nodes = selectNodes(membership);
+    if (runtime.getFeatureLevel().getCommitted() < FeatureLevel.SECOND || nodes.size() == 1) {
+      return CompletableFuture.completedFuture(clusterClock.getSettledEpochMillis());
+    }
     Samples samples = new Samples(nodes, localMillis);
     for (NodeId node : nodes) {
       transport
@@ -81,7 +78,7 @@ public final class MajorityClock {
         membership.voters().stream().map(voter -> voter.node()).distinct().toList();
     return voters.size() > 1
         ? voters
-        : Stream.concat(voters.stream(), clusterNodes.get().stream())
+        : Stream.concat(voters.stream(), clusterClock.listNodes().stream())
             .distinct()
             .limit(SINGLE_VOTER_CLOCK_COUNT)
             .toList();

@@ -39,6 +39,14 @@ public record IdempotencyKey(String text, int occurrence, boolean generated) {
     return new IdempotencyKey(text, newOccurrence, generated);
   }
 
+  /** Returns this generated key with another time. */
+  public IdempotencyKey withIssueTime(long epochMillis) {
+    UUID uuid = UUID.fromString(text);
+    long high = epochMillis << 16 | (uuid.getMostSignificantBits() & 0xFFFF);
+    return new IdempotencyKey(
+        new UUID(high, uuid.getLeastSignificantBits()).toString(), occurrence, generated);
+  }
+
   /** Returns the epoch milliseconds in a UUIDv7 key, quoted or not, or empty for any other key. */
   public OptionalLong findIssueTime() {
     int start = isQuoted() ? 1 : 0;

@@ -18,6 +18,7 @@ import java.util.function.Supplier;
  */
 public record ReplicaContext(
     NodeRuntime runtime,
+    Clock clusterClock,
     ShardOptions options,
     ReplicatedGroup group,
     DocumentStore store,
@@ -36,7 +37,7 @@ public record ReplicaContext(
   }
 
   public long getEpochMillis() {
-    return runtime.getClock().getEpochMillis();
+    return clusterClock.getEpochMillis();
   }
 
   public TaskScope createScope() {

@@ -157,9 +157,11 @@ final class ClientEntryBuilder {
         refusal = StoredOutcomes.refuseExcessSources();
       }
       WriteOutcome outcome = answer(documentKey, mutation, answers, refusal);
-      if (outcome.equals(newFieldRefusal)) {
+      if (outcome instanceof WriteOutcome.Refused refused
+          && (refused.equals(newFieldRefusal)
+              || refused.type().equals(StoredOutcomes.GENERATED_KEY_EXPIRED))) {
         // A retry would apply this item after the later ones, so those are refused too.
-        refusal = newFieldRefusal;
+        refusal = refused;
       }
       currentSourceBytes += StoredOutcomes.getSourceLength(outcome);
       outcomes.add(outcome);
@@ -275,7 +277,7 @@ final class ClientEntryBuilder {
       return belowWatermark
           ? Optional.of(
               new WriteOutcome.Refused(
-                  ErrorType.NO_QUORUM,
+                  StoredOutcomes.GENERATED_KEY_EXPIRED,
                   "the coordinator's clock is too far behind that of shard [%s]"
                       .formatted(state.shardId())))
           : Optional.empty();

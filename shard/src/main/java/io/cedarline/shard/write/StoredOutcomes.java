@@ -23,6 +23,10 @@ public final class StoredOutcomes {
   public static final ErrorType KEY_EXPIRED =
       new ErrorType(422, "idempotency_key_expired_exception");
 
+  /** A generated key is dated below the watermark. Its coordinator may generate a later one. */
+  public static final ErrorType GENERATED_KEY_EXPIRED =
+      new ErrorType(503, "generated_key_expired_exception");
+
   /** Bounds the sources that the updates of one request return from one shard. */
   public static final int MAX_RETURNED_SOURCE_BYTES = 8 << 20;
 

@@ -1,0 +1,185 @@
+package io.cedarline.cluster.guarantees;
+
+import static io.cedarline.cluster.guarantees.GuaranteeFixture.INDEX;
+import static io.cedarline.cluster.guarantees.GuaranteeFixture.SETTLE_DURATION;
+import static io.cedarline.cluster.simulation.SimulatedCluster.TIMEOUT;
+import static io.cedarline.cluster.simulation.TestDocuments.createIndexItem;
+import static io.cedarline.cluster.simulation.TestDocuments.getStatus;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cedarline.cluster.document.WriteItem;
+import io.cedarline.cluster.index.AliasAction;
+import io.cedarline.cluster.simulation.SimulatedCluster;
+import io.cedarline.cluster.simulation.SimulatedNode;
+import io.cedarline.cluster.simulation.TestDocuments;
+import io.cedarline.common.id.ShardId;
+import io.cedarline.shard.Document;
+import io.cedarline.shard.event.Origin;
+import io.cedarline.shard.mutation.IdempotencyKey;
+import io.cedarline.shard.mutation.WriteOutcome;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A wrong wall clock has no effect that outlasts its correction. */
+class ClockErrorTest {
+  private static final Duration CLOCK_ERROR = Duration.ofDays(2);
+
+  private final SplittableRandom random = new SplittableRandom(1);
+  private SimulatedCluster cluster;
+  private GuaranteeFixture fixture;
+
+  private void createIndex(String settings) {
+    fixture =
+        new GuaranteeFixture(
+            cluster,
+            "{'settings': {%s}, 'mappings': {'properties': {'due': {'type': 'date'}}}}"
+                .formatted(settings));
+  }
+
+  private long getEpochMillis() {
+    return cluster.getNode(0).getRuntime().getClock().getEpochMillis();
+  }
+
+  private int writeWithNewDatedKey(String index) {
+    String key = IdempotencyKey.generate(getEpochMillis(), random).text();
+    return getStatus(
+        cluster.await(
+            TestDocuments.write(fixture.getProcess(), createIndexItem(index, key, "{}", key))));
+  }
+
+  private Document getDocument(String id) {
+    return cluster.await(TestDocuments.getDocument(fixture.getProcess(), INDEX, id)).document();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, false", "3, true", "2, false"})
+  void leaderThatIsAheadRaisesNeitherKeyWatermarksNorEventTimes(int nodeCount, boolean restarts) {
+    cluster = SimulatedCluster.start(1, nodeCount);
+    SimulatedNode fastNode = cluster.getNodes().getLast();
+    if (restarts) {
+      fastNode.kill();
+      fastNode.setWallClockOffset(CLOCK_ERROR);
+      fastNode.start();
+      cluster.awaitAllNodes();
+      cluster.runFor(SETTLE_DURATION);
+    } else {
+      fastNode.getRuntime().shiftWallClock(CLOCK_ERROR);
+    }
+    createIndex("'number_of_shards': 3, 'idempotency.retention': '10s'");
+    var topic = fixture.createConsumer("audit", Origin.CLIENT);
+    cluster.runFor(Duration.ofSeconds(30));
+    assertThat(fixture.getShards()).map(cluster::awaitLeader).contains(fastNode);
+    long startMillis = getEpochMillis();
+    fixture.saveDocuments("d", 20, "{}");
+    fastNode.getRuntime().shiftWallClock(CLOCK_ERROR.negated());
+
+    for (int i = 0; i < 20; i++) {
+      assertThat(writeWithNewDatedKey(INDEX)).isEqualTo(200);
+    }
+    assertThat(fixture.readField(topic, "timestamp"))
+        .hasSize(40)
+        .allSatisfy(
+            time ->
+                assertThat(Long.parseLong(time)).isBetween(startMillis - 100, getEpochMillis()));
+  }
+
+  @Test
+  void stepOfAllClocksDatesTheNextWrite() {
+    cluster = SimulatedCluster.start(1, 3);
+    createIndex("");
+    var topic = fixture.createConsumer("audit", Origin.CLIENT);
+    cluster.getNodes().forEach(node -> node.getRuntime().shiftWallClock(CLOCK_ERROR));
+    long startMillis = getEpochMillis();
+    fixture.saveDocuments("d", 1, "{}");
+
+    assertThat(Long.parseLong(fixture.readField(topic, "timestamp").getFirst()))
+        .isGreaterThanOrEqualTo(startMillis);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1", "-1"})
+  void metadataLeaderWithAWrongClockSeparatesOldAndNewKeysOfAnAlias(int direction) {
+    cluster = SimulatedCluster.start(1, 3);
+    createIndex("");
+    cluster.createIndex("old", 1);
+    WriteItem item =
+        createIndexItem("old", "a", "{}", IdempotencyKey.generate(getEpochMillis(), random).text());
+    cluster.await(TestDocuments.write(fixture.getProcess(), item));
+    SimulatedNode leader = cluster.awaitLeader(ShardId.METADATA);
+    leader.getRuntime().shiftWallClock(CLOCK_ERROR.multipliedBy(direction));
+    cluster.await(
+        fixture
+            .getProcess()
+            .getIndices()
+            .updateAliases(
+                List.of(
+                    new AliasAction(AliasAction.Type.REMOVE_INDEX, "old", "", null, false),
+                    new AliasAction(AliasAction.Type.ADD, INDEX, "old", null, false)),
+                TIMEOUT));
+    leader.getRuntime().shiftWallClock(CLOCK_ERROR.multipliedBy(-direction));
+
+    assertThat(getStatus(cluster.await(TestDocuments.write(fixture.getProcess(), item))))
+        .isEqualTo(422);
+    assertThat(writeWithNewDatedKey("old")).isEqualTo(200);
+  }
+
+  @Test
+  void soleNodeResumesRepairsAndKeylessWritesAfterItsClockIsCorrected() {
+    cluster = SimulatedCluster.start(1, 1);
+    cluster.getNode(0).getRuntime().shiftWallClock(CLOCK_ERROR);
+    createIndex("'repair.interval': '2m'");
+    cluster.runFor(Duration.ofMinutes(11));
+    cluster.getNode(0).getRuntime().shiftWallClock(CLOCK_ERROR.negated());
+    int repairCount = cluster.getState().tasks().size();
+    cluster.runFor(Duration.ofMinutes(3));
+
+    assertThat(cluster.getState().tasks()).hasSize(repairCount + 2);
+    assertWritesApplyInOrder(cluster.getNode(0));
+  }
+
+  @Test
+  void coordinatorThatIsBehindAppliesKeylessWrites() {
+    cluster = SimulatedCluster.start(1, 2);
+    createIndex("'number_of_replicas': 0");
+    cluster.runFor(Duration.ofMinutes(11));
+    SimulatedNode leader = cluster.awaitLeader(fixture.findShard("a"));
+    SimulatedNode coordinator = cluster.getNode(leader == cluster.getNode(0) ? 1 : 0);
+    coordinator.getRuntime().shiftWallClock(CLOCK_ERROR.negated());
+
+    assertWritesApplyInOrder(coordinator);
+  }
+
+  private void assertWritesApplyInOrder(SimulatedNode coordinator) {
+    List<WriteItem> items =
+        List.of(
+            createIndexItem(INDEX, "a", "{}", null),
+            createIndexItem(INDEX, "a", "{}", "key"),
+            createIndexItem(INDEX, "a", "{}", null),
+            createIndexItem(INDEX, null, "{}", null));
+    var results = cluster.await(TestDocuments.writeBulk(coordinator.getProcess(), items, null));
+    assertThat(results).map(TestDocuments::getStatus).containsOnly(200);
+    assertThat(results)
+        .map(result -> ((WriteOutcome.Saved) result.outcome()).version())
+        .containsExactly(1L, 2L, 3L, 1L);
+  }
+
+  @Test
+  void soleNodeExpiresByAForwardStepOnlyOnceItHasLasted() {
+    cluster = SimulatedCluster.start(1, 1);
+    createIndex("'expiry': {'field': 'due', 'interval': '10s'}");
+    fixture.write("soon", "k", "{'due': %d}".formatted(getEpochMillis() + 30_000));
+    fixture.write(
+        "tomorrow", "k", "{'due': %d}".formatted(getEpochMillis() + Duration.ofDays(1).toMillis()));
+    cluster.getNode(0).getRuntime().shiftWallClock(CLOCK_ERROR);
+
+    cluster.runFor(Duration.ofMinutes(9));
+    assertThat(getDocument("soon")).isNull();
+    assertThat(getDocument("tomorrow")).isNotNull();
+    cluster.runFor(Duration.ofMinutes(2));
+    assertThat(getDocument("tomorrow")).isNull();
+  }
+}
