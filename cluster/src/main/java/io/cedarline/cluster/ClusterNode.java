@@ -40,6 +40,7 @@ import io.cedarline.cluster.startup.RequestWarmer;
 import io.cedarline.cluster.startup.RouteMembershipCheck;
 import io.cedarline.cluster.state.ClusterState;
 import io.cedarline.cluster.state.NodeInfo;
+import io.cedarline.cluster.state.NodeMetadata;
 import io.cedarline.cluster.state.Release;
 import io.cedarline.cluster.task.TaskController;
 import io.cedarline.cluster.task.TaskService;
@@ -327,9 +328,12 @@ public final class ClusterNode {
     return startup.awaitReadiness();
   }
 
+  /** Omits the nodes that were drained and stopped, because they are not expected to return. */
   private List<NodeId> listNodesLiveFirst() {
     ClusterState state = metadata.getState();
-    return state.nodes().keySet().stream()
+    return state.nodes().values().stream()
+        .filter(node -> node.live() || !node.draining())
+        .map(NodeMetadata::id)
         .sorted(Comparator.comparing(node -> !state.isLive(node)))
         .toList();
   }

@@ -52,7 +52,9 @@ class ClockErrorTest {
   }
 
   private Document getDocument(String id) {
-    return cluster.await(TestDocuments.getDocument(fixture.getProcess(), INDEX, id)).document();
+    var result = cluster.await(TestDocuments.getDocument(fixture.getProcess(), INDEX, id));
+    assertThat(result.failure()).isNull();
+    return result.document();
   }
 
   @ParameterizedTest
@@ -181,5 +183,22 @@ class ClockErrorTest {
     assertThat(getDocument("tomorrow")).isNotNull();
     cluster.runFor(Duration.ofMinutes(2));
     assertThat(getDocument("tomorrow")).isNull();
+  }
+
+  @Test
+  void expiryNeedsNoClockOfADrainedAndStoppedNode() {
+    cluster = SimulatedCluster.start(1, 2);
+    createIndex("'number_of_replicas': 0, 'expiry': {'field': 'due', 'interval': '1s'}");
+    SimulatedNode drained = cluster.getNode(1);
+    cluster.await(cluster.getProcess(0).getPlacement().startDrain(drained.getId(), true, TIMEOUT));
+    cluster.awaitState(
+        state ->
+            state.routes().values().stream()
+                .noneMatch(route -> route.getNodes().contains(drained.getId())));
+    drained.kill();
+    fixture.saveDocuments("a", 1, "{'due': '2000-01-01'}");
+    cluster.runFor(Duration.ofSeconds(20));
+
+    assertThat(getDocument("a0")).isNull();
   }
 }

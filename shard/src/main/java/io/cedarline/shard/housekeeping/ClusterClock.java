@@ -55,7 +55,7 @@ public final class ClusterClock implements Clock {
   private boolean isConfirmed;
   private boolean isOverruled;
 
-  /** {@code clusterNodes} yields all nodes of the cluster, the live ones first. */
+  /** {@code clusterNodes} yields the nodes whose clocks count, the live ones first. */
   public ClusterClock(
       NodeRuntime runtime, Transport transport, Supplier<List<NodeId>> clusterNodes) {
     this.runtime = runtime;
