@@ -4,8 +4,12 @@
 
 **Cause.** The error of a search of several indices did not say which index was unavailable, so it counted against none.
 
-**Fix, in part.** The error's cause names the indices that did not answer, and the failure counts against those.
+**Fix.** The error's cause names the indices that did not answer, and the failure counts against those.
 
 **Test.** `HealthTest.failingSearchesOfSeveralIndicesAreNotGreen` was an expected failure, and passes.
 
-**Still open.** A request that the HTTP server refuses before it is parsed does not count. No fix was tried.
+**Searches that are refused before parsing** did not count either. A route now hears of such a 429, and the search routes count it against
+the indices in the path. `HttpServerTest.shedsLargeBodiesButServesSmallOnesWhenTheBudgetIsFull` checks the listener, and
+`j18_refused_searches_leave_health_green.py` the health. Its first version used unfinished uploads, and got only 15 refusals in 100 searches.
+
+**Limit.** A refused search without an index in its path does not count, because its body may name any index.

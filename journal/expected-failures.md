@@ -9,6 +9,8 @@ Release 0.2.0 had about 140 [known bugs](findings). Each open one needs a test t
 | Accept any failure of a listed script | Rejected: a broken set-up would look like the bug. |
 | One list with a pattern for each violation; CI runs the quick, deterministic lines | Chosen. A `manual` line can go stale until someone runs `bin/reproduce`. |
 
+The tables describe each bug when its test was written. Many have been fixed since.
+
 ## Bugs that had no script
 
 | Id | Result |
@@ -31,7 +33,8 @@ Release 0.2.0 had about 140 [known bugs](findings). Each open one needs a test t
 | core-1, core-10, feed-10, clients-2, operations-19, operations-25, J37 | The first script showed each. |
 | writes-2 | Eight concurrent retries on a node of 2 GB passed. One retry of 6,000 items over 64 shards exhausts a node of 1 GB. |
 | limits-2 | Four documents of 3.5 million underscores passed with the default analyzer, and `max_token_length` 16,384 got a refusal. With 4,096, searches got 503 for 30 s. |
-| J7, clients-1, clients-4, leads-4, limits-13, limits-14 | No script was attempted. |
+| clients-8, identity-4, limits-13 | The first script showed each. |
+| J7, clients-1, clients-4 | No script was attempted. |
 
 ## Scripts that did not show their bug
 

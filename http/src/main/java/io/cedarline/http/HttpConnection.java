@@ -270,9 +270,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       route = head.match().route();
       routedNanos = System.nanoTime();
       if (isReserved && route.role() != Role.MONITOR) {
-        throw new CedarlineException(
-            ErrorType.REJECTED,
-            "this node has reached its limit of connections; retry after a delay");
+        CedarlineException refusal =
+            new CedarlineException(
+                ErrorType.REJECTED,
+                "this node has reached its limit of connections; retry after a delay");
+        head.reportOverload(refusal);
+        throw refusal;
       }
       long length = HttpUtil.getContentLength(request, -1L);
       RequestMemory memory = new RequestMemory(services.budget());
@@ -300,6 +303,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     try {
       current.body().append(content.content());
     } catch (CedarlineException e) {
+      current.head().reportOverload(e);
       dropUpload();
       discarding = !isLast;
       sendResponse(current.head().message(), current.format().createRefusal(e));
@@ -344,6 +348,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
               ? authenticator.handleRevocable(complete, this::handleUnlessAbandoned)
               : handleUnlessAbandoned(complete);
     } catch (RuntimeException | StackOverflowError e) {
+      request.head().reportOverload(e);
       result = CompletableFuture.failedFuture(e);
     }
     result

@@ -87,4 +87,11 @@ record RequestHead(
     return charset == null
         || charset.toString().replaceAll("[\"\\s-]", "").equalsIgnoreCase("utf8");
   }
+
+  /** Tells the route if {@code failure}, which ends this request, is a 429. */
+  void reportOverload(Throwable failure) {
+    if (failure instanceof CedarlineException error && error.getType().status() == 429) {
+      match.route().overloadListener().accept(match.pathParameters());
+    }
+  }
 }

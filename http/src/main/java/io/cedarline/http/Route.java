@@ -5,7 +5,9 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * An endpoint.
@@ -21,6 +23,8 @@ import java.util.Set;
  *
  * @param name the first method and the first path template, for metrics
  * @param role what a client needs for this route; there is no default
+ * @param overloadListener receives the path parameters of a request that gets a 429 before its
+ *     handler has returned
  */
 public record Route(
     String name,
@@ -31,6 +35,7 @@ public record Route(
     Set<String> parameters,
     boolean acceptsBody,
     boolean skipsCredentialConfirmation,
+    Consumer<Map<String, String>> overloadListener,
     RestHandler handler) {
 
   public static Builder of(Role role, Method... methods) {
@@ -51,6 +56,7 @@ public record Route(
     private final Set<String> parameters = new HashSet<>(ResponseFormat.PARAMETERS);
     private boolean acceptsBody;
     private boolean skipsCredentialConfirmation;
+    private Consumer<Map<String, String>> overloadListener = _ -> {};
 
     private Builder(Role role, boolean isPublic, List<Method> methods) {
       this.isPublic = isPublic;
@@ -89,6 +95,12 @@ public record Route(
       return this;
     }
 
+    /** {@code listener} runs on an I/O thread, and must neither block nor throw. */
+    public Builder withOverloadListener(Consumer<Map<String, String>> listener) {
+      overloadListener = listener;
+      return this;
+    }
+
     public Route handledBy(RestHandler handler) {
       String name = methods.getFirst() + " " + paths.getFirst();
       return new Route(
@@ -100,6 +112,7 @@ public record Route(
           Set.copyOf(parameters),
           acceptsBody,
           skipsCredentialConfirmation,
+          overloadListener,
           handler);
     }
   }

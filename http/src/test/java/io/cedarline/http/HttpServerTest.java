@@ -40,6 +40,7 @@ class HttpServerTest {
   private static final String JSON = "application/json";
 
   private final AtomicInteger callCount = new AtomicInteger();
+  private final AtomicInteger overloadCount = new AtomicInteger();
   private final CompletableFuture<RestResponse> delayedResponse = new CompletableFuture<>();
   private final AtomicReference<RestRequest> lastRequest = new AtomicReference<>();
   private final Router router = new Router();
@@ -56,7 +57,10 @@ class HttpServerTest {
                     request.getPathParameter("id") + request.getParameters().getString("q", ""))
                 .toFuture());
     addRoute(
-        Route.of(Role.READ, POST).at("/_echo").withBody(),
+        Route.of(Role.READ, POST)
+            .at("/_echo")
+            .withBody()
+            .withOverloadListener(_ -> overloadCount.incrementAndGet()),
         request -> RestResponse.ofJsonBytes(200, request.getBody()).toFuture());
     addRoute(Route.of(Role.READ, POST).at("/_delayed").withBody(), _ -> delayedResponse);
     addRoute(
@@ -272,6 +276,7 @@ class HttpServerTest {
       waitUntil(() -> callCount.get() == 1);
       assertThat(client.postBody("/_echo", JSON, "identity", body).status()).isEqualTo(429);
       assertThat(client.postBody("/_echo", JSON, "identity", new byte[10]).status()).isEqualTo(200);
+      assertThat(overloadCount).hasValue(1);
       delayedResponse.complete(RestResponse.ofAcknowledged());
       waitUntil(() -> server.getInFlightBytes() == 0);
       assertThat(client.postBody("/_echo", JSON, "identity", body).status()).isEqualTo(200);

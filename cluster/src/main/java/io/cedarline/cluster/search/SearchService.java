@@ -185,7 +185,11 @@ public final class SearchService {
         options,
         memory,
         clock.getNanoTime(),
-        () -> countRefusal(resolver, request),
+        () -> {
+          if (request.pointInTime() == null) {
+            countRefusal(resolver);
+          }
+        },
         context -> {
           counters.add(NodeCounter.SEARCHES, 1);
           return resolveAndSearch(resolver, context);
@@ -193,11 +197,7 @@ public final class SearchService {
   }
 
   /** Health must see the searches that are refused before their indices are resolved. */
-  private void countRefusal(
-      Function<ClusterState, List<IndexMetadata>> resolver, SearchRequest request) {
-    if (request.pointInTime() != null) {
-      return;
-    }
+  public void countRefusal(Function<ClusterState, List<IndexMetadata>> resolver) {
     try {
       resolver
           .apply(metadata.getState())

@@ -11,7 +11,9 @@ import io.cedarline.search.query.Fuzziness;
 import io.cedarline.search.query.MatchOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -41,7 +43,8 @@ class TextQueryBuilder extends QueryBuilder {
   private final boolean lenient;
   private @Nullable LastTerm lastTerm;
 
-  private record LastTerm(String text, Query query) {}
+  /** The latest term, phrase or set of paths, and its form in which the last word is a prefix. */
+  private record LastTerm(Query query, Supplier<Query> prefixForm) {}
 
   TextQueryBuilder(
       CompileContext context,
@@ -71,7 +74,9 @@ class TextQueryBuilder extends QueryBuilder {
       case BOOLEAN -> createBooleanQuery(name, text, occur);
       case BOOLEAN_PREFIX -> {
         Query query = createBooleanQuery(name, text, occur);
-        yield query != null && endsInToken(text) ? replaceLastTermWithPrefix(query) : query;
+        yield query != null && endsInToken(text)
+            ? replaceLastTermWithPrefix(query, lastTerm)
+            : query;
       }
       case PHRASE -> createPhraseQuery(name, text, options.slop());
       case PHRASE_PREFIX ->
@@ -98,12 +103,11 @@ class TextQueryBuilder extends QueryBuilder {
   }
 
   /** Leaves {@code query} unchanged if its last position holds synonyms. */
-  private Query replaceLastTermWithPrefix(Query query) {
-    LastTerm last = lastTerm;
+  private Query replaceLastTermWithPrefix(Query query, @Nullable LastTerm last) {
     if (last == null) {
       return query;
     }
-    Supplier<Query> prefix = () -> PatternQueries.createPrefix(field, last.text(), false);
+    Supplier<Query> prefix = last.prefixForm();
     if (query.equals(last.query())) {
       return createLeniently(prefix);
     }
@@ -123,8 +127,30 @@ class TextQueryBuilder extends QueryBuilder {
   protected Query newTermQuery(Term term, float boost) {
     Query query = createTermQuery(field, term.bytes());
     if (options.type() == MatchOptions.Type.BOOLEAN_PREFIX) {
-      lastTerm = new LastTerm(term.text(), query);
+      lastTerm = new LastTerm(query, () -> PatternQueries.createPrefix(field, term.text(), false));
     }
+    return query;
+  }
+
+  /** The iterator builds each path on demand, so {@link #lastTerm} is then the end of that path. */
+  @Override
+  protected Query newGraphSynonymQuery(Iterator<Query> paths) {
+    if (options.type() != MatchOptions.Type.BOOLEAN_PREFIX) {
+      return super.newGraphSynonymQuery(paths);
+    }
+    List<LastTerm> alternatives = new ArrayList<>();
+    paths.forEachRemaining(
+        path -> {
+          LastTerm end = lastTerm;
+          alternatives.add(new LastTerm(path, () -> replaceLastTermWithPrefix(path, end)));
+        });
+    Query query = super.newGraphSynonymQuery(alternatives.stream().map(LastTerm::query).iterator());
+    lastTerm =
+        new LastTerm(
+            query,
+            () ->
+                super.newGraphSynonymQuery(
+                    alternatives.stream().map(path -> path.prefixForm().get()).iterator()));
     return query;
   }
 
@@ -165,9 +191,15 @@ class TextQueryBuilder extends QueryBuilder {
     if (!hasPositions(field)) {
       return rejectUnlessLenient(field, "phrase queries, because it has no positions");
     }
-    return isPhrasePrefix()
-        ? analyzePhrasePrefix(stream, slop)
-        : super.analyzePhrase(name, stream, slop);
+    if (isPhrasePrefix()) {
+      return analyzePhrasePrefix(stream, slop);
+    }
+    Query phrase = super.analyzePhrase(name, stream, slop);
+    if (options.type() == MatchOptions.Type.BOOLEAN_PREFIX) {
+      Query prefixForm = analyzePhrasePrefix(stream, slop);
+      lastTerm = new LastTerm(phrase, () -> prefixForm);
+    }
+    return phrase;
   }
 
   @Override

@@ -24,6 +24,8 @@ final class DatePatterns {
             && containsAny(letters, "yuYd")
             && !hasMonth
             && !containsAny(letters, "HhKks");
+    // Only "u" has the year 0, but with it java.time would also verify an era or a weekday.
+    String yearLetter = containsAny(letters, "GEecFy") ? "y" : "u";
     return TOKEN
         .matcher(pattern)
         .replaceAll(
@@ -31,7 +33,9 @@ final class DatePatterns {
               String run = token.group();
               return switch (run.charAt(0)) {
                 case 'Y' ->
-                    !hasWeek && (dividesYear || minuteIsMonth) ? "y".repeat(run.length()) : run;
+                    !hasWeek && (dividesYear || minuteIsMonth)
+                        ? yearLetter.repeat(run.length())
+                        : run;
                 case 'y', 'u' -> hasWeek && !dividesYear ? "Y".repeat(run.length()) : run;
                 case 'm' -> minuteIsMonth ? "M".repeat(run.length()) : run;
                 case 'D' ->

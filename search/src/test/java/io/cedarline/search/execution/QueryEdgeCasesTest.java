@@ -78,4 +78,37 @@ class QueryEdgeCasesTest {
     assertThat(new FieldReader(request.details().fields(), schema, level).getFieldNames())
         .containsExactlyInAnyOrder(expectedFields.split(" ", -1));
   }
+
+  @ParameterizedTest
+  @CsvSource({
+    "wi-f, true, 1",
+    "router wi-f, true, 1",
+    "wi-f, false, 1",
+    "wi-fi rou, true, 1",
+    "wi-f router, true, 0",
+    "fi-w, true, 0"
+  })
+  void lastWordOfEachPathIsAPrefix(
+      String text, boolean createsPhrases, int expectedCount, @TempDir Path directory) {
+    IndexSchema schema =
+        TestSchemas.createSchema(
+            """
+            {'analysis': {
+              'filter': {'parts': {'type': 'word_delimiter_graph', 'preserve_original': true}},
+              'analyzer': {'default': {'tokenizer': 'whitespace', 'filter': ['parts']}}}}
+            """,
+            "{'properties': {'title': {'type': 'text'}}}");
+    try (TestShards shards = new TestShards(directory, schema, 1)) {
+      shards.upsert("a", TestSchemas.parseJson("{'title': 'wi-fi router'}"));
+      shards.refresh();
+      String body =
+          """
+          {'query': {'match_bool_prefix': {'title': {
+            'query': '%s', 'operator': 'and', 'auto_generate_synonyms_phrase_query': %b}}}}
+          """
+              .formatted(text, createsPhrases);
+
+      assertThat(shards.search(body).hits()).hasSize(expectedCount);
+    }
+  }
 }

@@ -19,6 +19,7 @@ import io.cedarline.search.parse.JsonOptions;
 import io.cedarline.search.request.PointInTimeReference;
 import io.cedarline.search.request.SearchRequest;
 import io.cedarline.server.index.IndexSelection;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -53,9 +54,18 @@ public final class SearchRoutes {
             .handledBy(this::handleMultiSearch));
   }
 
-  private static Route.Builder startRoute(String endpoint) {
+  /** Without an index in its path, the unparsed body may name the indices of a search. */
+  private void countRefusal(Map<String, String> pathParameters) {
+    String expression = pathParameters.get("index");
+    if (expression != null) {
+      searches.countRefusal(new IndexSelection(expression, true, true).createOpenLookup());
+    }
+  }
+
+  private Route.Builder startRoute(String endpoint) {
     return Route.of(Role.READ, GET, POST)
         .withoutCredentialConfirmation()
+        .withOverloadListener(this::countRefusal)
         .at("/" + endpoint, "/{index}/" + endpoint)
         .withParameters(IndexSelection.PARAMETERS)
         .withParameters("preference", "allow_partial_search_results")
