@@ -61,7 +61,7 @@ def main() -> str | None:
         ]
         for original in originals:
             original.stop()
-        for original, copy in zip(originals, copies):
+        for original, copy in zip(originals, copies, strict=False):
             shutil.copytree(original.data_directory, copy.data_directory)
             copy.runtime_directory = f"{deployment.runtime_directory}/copy"
         for original in originals:
