@@ -1,0 +1,13 @@
+# J40: an alias switch under 0.1.0 protects no retry
+
+Known from the design ([retries-across-aliases.md](retries-across-aliases.md)). **Open: the stored state does not allow a fix.** The argument was made on paper.
+
+Release 0.1.0 keeps no history of aliases in the cluster state, and no requested name with an outcome. These histories leave the same state:
+
+| Under 0.1.0 | Key K for id L through the alias, after the upgrade |
+|---|---|
+| The alias names A. K writes L through it. The alias moves to B. | A retry, which must not be applied. |
+| The alias names B. K writes L to A by its own name. | The second half of a dual write, which must be applied. |
+
+Looking the key up in every other index would fix the first and lose an acknowledged write in the second. The metadata log tells them apart
+only until it is compacted. The case ends one retention after the switch. `j40_upgrade_forgets_alias_switch.py` is an expected failure.
