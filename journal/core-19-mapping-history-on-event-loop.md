@@ -8,7 +8,7 @@ With expiry and 900 periods of mappings, a healthy cluster had about 20 election
 
 ## Cause
 
-The fix of writes-4 asked before each scan whether any former mapping lacked the expiry field. The schemas did not fit their cache, so each
+The fix of history-7 asked before each scan whether any former mapping lacked the expiry field. The schemas did not fit their cache, so each
 check built all of them.
 
 ## Fix
