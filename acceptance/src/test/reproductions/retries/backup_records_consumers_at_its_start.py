@@ -67,7 +67,7 @@ def main():
             text=True,
         ).stdout
         assert send_checked(url, "GET", "/listings/_count")["count"] == WRITE_COUNT
-        reported_count = int(re.search(r"undelivered events \((\d+) at the backup", output)[1])
+        reported_count = int(re.search(r"with the (\d+) events that it had not", output)[1])
         if reported_count < WRITE_COUNT:
             return (
                 f"restore reports {reported_count} undelivered events, but the backup has "

@@ -78,7 +78,10 @@ public final class FeedService {
     EventLoop loop = runtime.createEventLoop("feed");
     FeedPublisher publisher =
         new FeedPublisher(
-            runtime, loop, new FencedSinkClient(sinkClient, metadata, fences, runtime.getClock()));
+            runtime,
+            loop,
+            new FencedSinkClient(sinkClient, metadata, fences, runtime.getClock()),
+            readMemoryBytes);
     CommitWaiters waiters = new CommitWaiters(loop);
     RangeReader reader = new RangeReader(waiters, runtime.getExecutor(WorkerPool.READ));
     pullCoordinator =

@@ -331,4 +331,46 @@ class ConsumerStartTest {
     assertThat(Json.MAPPER.readValue(json.formatted(false), ConsumerRegistration.class).start())
         .isEqualTo(ConsumerStart.NOW);
   }
+
+  private void createPullSnapshot() {
+    cluster.await(
+        getFeed()
+            .createConsumer(
+                new ConsumerSpec(
+                    "mirror", INDEX, List.of(Origin.CLIENT), ConsumerStart.SNAPSHOT, false, null),
+                TIMEOUT));
+  }
+
+  private PullResult readMirror(HashRange slice, Duration maxWait) {
+    return cluster.await(
+        getFeed().readEvents("mirror", new PullRequest(null, slice, 1000, maxWait)));
+  }
+
+  @Test
+  void clientWritesDoNotFillTheWindowOfASnapshot() {
+    loadIndex();
+    createPullSnapshot();
+
+    for (int i = 0; i < 40; i++) {
+      String cursor = readMirror(HashRange.ALL, Duration.ZERO).cursor();
+      fixture.write("new-" + i, "key", "{'text': '" + "x".repeat(3000) + "'}");
+      cluster.await(getFeed().commitCursor("mirror", cursor, TIMEOUT));
+      cluster.runFor(Duration.ofSeconds(2));
+    }
+
+    assertThat(getStatus("mirror").snapshot().state()).isEqualTo(SnapshotStatus.State.COMPLETED);
+  }
+
+  @Test
+  void longPollOfASliceWithoutCopiesReturnsItsAdvancedCursor() {
+    loadIndex();
+    createPullSnapshot();
+    long startNanos = cluster.getScheduler().getNanoTime();
+
+    PullResult page = readMirror(HashRange.ALL.divide(2).getLast(), Duration.ofMinutes(1));
+
+    assertThat(page.events()).isEmpty();
+    assertThat(Duration.ofNanos(cluster.getScheduler().getNanoTime() - startNanos))
+        .isLessThan(Duration.ofSeconds(3));
+  }
 }

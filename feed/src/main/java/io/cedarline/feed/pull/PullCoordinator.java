@@ -27,7 +27,7 @@ public final class PullCoordinator {
   private final RangeReadClient client;
   private final FeatureLevel featureLevel;
   private final ReadSlots slots;
-  private final UnresponsiveRanges unresponsive = new UnresponsiveRanges();
+  private final UnresponsiveRanges unresponsive;
 
   /** In order of their start. The value tells whether a read has had {@link #MIN_WAIT}. */
   private final Map<PullOperation, Boolean> activeReads = new LinkedHashMap<>();
@@ -35,6 +35,7 @@ public final class PullCoordinator {
   public PullCoordinator(
       EventLoop loop, RangeReadClient client, FeatureLevel featureLevel, long memoryBytes) {
     slots = new ReadSlots(Math.clamp(memoryBytes / BYTES_PER_SLOT, 2, MAX_ACTIVE_READ_COUNT));
+    unresponsive = new UnresponsiveRanges(loop);
     this.loop = loop;
     this.client = client;
     this.featureLevel = featureLevel;

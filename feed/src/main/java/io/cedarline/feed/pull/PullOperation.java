@@ -3,6 +3,7 @@ package io.cedarline.feed.pull;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.HashRange;
+import io.cedarline.common.id.RangePositions;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.runtime.EventLoop;
 import io.cedarline.common.runtime.Futures;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,9 +26,9 @@ import org.jspecify.annotations.Nullable;
  * <p>It works in rounds. A round divides what is left of the response among the ranges that may
  * have events, and merges their pages once all have answered, so the result does not depend on
  * their order of arrival. If nothing was found, every range is long-polled, and one that reports
- * new records starts a round. Rounds need a slot, which the read keeps until it returns or is idle.
- * A shard withholds an event beyond its share, until the merge has found room for it. Each range
- * has at most one request or unmerged page at a time.
+ * new records starts a round. Rounds need a slot, which the read keeps between rounds only while it
+ * holds events. A shard withholds an event beyond its share, until the merge has found room for it.
+ * Each range has at most one request or unmerged page at a time.
  */
 final class PullOperation {
   /** How long a round waits for the other shards after the first has answered. */
@@ -38,6 +40,18 @@ final class PullOperation {
   /** Ends a read that is still skipping filtered records, if its own wait is shorter. */
   private static final Duration SCAN_TIMEOUT = Duration.ofSeconds(5);
 
+  /**
+   * After this, a read of a running snapshot returns an advanced cursor, whose commit opens the
+   * snapshot's window.
+   */
+  private static final Duration SNAPSHOT_WAIT = Duration.ofMillis(500);
+
+  /** The page size for an unresponsive shard, which needs no slot and cannot congest a link. */
+  private static final int PROBE_BYTES = 8 << 10;
+
+  /** The page size for a slow shard, for which a round waits without a straggler timeout. */
+  private static final int SLOW_PAGE_BYTES = 256 << 10;
+
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
   private final ConsumerConfig consumer;
@@ -45,6 +59,8 @@ final class PullOperation {
   private final FormerCursors formerCursors;
   private final boolean usesEpochs;
   private final Duration maxWait;
+  private final BooleanSupplier isAbandoned;
+  private final RangePositions startPositions;
   private final EventLoop loop;
   private final RangeReadClient client;
   private final UnresponsiveRanges unresponsive;
@@ -75,6 +91,8 @@ final class PullOperation {
   private boolean onlyKnownStragglersLeft;
   private boolean waitExpired;
   private boolean scanExpired;
+  private boolean foundPendingSnapshot;
+  private boolean snapshotWaitExpired;
 
   PullOperation(
       ConsumerConfig consumer,
@@ -94,6 +112,8 @@ final class PullOperation {
     scope = cursor.scope();
     formerCursors = cursor.formerCursors();
     maxWait = request.maxWait();
+    isAbandoned = request.isAbandoned();
+    startPositions = cursor.positions();
     merger = new PageMerger(cursor, request.maxEventCount());
   }
 
@@ -137,22 +157,33 @@ final class PullOperation {
 
   private void startRound(Collection<HashRange> ranges) {
     awaited.addAll(ranges);
-    if (ranges.isEmpty()) {
+    if (merger.getEvents().isEmpty()) {
       releaseSlot();
-    } else if (holdsSlot) {
+    }
+    if (holdsSlot || !needsSlot()) {
       sendRound();
     } else {
       awaitsSlot = true;
-      slots.acquire(this::sendRound);
+      slots.acquire(this::handleSlot);
     }
   }
 
-  private void sendRound() {
+  private boolean needsSlot() {
+    return !result.isDone()
+        && !(merger.getEvents().isEmpty() && awaited.stream().allMatch(this::isUnresponsive));
+  }
+
+  private void handleSlot() {
     holdsSlot = true;
     awaitsSlot = false;
-    if (result.isDone()) {
+    if (!needsSlot()) {
       releaseSlot();
-    } else {
+    }
+    sendRound();
+  }
+
+  private void sendRound() {
+    if (!result.isDone()) {
       awaited.forEach(range -> sendRead(range, awaited.size(), false));
     }
   }
@@ -165,6 +196,12 @@ final class PullOperation {
   }
 
   private void sendRead(HashRange range, int rangeCount, boolean longPoll) {
+    int maxByteCount = Math.ceilDiv(merger.getRemainingBytes(), rangeCount);
+    if (isUnresponsive(range)) {
+      maxByteCount = Math.min(maxByteCount, PROBE_BYTES);
+    } else if (isSlow(range)) {
+      maxByteCount = Math.min(maxByteCount, SLOW_PAGE_BYTES);
+    }
     RangeRead read =
         new RangeRead(
             consumer,
@@ -173,7 +210,7 @@ final class PullOperation {
             usesEpochs ? merger.getEpochIds().restrictTo(range) : null,
             formerCursors.restrictTo(range),
             Math.ceilDiv(merger.getRemainingEventCount(), rangeCount),
-            Math.ceilDiv(merger.getRemainingBytes(), rangeCount),
+            maxByteCount,
             largeEventRanges.remove(range),
             longPoll);
     client
@@ -191,12 +228,16 @@ final class PullOperation {
   }
 
   private void handlePages(HashRange range, List<RangePage> pages) {
-    unresponsive.remove(toShardId(range));
+    getShards(range).forEach(unresponsive::remove);
     unavailable.remove(range);
     snapshotPendingRanges.remove(range);
     pages.stream()
         .filter(RangePage::snapshotPending)
         .forEach(page -> snapshotPendingRanges.add(page.range()));
+    if (!foundPendingSnapshot && !snapshotPendingRanges.isEmpty()) {
+      foundPendingSnapshot = true;
+      scheduleUntilDone(SNAPSHOT_WAIT, () -> snapshotWaitExpired = true);
+    }
     unmergedPages.addAll(pages);
     handleAnswer(range);
   }
@@ -224,11 +265,19 @@ final class PullOperation {
 
   private void markUnavailable(HashRange range) {
     unavailable.add(range);
-    unresponsive.add(toShardId(range));
+    getShards(range).forEach(unresponsive::add);
   }
 
-  private ShardId toShardId(HashRange range) {
-    return new ShardId(consumer.indexUuid(), range);
+  private List<ShardId> getShards(HashRange range) {
+    return client.getShards(consumer.indexUuid(), range);
+  }
+
+  private boolean isUnresponsive(HashRange range) {
+    return getShards(range).stream().allMatch(unresponsive::contains);
+  }
+
+  private boolean isSlow(HashRange range) {
+    return getShards(range).stream().anyMatch(unresponsive::isSlow);
   }
 
   private void handleAnswer(HashRange range) {
@@ -239,8 +288,7 @@ final class PullOperation {
     if (awaited.isEmpty()) {
       endRound();
     } else if (!onlyKnownStragglersLeft) {
-      onlyKnownStragglersLeft =
-          awaited.stream().map(this::toShardId).allMatch(unresponsive::contains);
+      onlyKnownStragglersLeft = awaited.stream().allMatch(this::isUnresponsive);
       if (onlyKnownStragglersLeft) {
         setStragglerTimer(KNOWN_STRAGGLER_TIMEOUT);
       } else if (stragglerTimer == null) {
@@ -255,9 +303,13 @@ final class PullOperation {
         loop.schedule(
             delay,
             () -> {
-              awaited.forEach(this::markUnavailable);
-              awaited.clear();
-              endRound();
+              List<HashRange> stragglers =
+                  awaited.stream().filter(range -> !isSlow(range)).toList();
+              stragglers.forEach(this::markUnavailable);
+              stragglers.forEach(awaited::remove);
+              if (awaited.isEmpty()) {
+                endRound();
+              }
             });
   }
 
@@ -279,7 +331,11 @@ final class PullOperation {
     unmergedPages.forEach(page -> (page.hasMore() ? backlogged : caughtUp).add(page.range()));
     unmergedPages.clear();
 
-    boolean mayReturn = waitExpired || !merger.getEvents().isEmpty();
+    boolean mayReturn =
+        waitExpired
+            || !merger.getEvents().isEmpty()
+            || isAbandoned.getAsBoolean()
+            || (snapshotWaitExpired && !merger.getPositions().equals(startPositions));
     if (merger.isFull() || (mayReturn && (backlogged.isEmpty() || scanExpired))) {
 
       boolean reachedEnd =

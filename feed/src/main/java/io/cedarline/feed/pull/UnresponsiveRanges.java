@@ -1,17 +1,29 @@
 package io.cedarline.feed.pull;
 
 import io.cedarline.common.id.ShardId;
+import io.cedarline.common.runtime.EventLoop;
+import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import java.util.Set;
 
 /**
- * The ranges whose last read from this node failed or was late, so that a shard that is down slows
- * one read rather than each. The feed loop owns the state.
+ * The shards whose last read from this node failed or was late, so that a shard that is down slows
+ * one read rather than each. One that then answers counts as slow for a limited time. The feed loop
+ * owns the state.
  */
 final class UnresponsiveRanges {
   private static final int MAX_RANGE_COUNT = 4096;
+  private static final Duration SLOW_DURATION = Duration.ofSeconds(30);
 
+  private final EventLoop loop;
   private final SequencedSet<ShardId> ranges = new LinkedHashSet<>();
+  private final Set<ShardId> slowRanges = new HashSet<>();
+
+  UnresponsiveRanges(EventLoop loop) {
+    this.loop = loop;
+  }
 
   void add(ShardId range) {
     ranges.addLast(range);
@@ -21,10 +33,16 @@ final class UnresponsiveRanges {
   }
 
   void remove(ShardId range) {
-    ranges.remove(range);
+    if (ranges.remove(range) && slowRanges.add(range)) {
+      loop.schedule(SLOW_DURATION, () -> slowRanges.remove(range));
+    }
   }
 
   boolean contains(ShardId range) {
     return ranges.contains(range);
+  }
+
+  boolean isSlow(ShardId range) {
+    return slowRanges.contains(range) && !ranges.contains(range);
   }
 }

@@ -69,6 +69,10 @@ final class BatchCollector {
     return items;
   }
 
+  int getByteCount() {
+    return REQUEST_BYTE_BUDGET - remainingBytes;
+  }
+
   List<Item> getItemsInRangeOrder() {
     return items.stream().sorted(Comparator.comparing(item -> item.batch().range())).toList();
   }

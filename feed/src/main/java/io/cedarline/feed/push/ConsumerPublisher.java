@@ -46,6 +46,7 @@ final class ConsumerPublisher {
   private final Executor renderer;
   private final SinkClient sinkClient;
   private final DeliveryRounds rounds;
+  private final RequestBudget budget;
   private final SinkConfig sink;
   private final NavigableMap<ShardId, ShardDelivery> deliveries = new TreeMap<>();
   private ConsumerConfig consumer;
@@ -65,7 +66,9 @@ final class ConsumerPublisher {
       NodeRuntime runtime,
       EventLoop loop,
       SinkClient sinkClient,
-      DeliveryRounds rounds) {
+      DeliveryRounds rounds,
+      RequestBudget budget) {
+    this.budget = budget;
     this.consumer = consumer;
     this.runtime = runtime;
     this.loop = loop;
@@ -125,16 +128,25 @@ final class ConsumerPublisher {
     if (busy || consumer.paused()) {
       return;
     }
-    List<Item> candidates = findCandidates(List.of());
-    if (!candidates.isEmpty()) {
+    if (!findCandidates(List.of()).isEmpty()) {
       busy = true;
-      requestRound = rounds.getCurrentRound();
-      sendWhenCollected(collectBatches(candidates));
+      budget.reserve(
+          () -> {
+            requestRound = rounds.getCurrentRound();
+            sendWhenCollected(collectBatches(findCandidates(List.of())));
+          });
     }
   }
 
+  /** Reduces the caller's reservation to the collected bytes, which the caller must release. */
   private CompletableFuture<BatchCollector> collectBatches(List<Item> candidates) {
-    return new BatchCollector(consumer, rounds, sinkClient, loop, renderer, candidates).start();
+    return new BatchCollector(consumer, rounds, sinkClient, loop, renderer, candidates)
+        .start()
+        .thenApply(
+            collector -> {
+              budget.release(RequestBudget.RESERVATION_BYTES - collector.getByteCount());
+              return collector;
+            });
   }
 
   private void sendWhenCollected(CompletableFuture<BatchCollector> collection) {
@@ -164,7 +176,9 @@ final class ConsumerPublisher {
         collector.getItemsInRangeOrder().stream()
             .filter(item -> !item.delivery().isClosed())
             .toList();
+    int byteCount = collector.getByteCount();
     if (items.isEmpty() || consumer.paused()) {
+      budget.release(byteCount);
       resumeAfter(Duration.ZERO);
       return;
     }
@@ -186,16 +200,24 @@ final class ConsumerPublisher {
                         handleResults(senders, results);
                         continueDelivery(results, backlogged, nextCollection);
                       } else {
+                        discardCollection(nextCollection);
                         handleFailure(senders, failure);
                       }
+                      budget.release(byteCount);
                     }));
   }
 
-  /** Returns null if the position of some shard is not known yet. */
+  /** Returns null if the position of some shard is not known yet, or the budget is exhausted. */
   private @Nullable CompletableFuture<BatchCollector> collectAhead(List<Item> inFlight) {
-    return deliveries.values().stream().allMatch(ShardDelivery::isConfirmed)
+    return deliveries.values().stream().allMatch(ShardDelivery::isConfirmed) && budget.tryReserve()
         ? collectBatches(findCandidates(inFlight))
         : null;
+  }
+
+  private void discardCollection(@Nullable CompletableFuture<BatchCollector> collection) {
+    if (collection != null) {
+      collection.thenAccept(collector -> budget.release(collector.getByteCount()));
+    }
   }
 
   private void handleResults(List<ShardDelivery> senders, List<BatchResult> results) {
@@ -220,6 +242,7 @@ final class ConsumerPublisher {
     if (nextCollection != null && results.stream().allMatch(BatchResult::accepted)) {
       sendWhenCollected(nextCollection);
     } else {
+      discardCollection(nextCollection);
       resumeAfter(backlogged ? Duration.ZERO : rounds.getTimeUntilEnd(requestRound));
     }
   }

@@ -29,6 +29,7 @@ public final class FeedPublisher implements ShardListener {
   private final EventLoop loop;
   private final SinkClient sinkClient;
   private final DeliveryRounds rounds;
+  private final RequestBudget budget;
   private final Map<UUID, ConsumerPublisher> publishers = new TreeMap<>();
   private final Set<ShardReplica> leaders = new LinkedHashSet<>();
   private boolean ticking;
@@ -36,7 +37,9 @@ public final class FeedPublisher implements ShardListener {
   /** Set by any thread, so that a burst of commits costs one task on the loop. */
   private final AtomicBoolean wakeUpPending = new AtomicBoolean();
 
-  public FeedPublisher(NodeRuntime runtime, EventLoop loop, SinkClient sinkClient) {
+  public FeedPublisher(
+      NodeRuntime runtime, EventLoop loop, SinkClient sinkClient, long memoryBytes) {
+    budget = new RequestBudget(memoryBytes);
     this.runtime = runtime;
     this.loop = loop;
     this.sinkClient = sinkClient;
@@ -62,7 +65,7 @@ public final class FeedPublisher implements ShardListener {
         publisher = null;
       }
       if (publisher == null) {
-        publisher = new ConsumerPublisher(consumer, runtime, loop, sinkClient, rounds);
+        publisher = new ConsumerPublisher(consumer, runtime, loop, sinkClient, rounds, budget);
         leaders.forEach(publisher::updateRole);
       }
       publisher.setConfig(consumer);

@@ -90,7 +90,8 @@ final class ModelCluster {
     SimulatedRuntime runtime = new SimulatedRuntime(scheduler, "node");
     runtime.getFeatureLevel().recordCommitted(featureLevel);
     EventLoop loop = runtime.createEventLoop("feed");
-    FeedPublisher publisher = new FeedPublisher(runtime, loop, sink.createClient(runtime));
+    FeedPublisher publisher =
+        new FeedPublisher(runtime, loop, sink.createClient(runtime), 24 << 20);
     publisher.setConsumers(List.copyOf(consumers.values()));
     return new Node(runtime, publisher, new CommitWaiters(loop));
   }

@@ -31,6 +31,11 @@ final class ModelPullClient implements RangeReadClient {
 
   final List<JsonNode> events = new ArrayList<>();
   final Set<ShardId> unreachableShards = new TreeSet<>();
+
+  /** The shards whose pages arrive at 1 MB/s. */
+  final Set<ShardId> slowShards = new TreeSet<>();
+
+  boolean isAbandoned;
   String cursor;
   long receivedByteCount;
 
@@ -53,7 +58,8 @@ final class ModelPullClient implements RangeReadClient {
 
   /** Reads from the current cursor without keeping the result. */
   CompletableFuture<PullResult> requestPage(int maxEventCount, Duration wait) {
-    return coordinator.readEvents(consumer, new PullRequest(cursor, slice, maxEventCount, wait));
+    return coordinator.readEvents(
+        consumer, new PullRequest(cursor, slice, maxEventCount, wait, () -> isAbandoned));
   }
 
   /** Keeps the events and the cursor of {@code page} together, as a correct client does. */
@@ -124,11 +130,18 @@ final class ModelPullClient implements RangeReadClient {
         .node
         .createReader()
         .readRange(replica, read)
-        .thenApply(
+        .thenCompose(
             page -> {
               byte[] bytes = RangePage.CODEC.encode(page);
               receivedByteCount += bytes.length;
-              return RangePage.CODEC.decode(bytes);
+              RangePage received = RangePage.CODEC.decode(bytes);
+              if (!slowShards.contains(replica.getShardId())) {
+                return CompletableFuture.completedFuture(received);
+              }
+              CompletableFuture<RangePage> arrival = new CompletableFuture<>();
+              cluster.scheduler.schedule(
+                  Duration.ofMillis(50 + bytes.length / 1000), () -> arrival.complete(received));
+              return arrival;
             });
   }
 }

@@ -11,7 +11,9 @@ import io.cedarline.feed.pull.FeedCursor;
 import io.cedarline.feed.pull.PullResult;
 import io.cedarline.shard.event.Origin;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Scripted pull reads, in virtual time. */
@@ -223,5 +225,60 @@ class PullDeliveryTest {
       }
     }
     assertThat(caughtUpCount).isPositive();
+  }
+
+  @Test
+  void backlogOfASlowShardIsDelivered() {
+    ModelCluster pair = new ModelCluster(1, 2);
+    ConsumerConfig audit = pair.addConsumer("audit", false, Origin.CLIENT);
+    ModelPullClient reader = new ModelPullClient(pair, audit, null);
+    reader.slowShards.add(pair.getShards().getFirst());
+    for (int i = 0; i < 200; i++) {
+      pair.commitEvent("L" + i, Origin.CLIENT, 30_000);
+    }
+
+    for (int i = 0; i < 10 && !reader.readPage(1000).caughtUp(); i++) {
+      pair.scheduler.runFor(Duration.ofSeconds(2));
+    }
+
+    pair.assertFeedIsExact(audit, reader.events);
+  }
+
+  @Test
+  void readsOfAnUnavailableShardDoNotQueueForSlots() {
+    client.unreachableShards.addAll(cluster.getShards());
+    List<CompletableFuture<PullResult>> reads =
+        IntStream.range(0, 16).mapToObj(_ -> client.requestPage(1, Duration.ZERO)).toList();
+
+    cluster.scheduler.runFor(Duration.ofSeconds(11));
+
+    assertThat(reads).allMatch(CompletableFuture::isDone);
+  }
+
+  @Test
+  void readsThatSkipFilteredRecordsYieldTheirSlotsBetweenRounds() {
+    for (int i = 0; i < 200_000; i++) {
+      cluster.commitEvent("hot", Origin.ROLLOVER, 0);
+    }
+    String endCursor = cluster.scheduler.awaitResult(client.requestPage(1, Duration.ZERO)).cursor();
+    List<CompletableFuture<PullResult>> scans =
+        List.of(client.requestPage(1, Duration.ZERO), client.requestPage(1, Duration.ZERO));
+
+    client.cursor = endCursor;
+    client.readPage(1);
+
+    assertThat(scans).noneMatch(CompletableFuture::isDone);
+  }
+
+  @Test
+  void longPollEndsAfterItsClientHasLeft() {
+    CompletableFuture<PullResult> poll = client.requestPage(1, Duration.ofMinutes(5));
+    cluster.scheduler.runFor(Duration.ofSeconds(2));
+    assertThat(poll).isNotDone();
+
+    client.isAbandoned = true;
+    cluster.scheduler.runFor(Duration.ofSeconds(2));
+
+    assertThat(poll).isDone();
   }
 }

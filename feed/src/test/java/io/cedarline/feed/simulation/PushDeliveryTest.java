@@ -14,6 +14,7 @@ import io.cedarline.feed.push.DeliveryProgress;
 import io.cedarline.shard.event.Origin;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Scripted failures of push delivery, in virtual time. */
@@ -361,5 +362,28 @@ class PushDeliveryTest {
 
       single.assertDeliveredExactly(consumer);
     }
+  }
+
+  @Test
+  void backlogsOfManyConsumersStayWithinTheMemoryBudget() {
+    ModelCluster shared = new ModelCluster(1, 1);
+    List<ConsumerConfig> consumers =
+        IntStream.range(0, 20)
+            .mapToObj(i -> shared.addConsumer("sink-" + i, true, Origin.CLIENT))
+            .toList();
+    shared.scheduler.runFor(Duration.ofMillis(500));
+    List<SimulatedSink.Topic> topics =
+        consumers.stream().map(each -> shared.sink.getTopic(each.name())).toList();
+    topics.forEach(each -> each.setRequestDelay(Duration.ofMillis(500)));
+    shared.commitEvent("large", Origin.CLIENT, 2 << 20);
+    shared.scheduler.runFor(Duration.ofMillis(400));
+
+    assertThat(
+            topics.stream()
+                .filter(
+                    each -> !each.getRequests().getLast().batches().getFirst().events().isEmpty())
+                .count())
+        .isBetween(1L, 13L);
+    consumers.forEach(shared::assertDeliveredExactly);
   }
 }

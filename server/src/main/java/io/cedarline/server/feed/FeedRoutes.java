@@ -101,7 +101,9 @@ public final class FeedRoutes {
 
   private CompletableFuture<RestResponse> readEvents(RestRequest request) {
     return feed.readEvents(
-            getPermittedName(request), FeedRequestParser.parseRead(request.parseJsonBody()))
+            getPermittedName(request),
+            FeedRequestParser.parseRead(request.parseJsonBody())
+                .withAbandonment(request::isClientGone))
         .thenApplyAsync(result -> renderPage(request, result), request.getExecutor());
   }
 

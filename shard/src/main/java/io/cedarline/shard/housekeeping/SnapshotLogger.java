@@ -15,7 +15,9 @@ import io.cedarline.shard.task.ReplicaContext.PacedResult;
 import io.cedarline.shard.write.HousekeepingEvaluator;
 import io.cedarline.shard.write.Leadership;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -50,6 +52,7 @@ public final class SnapshotLogger implements Job {
   /** The delay while all windows are full. A healthy sink acknowledges within milliseconds. */
   private final Backoff fullWindowBackoff = new Backoff(Duration.ofMillis(10), IDLE_DELAY);
 
+  private final Map<UUID, SnapshotWindow> windowsByConsumer = new HashMap<>();
   private long stepCount;
   private int consecutiveSkipCount;
 
@@ -74,6 +77,9 @@ public final class SnapshotLogger implements Job {
     ShardState state = context.getState();
     List<ConsumerPosition> consumers =
         state.history().consumers().stream().filter(each -> each.snapshot().isRunning()).toList();
+    windowsByConsumer
+        .keySet()
+        .retainAll(consumers.stream().map(each -> each.registration().uuid()).toList());
     if (consumers.isEmpty() || context.isDiskLow() || state.importPhase() == ImportPhase.OPEN) {
       suspendedConsumers.clear();
       return Job.skipStep();
@@ -87,7 +93,13 @@ public final class SnapshotLogger implements Job {
     return measureUnacknowledgedBytes(state, consumer)
         .thenCompose(
             byteCount -> {
-              if (byteCount > windowBytes) {
+              // Client writes alone must not fill the window, or a busy shard would never scan.
+              SnapshotWindow window =
+                  windowsByConsumer.computeIfAbsent(
+                      consumer.registration().uuid(),
+                      _ -> new SnapshotWindow(state.nextSequence(), byteCount));
+              if (Math.min(byteCount, window.measureAfter(consumer.getLowestAcknowledged()))
+                  > windowBytes) {
                 suspendedConsumers.add(consumer.registration().uuid());
                 consecutiveSkipCount++;
                 return CompletableFuture.completedFuture(Duration.ZERO);
@@ -172,6 +184,8 @@ public final class SnapshotLogger implements Job {
             step.copies.size(),
             Long.MAX_VALUE,
             context.getEpochMillis());
+    Objects.requireNonNull(windowsByConsumer.get(uuid))
+        .addStep(leadership.log().getPendingState().nextSequence(), records);
     records.add(new LogRecord.SnapshotProgress(uuid, step.nextHash));
     return records;
   }
