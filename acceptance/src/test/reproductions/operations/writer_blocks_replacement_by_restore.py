@@ -24,11 +24,12 @@ def main():
         call_checked(url, "DELETE", "/_feed/pricing")
         call_checked(url, "DELETE", "/listings-1")
         edit = ("PUT", "/listings/_doc/L2", {"price": 200}, {"Idempotency-Key": "edit-2"})
-        if not CONTROL:
-            response = call_checked(url, *edit)
+        status, response = (404, {}) if CONTROL else call_api(url, *edit)
         exit_code, output = run_command("restore", deployment.directory / "backup", "--url", url)
-        if CONTROL:
+        if status == 404:
             response = call_checked(url, *edit)
+            if call_checked(url, "GET", "/_feed/pricing")["lag_events"] != 1:
+                return "the restored consumer lacks the event of the repeated write"
         if exit_code:
             return (
                 f"[{response['_index']}] acknowledged the write; GET /_feed/pricing got "

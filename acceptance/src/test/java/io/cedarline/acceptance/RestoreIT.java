@@ -352,7 +352,7 @@ class RestoreIT {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {true})
+  @ValueSource(booleans = {true, false})
   void aliasKeepsItsWriteIndexIfItsMembersHaveSeparateBackups(boolean hasAliasFile)
       throws Exception {
     String alias = "separate-" + hasAliasFile;
@@ -453,6 +453,25 @@ class RestoreIT {
   }
 
   @Test
+  void lostWriteIsAppliedAgainAfterItsAliasMovesToARestore() throws Exception {
+    putInSource("/drafts-1", "{'aliases':{'drafts':{}}}");
+    JsonNode included = sendKeyedWrite(source, "drafts", "included").requireSuccess();
+    runCommand(source, "backup", "drafts", "--index=drafts");
+    sendKeyedWrite(source, "drafts", "lost").checkSuccess();
+
+    for (String name : List.of("drafts-2", "drafts-3")) {
+      runCommand(source, "restore", "drafts", "--as=" + name);
+      moveAlias("drafts", name, "[]");
+
+      assertThat(sendKeyedWrite(source, "drafts", "included").requireSuccess().path("_event_id"))
+          .isEqualTo(included.path("_event_id"));
+      JsonNode repeated = sendKeyedWrite(source, "drafts", "lost").requireSuccess();
+      assertThat(repeated.path("_index").asText()).isEqualTo(name);
+      assertThat(repeated.path("_version").asInt()).isEqualTo(2);
+    }
+  }
+
+  @Test
   void consumerStaysLeftBehindAfterItsAliasHasReturned() throws Exception {
     putInSource("/trips-1", "{'aliases':{'trips':{}}}");
     putInSource("/trips-2", "{}");
@@ -540,5 +559,25 @@ class RestoreIT {
           .containsExactlyInAnyOrderElementsOf(eventIds)
           .endsWith(eventIds.getLast());
     }
+  }
+
+  @Test
+  void writeDoesNotCreateADeletedIndexThatHadAConsumer() throws Exception {
+    putInSource("/replaced-1", "{'aliases':{'replaced':{}}}");
+    putInSource("/_feed/replaced", "{'index':'replaced'}");
+    runCommand(source, "backup", "replaced", "--index=replaced");
+    for (String path : List.of("/_feed/replaced", "/replaced-1")) {
+      send(source, "DELETE", path, null).checkSuccess();
+    }
+
+    for (String name : List.of("replaced", "replaced-1")) {
+      assertError(sendKeyedWrite(source, name, "key"), 404, "index_not_found_exception");
+    }
+
+    runCommand(source, "restore", "replaced", "--no-consumers");
+    assertThat(sendKeyedWrite(source, "replaced", "key").requireSuccess().path("_index").asText())
+        .isEqualTo("replaced-1");
+    send(source, "DELETE", "/replaced-1", null).checkSuccess();
+    assertStatus(sendKeyedWrite(source, "replaced-1", "key"), 201);
   }
 }

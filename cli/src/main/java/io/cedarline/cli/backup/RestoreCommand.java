@@ -229,6 +229,13 @@ public final class RestoreCommand implements Callable<Integer> {
         ? request
             .put("request_id", UUID.randomUUID().toString())
             .put("period_count", index.listPeriods().size())
+            .putPOJO(
+                "source",
+                Map.of(
+                    "uuid",
+                    index.uuid(),
+                    "backup_millis",
+                    Instant.parse(manifest.startTime()).toEpochMilli()))
         : request;
   }
 

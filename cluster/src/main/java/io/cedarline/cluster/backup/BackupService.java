@@ -178,7 +178,9 @@ public final class BackupService {
     if (spec.periodCount() > 0) {
       requireSecondLevel(state, "period_count");
     }
-
+    if (spec.source() != null) {
+      requireSecondLevel(state, "source");
+    }
     if (spec.requestId() == null) {
       return metadata.generateUuid();
     }
@@ -206,7 +208,8 @@ public final class BackupService {
             : spec.nextSequence() + MIN_SEQUENCE_GAP;
     IndexDefinition definition = spec.createDefinition(indexUuid);
     return metadata
-        .submit(new BeginRestore(new CreateIndex(definition, spec.aliases())), TIMEOUT)
+        .submit(
+            new BeginRestore(new CreateIndex(definition, spec.aliases()), spec.source()), TIMEOUT)
         .thenCompose(_ -> executeCommand(indexUuid, new ShardCommand.UpdateDefinition(definition)))
         .thenCompose(
             _ ->

@@ -1,5 +1,6 @@
 package io.cedarline.cluster.backup;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.cedarline.cluster.index.CreateIndex;
 import io.cedarline.cluster.index.DeleteIndices;
 import io.cedarline.cluster.index.UpdateAliases;
@@ -16,6 +17,7 @@ import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.common.runtime.FeatureLevel;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** The metadata commands of a restore. */
 public final class RestoreCommands {
@@ -25,10 +27,13 @@ public final class RestoreCommands {
    * Creates an index that refuses clients. It replaces an unfinished restore of that name, with its
    * consumers: neither has seen a write. A late attempt changes nothing.
    */
-  public record BeginRestore(CreateIndex creation) implements PlacingCommand {
+  public record BeginRestore(
+      CreateIndex creation,
+      @JsonInclude(JsonInclude.Include.NON_NULL) IndexMetadata.@Nullable RestoreSource source)
+      implements PlacingCommand {
     @Override
     public BeginRestore withRespondingNodes(List<NodeInfo> nodes) {
-      return new BeginRestore(creation.withRespondingNodes(nodes));
+      return new BeginRestore(creation.withRespondingNodes(nodes), source);
     }
 
     @Override
@@ -65,8 +70,9 @@ public final class RestoreCommands {
                 .putIndex(getIndex(created, definition.uuid()).withLegacyIds(legacyIds))
                 .build();
       }
-      return setRestoring(
-          UpdateAliases.addAll(created, creation.aliases()), definition.uuid(), true);
+      return UpdateAliases.addAll(created, creation.aliases()).toBuilder()
+          .putIndex(getIndex(created, definition.uuid()).withRestore(true, source))
+          .build();
     }
   }
 
@@ -79,12 +85,9 @@ public final class RestoreCommands {
 
     @Override
     public ClusterState apply(ClusterState state, long epochMillis) {
-      return setRestoring(state, indexUuid, false);
+      IndexMetadata index = getIndex(state, indexUuid);
+      return state.toBuilder().putIndex(index.withRestore(false, index.restoreSource())).build();
     }
-  }
-
-  private static ClusterState setRestoring(ClusterState state, UUID indexUuid, boolean restoring) {
-    return state.toBuilder().putIndex(getIndex(state, indexUuid).withRestoring(restoring)).build();
   }
 
   static IndexMetadata getIndex(ClusterState state, UUID indexUuid) {

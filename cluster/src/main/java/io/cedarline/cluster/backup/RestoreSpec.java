@@ -1,6 +1,7 @@
 package io.cedarline.cluster.backup;
 
 import io.cedarline.cluster.index.AliasAction;
+import io.cedarline.cluster.state.IndexMetadata;
 import io.cedarline.common.id.RangePositions;
 import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.common.index.IndexSettings;
@@ -26,7 +27,8 @@ public record RestoreSpec(
     int periodCount,
     long nextSequence,
     long keyWatermark,
-    @Nullable String requestId) {
+    @Nullable String requestId,
+    IndexMetadata.@Nullable RestoreSource source) {
 
   /** The content of an {@link IndexDefinition}. */
   public record Definition(String settingsJson, String mappingsJson) {

@@ -63,7 +63,8 @@ public final class WriteHistoryAger implements ClusterController {
                 : new FormerIndex(
                     former.uuid(), former.name(), former.fencedMillis(), ageMillis, nextVersion));
       }
-      return new WriteHistory(aged, history.keyTimeFloor(), history.removedAlias());
+      return new WriteHistory(
+          aged, history.keyTimeFloor(), history.removedAlias(), history.hadConsumers());
     }
   }
 

@@ -70,7 +70,7 @@ record WriteHistoryPlanner(ClusterState before, ClusterState after, long epochMi
           wasFencePending(name, former) ? createFormerIndex(former.uuid(), former.name()) : former);
     }
     findWriteIndex(after, name)
-        .ifPresent(current -> candidates.removeIf(former -> former.uuid().equals(current.uuid())));
+        .ifPresent(current -> candidates.removeIf(former -> isReplacedBy(former, current)));
 
     List<FormerIndex> retained = new ArrayList<>();
     long keyTimeFloor = history.keyTimeFloor();
@@ -94,8 +94,35 @@ record WriteHistoryPlanner(ClusterState before, ClusterState after, long epochMi
             && !before.indices().containsKey(name);
     // An unused name keeps its floor, because an alias can take it in a later request.
     return retained.isEmpty() && after.indices().containsKey(name)
-        ? WriteHistory.EMPTY
-        : new WriteHistory(retained, keyTimeFloor, isRemovedAlias);
+        ? new WriteHistory(List.of(), 0, false, hadConsumers(name))
+        : new WriteHistory(retained, keyTimeFloor, isRemovedAlias, hadConsumers(name));
+  }
+
+  /** The mark lasts until an open index has the name. */
+  private boolean hadConsumers(String name) {
+    IndexMetadata current = after.indices().get(name);
+    if (after.featureLevel() < FeatureLevel.SECOND || (current != null && !current.restoring())) {
+      return false;
+    }
+    Alias alias = before.aliases().get(name);
+    List<String> indexNames = alias == null ? List.of(name) : alias.getIndexNames();
+    return before.getWriteHistory(name).hadConsumers()
+        || indexNames.stream()
+            .map(before.indices()::get)
+            .anyMatch(
+                index ->
+                    index != null
+                        && index.consumerSetVersion() > 0
+                        && !after.indices().containsKey(index.name()));
+  }
+
+  /**
+   * A restore has the outcomes of the writes that it keeps, and must apply a retry of any other.
+   */
+  private boolean isReplacedBy(FormerIndex former, IndexMetadata current) {
+    return former.uuid().equals(current.uuid())
+        || (current.restoreSource() != null
+            && before.findIndex(former.uuid()).filter(current::supersedes).isPresent());
   }
 
   /** An unfinished restore has accepted no write. */

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastRepairMillis when the last repair started, or else when the index was created
  * @param restoring whether a restore has yet to finish, so that documents may be missing
  * @param legacyIds null below feature level 2, and once the index retains no outcome of that level
+ * @param restoreSource null unless a restore has created the index, from feature level 2 on
  */
 public record IndexMetadata(
     IndexDefinition definition,
@@ -31,7 +32,8 @@ public record IndexMetadata(
     long creationMillis,
     long lastRepairMillis,
     boolean restoring,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LegacyIds legacyIds) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LegacyIds legacyIds,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable RestoreSource restoreSource) {
   private static final ErrorType RESTORING = new ErrorType(409, "index_restoring_exception");
 
   /**
@@ -43,9 +45,12 @@ public record IndexMetadata(
    */
   public record LegacyIds(long ageMillis, long stateVersion) {}
 
+  /** The index that a backup was taken of, and the start of that backup in epoch milliseconds. */
+  public record RestoreSource(UUID indexUuid, long backupMillis) {}
+
   public static IndexMetadata create(IndexDefinition definition, long epochMillis) {
     return new IndexMetadata(
-        definition, null, definition.generation(), 0, epochMillis, epochMillis, false, null);
+        definition, null, definition.generation(), 0, epochMillis, epochMillis, false, null, null);
   }
 
   public static List<UUID> getUuids(List<IndexMetadata> indices) {
@@ -103,7 +108,8 @@ public record IndexMetadata(
         creationMillis,
         lastRepairMillis,
         restoring,
-        legacyIds);
+        legacyIds,
+        restoreSource);
   }
 
   public IndexMetadata withLastRepair(long epochMillis) {
@@ -115,10 +121,11 @@ public record IndexMetadata(
         creationMillis,
         epochMillis,
         restoring,
-        legacyIds);
+        legacyIds,
+        restoreSource);
   }
 
-  public IndexMetadata withRestoring(boolean newRestoring) {
+  public IndexMetadata withRestore(boolean newRestoring, @Nullable RestoreSource source) {
     return new IndexMetadata(
         definition,
         pendingDefinition,
@@ -127,7 +134,20 @@ public record IndexMetadata(
         creationMillis,
         lastRepairMillis,
         newRestoring,
-        legacyIds);
+        legacyIds,
+        source);
+  }
+
+  /**
+   * Returns whether this index restores a backup of {@code other}, or is a later restore of the
+   * same source.
+   */
+  public boolean supersedes(IndexMetadata other) {
+    return restoreSource != null
+        && (restoreSource.indexUuid.equals(other.uuid())
+            || (other.restoreSource != null
+                && restoreSource.indexUuid.equals(other.restoreSource.indexUuid)
+                && other.creationMillis < creationMillis));
   }
 
   public IndexMetadata withLegacyIds(@Nullable LegacyIds newLegacyIds) {
@@ -139,7 +159,8 @@ public record IndexMetadata(
         creationMillis,
         lastRepairMillis,
         restoring,
-        newLegacyIds);
+        newLegacyIds,
+        restoreSource);
   }
 
   /** Returns this index, or throws a 409 while it is being restored. */
@@ -163,6 +184,7 @@ public record IndexMetadata(
         creationMillis,
         lastRepairMillis,
         restoring,
-        legacyIds);
+        legacyIds,
+        restoreSource);
   }
 }

@@ -13,11 +13,14 @@ import java.util.UUID;
  *     index that is no longer listed
  * @param removedAlias whether the name has a floor, is unused, and was last that of an alias; false
  *     below feature level 2
+ * @param hadConsumers whether the name belonged to a deleted index that once had a consumer, so
+ *     that a write must not create an index without one; false below feature level 2
  */
 public record WriteHistory(
     List<FormerIndex> formerIndices,
     long keyTimeFloor,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean removedAlias) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean removedAlias,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hadConsumers) {
   public static final WriteHistory EMPTY = new WriteHistory(List.of(), 0);
 
   /** How far a client's clock may be ahead of the metadata leader's when it dates a key. */
@@ -43,6 +46,6 @@ public record WriteHistory(
   }
 
   public WriteHistory(List<FormerIndex> formerIndices, long keyTimeFloor) {
-    this(formerIndices, keyTimeFloor, false);
+    this(formerIndices, keyTimeFloor, false, false);
   }
 }

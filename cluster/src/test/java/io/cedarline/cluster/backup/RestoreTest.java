@@ -41,7 +41,8 @@ class RestoreTest {
         0,
         0,
         0,
-        requestId);
+        requestId,
+        null);
   }
 
   private UUID beginRestore(String requestId) {
@@ -91,7 +92,7 @@ class RestoreTest {
         node.getMetadata()
             .submit(
                 new RestoreCommands.BeginRestore(
-                    new CreateIndex(spec.createDefinition(indexUuid), spec.aliases())),
+                    new CreateIndex(spec.createDefinition(indexUuid), spec.aliases()), null),
                 TIMEOUT));
     assertThatThrownBy(() -> checkNewConsumer(ConsumerStart.NOW))
         .hasMessageContaining("is being restored");

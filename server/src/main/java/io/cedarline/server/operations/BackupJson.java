@@ -29,6 +29,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
 
@@ -135,10 +136,20 @@ final class BackupJson {
             options.getInt("period_count", 0, 0),
             readPosition(options, "next_sequence"),
             readPosition(options, "key_watermark"),
-            options.findString("request_id"));
+            options.findString("request_id"),
+            Optional.ofNullable(options.find("source")).map(BackupJson::parseSource).orElse(null));
     definition.rejectUnreadKeys();
     options.rejectUnreadKeys();
     return spec;
+  }
+
+  private static IndexMetadata.RestoreSource parseSource(JsonNode body) {
+    JsonOptions options = new JsonOptions("source", body);
+    IndexMetadata.RestoreSource source =
+        new IndexMetadata.RestoreSource(
+            parseUuid(options.requireString("uuid")), readPosition(options, "backup_millis"));
+    options.rejectUnreadKeys();
+    return source;
   }
 
   private static RestoreSpec.Definition readDefinition(JsonOptions options) {

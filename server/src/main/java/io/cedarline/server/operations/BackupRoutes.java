@@ -118,6 +118,9 @@ public record BackupRoutes(BackupService backups, Fences fences) {
     body.put("generation", definition.generation()).put("definition_version", definition.version());
     ObjectNode creation = BackupJson.renderDefinition(definition);
     body.put("feature_level", state.featureLevel()).set("definition", creation);
+    if (index.restoreSource() != null) {
+      body.put("source_backup_millis", index.restoreSource().backupMillis());
+    }
     ObjectNode aliases = creation.putObject("aliases");
     for (Alias alias : state.aliases().values()) {
       for (Alias.Member member : alias.members()) {
