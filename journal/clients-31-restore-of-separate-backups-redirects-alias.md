@@ -13,3 +13,5 @@ Found by a model tester of the loader, the relay and restores, at d76fd6aa.
 - The same mistake elsewhere, from a tester's lead: a restore was killed after it had created only the unflagged member, and was repeated with `--index`
   for the write index. The unfinished member counted as the write index, although it accepts no write, so the alias was not added. It no longer counts.
   `unfinishedRestoreOfAnotherMemberDoesNotKeepTheAlias` shows it.
+- Backups by 0.2.0 have no such file. There, the later backup decides, from feature level 2. If the write index has the earlier backup, the case looks like
+  [operations-22](operations-22-restore-takes-over-alias.md), so `restore` still leaves the alias as it is and says so.

@@ -1,6 +1,9 @@
-# operations-23: After `restore --as` and an alias switch, the retry of a lost write gets 200 and is not applied
+# operations-23: after `restore --as` and an alias switch, the retry of a lost write got 200 and was not applied
 
-A model tester of the area `operations` found it on real processes of release 0.2.0. Section 23 of [its findings](findings/operations.md) has the
-trigger, and a cause that was read in the code but not confirmed.
+A model tester of the area `operations` found it on release 0.2.0; see section 23 of [its findings](findings/operations.md).
 
-It is open, and no fix has been attempted. Expected to fail: `operations/lost_write_is_not_reapplied_after_restore_as.py`.
+- **Cause.** The replaced index became a former write index, and answered with the outcome of a write that the restore had undone.
+- **Fix.** A restored index records its source. When it becomes a write index, its source and earlier restores of that source leave the alias's history.
+  The restored index itself has the outcomes of the writes that it keeps.
+- **Test.** `RestoreIT.lostWriteIsAppliedAgainAfterItsAliasMovesToARestore`.
+- **Cost.** A field in the index's metadata, from feature level 2. An index that is two restores away from the source is not recognized.

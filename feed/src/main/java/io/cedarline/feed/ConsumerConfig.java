@@ -133,7 +133,7 @@ public record ConsumerConfig(
         formerFeeds);
   }
 
-  public ConsumerConfig withRequestedName(String newName) {
+  public ConsumerConfig withRequestedName(@Nullable String newName) {
     return withReferences(newName, missedAlias, formerFeeds);
   }
 

@@ -23,7 +23,10 @@ final class AppendWaiters {
 
   private int waiterCount;
 
-  /** Completes when {@code isReady} holds, now or after an append, or after {@code timeout}. */
+  /**
+   * Completes when {@code isReady} holds, now or after an append, or after {@code timeout}. A
+   * caller that completes the result ends the wait.
+   */
   synchronized CompletableFuture<Void> awaitAppend(
       String topic, BooleanSupplier isReady, Duration timeout) {
     if (timeout.isZero() || isReady.getAsBoolean()) {
@@ -36,10 +39,11 @@ final class AppendWaiters {
     Waiter waiter = new Waiter(isReady, new CompletableFuture<>());
     waitersByTopic.computeIfAbsent(topic, _ -> new HashSet<>()).add(waiter);
     waiterCount++;
-    return waiter
+    waiter
         .future()
         .completeOnTimeout(null, timeout.toNanos(), TimeUnit.NANOSECONDS)
         .whenComplete((_, _) -> removeWaiter(topic, waiter));
+    return waiter.future();
   }
 
   private synchronized void removeWaiter(String topic, Waiter waiter) {

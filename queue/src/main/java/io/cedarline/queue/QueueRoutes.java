@@ -131,8 +131,8 @@ final class QueueRoutes {
             parameters.getInt("limit", DEFAULT_LIMIT, 1, Integer.MAX_VALUE),
             SinkProtocol.MAX_EVENT_COUNT);
     Duration wait = SinkProtocol.parseWait(parameters.getString("wait", "0s"));
-    return waiters
-        .awaitAppend(name, () -> getNextOffset(name) > offset, wait)
+    return request
+        .failWhenClientGone(waiters.awaitAppend(name, () -> getNextOffset(name) > offset, wait))
         .thenApplyAsync(_ -> renderPage(name, offset, limit), readers);
   }
 

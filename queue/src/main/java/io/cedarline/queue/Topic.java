@@ -109,6 +109,8 @@ final class Topic {
         new LinkedHashMap<>();
     private final Map<FeedId, RangePositions> cursors = new LinkedHashMap<>(log.getCursors());
     private final Map<FeedId, RangePositions> changes = new LinkedHashMap<>();
+    private final Map<FeedId, RangePositions> tokens = new LinkedHashMap<>(log.getTokens());
+    private final Map<FeedId, RangePositions> tokenChanges = new LinkedHashMap<>();
     private final List<byte[]> events = new ArrayList<>();
     private long byteCount;
 
@@ -117,20 +119,28 @@ final class Topic {
       RangePositions cursor = cursors.getOrDefault(feed, RangePositions.EMPTY);
       List<BatchResult> results = new ArrayList<>();
       List<RangePositions.Entry> moved = new ArrayList<>();
+      RangePositions storedTokens = tokens.getOrDefault(feed, RangePositions.EMPTY);
+      List<RangePositions.Entry> newTokens = new ArrayList<>();
       List<byte[]> acceptedEvents = new ArrayList<>();
       for (SinkBatch batch : append.request().batches()) {
-        BatchResult result = SinkCursor.compare(cursor, batch);
+        BatchResult result = SinkCursor.compare(cursor, batch).withTokens(batch, storedTokens);
         results.add(result);
         if (result.accepted() && batch.to() > batch.from()) {
           moved.addAll(result.cursor().entries());
           acceptedEvents.addAll(batch.events());
+          // A topic that has received no token keeps format version 1.
+          if (batch.token() != SinkBatch.NO_TOKEN || tokens.containsKey(feed)) {
+            newTokens.add(new RangePositions.Entry(batch.range(), batch.token()));
+          }
         }
       }
       if (!moved.isEmpty()) {
         RangePositions change = new RangePositions(moved);
         RangePositions newCursor = cursor.mergeByMaximum(change);
         boolean exceedsFeedCount = !cursors.containsKey(feed) && cursors.size() >= MAX_FEED_COUNT;
-        if (exceedsFeedCount || newCursor.entries().size() > MAX_CURSOR_RANGE_COUNT) {
+        if (exceedsFeedCount
+            || newCursor.entries().size() > MAX_CURSOR_RANGE_COUNT
+            || storedTokens.entries().size() > MAX_CURSOR_RANGE_COUNT) {
           append.future().completeExceptionally(createLimitError());
           return;
         }
@@ -138,6 +148,12 @@ final class Topic {
         changes.merge(feed, change, RangePositions::mergeByMaximum);
         events.addAll(acceptedEvents);
         byteCount += acceptedEvents.stream().mapToLong(event -> event.length).sum();
+      }
+      if (!newTokens.isEmpty()) {
+        RangePositions change = new RangePositions(newTokens);
+        tokens.put(feed, change.fillGaps(storedTokens));
+        tokenChanges.put(
+            feed, change.fillGaps(tokenChanges.getOrDefault(feed, RangePositions.EMPTY)));
       }
       answers.put(append.future(), results);
     }
@@ -151,7 +167,7 @@ final class Topic {
 
     void commit() throws IOException {
       if (!changes.isEmpty()) {
-        log.append(events, changes);
+        log.append(events, changes, tokenChanges);
       }
       answers.forEach(CompletableFuture::complete);
     }

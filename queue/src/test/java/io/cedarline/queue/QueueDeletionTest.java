@@ -84,7 +84,21 @@ class QueueDeletionTest {
 
     assertThat(fetchStatus("GET", "?offset=39")).isEqualTo(410);
     assertThat(appendEvents(FEED, 0))
-        .isEqualTo(new BatchResult(false, RangePositions.of(HashRange.ALL, 40)));
+        .isEqualTo(
+            new BatchResult(false, RangePositions.of(HashRange.ALL, 40), RangePositions.EMPTY));
+  }
+
+  @Test
+  void tokenOutlivesItsSegmentAndIsReplacedWithItsPosition() throws Exception {
+    client.appendBatch("prices", FEED, createBatch(HashRange.ALL, 40, 50, 100).withToken(7));
+    appendEvents(new FeedId(new UUID(3, 3), new UUID(4, 4)), 0);
+    assertThat(fetchStatus("DELETE", "?before=60")).isEqualTo(200);
+    stopQueue();
+    startQueue();
+
+    assertThat(appendEvents(FEED, 0).tokens()).isEqualTo(RangePositions.of(HashRange.ALL, 7));
+    assertThat(appendEvents(FEED, 50).accepted()).isTrue();
+    assertThat(appendEvents(FEED, 0).tokens()).isEqualTo(RangePositions.EMPTY);
   }
 
   @Test
@@ -133,7 +147,8 @@ class QueueDeletionTest {
     startQueue();
 
     assertThat(appendEvents(FEED, 0))
-        .isEqualTo(new BatchResult(false, RangePositions.of(HashRange.ALL, 30)));
+        .isEqualTo(
+            new BatchResult(false, RangePositions.of(HashRange.ALL, 30), RangePositions.EMPTY));
     assertThat(appendEvents(FEED, 30).accepted()).isTrue();
     stopQueue();
     truncateLastSegment();

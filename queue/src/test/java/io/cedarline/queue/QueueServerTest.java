@@ -15,7 +15,10 @@ import io.cedarline.common.sink.BatchResult;
 import io.cedarline.common.sink.FeedId;
 import io.cedarline.common.sink.SinkBatch;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -74,7 +77,8 @@ class QueueServerTest {
     stopQueue();
     startQueue();
     assertThat(appendEvents(0, 5))
-        .isEqualTo(new BatchResult(false, RangePositions.of(HashRange.ALL, 5)));
+        .isEqualTo(
+            new BatchResult(false, RangePositions.of(HashRange.ALL, 5), RangePositions.EMPTY));
     assertThat(client.readSequences("prices", HashRange.ALL)).hasSize(5);
   }
 
@@ -175,5 +179,21 @@ class QueueServerTest {
             PosixFilePermissions.toString(
                 Files.getPosixFilePermissions(directory.resolve("topics"))))
         .isEqualTo("rwx------");
+  }
+
+  @Test
+  void longPollEndsWhenItsClientClosesTheConnection() throws Exception {
+    try (Socket socket =
+        new Socket(InetAddress.getLoopbackAddress(), server.getAddress().getPort())) {
+      socket.setSoTimeout(60_000);
+      socket
+          .getOutputStream()
+          .write(
+              "GET /topics/idle/events?wait=5m HTTP/1.1\r\nHost: 127.0.0.1\r\n\r\n"
+                  .getBytes(StandardCharsets.UTF_8));
+      socket.shutdownOutput();
+
+      assertThat(socket.getInputStream().readAllBytes()).asString().doesNotContain("next_offset");
+    }
   }
 }

@@ -99,7 +99,6 @@ record ConsumerRestore(Transfer transfer, Manifest.Index index, List<JsonNode> c
             consumer ->
                 createFeedReferences(consumer)
                     .put("name", getName(consumer))
-                    .put("index", consumer.path("alias").asText(index.name()))
                     .put(
                         "start",
                         hasUnfinishedSnapshot(consumer)
@@ -112,6 +111,10 @@ record ConsumerRestore(Transfer transfer, Manifest.Index index, List<JsonNode> c
   private ObjectNode createFeedReferences(JsonNode consumer) {
     JsonNode feed = index.findFeed(consumer);
     ObjectNode references = Json.MAPPER.createObjectNode();
+    // Release 0.1.0 did not record the name, so such a consumer guards every alias of its index.
+    if (!feed.path("requested_name").isNull()) {
+      references.put("index", consumer.path("alias").asText(index.name()));
+    }
     if (feed.hasNonNull("missed_alias")) {
       references.set("missed_alias", feed.get("missed_alias"));
     }

@@ -30,6 +30,7 @@ import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.runtime.NodeRuntime;
 import io.cedarline.common.runtime.WorkerPool;
 import io.cedarline.common.transport.Lane;
+import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.shard.ShardReplica;
 import io.cedarline.shard.backup.BackupRows;
 import io.cedarline.shard.backup.ExportCursor;
@@ -207,6 +208,10 @@ public final class BackupService {
             ? Math.max(clockSequence, MIN_SEQUENCE_GAP)
             : spec.nextSequence() + MIN_SEQUENCE_GAP;
     IndexDefinition definition = spec.createDefinition(indexUuid);
+    if (metadata.getState().featureLevel() < FeatureLevel.SECOND) {
+      // A definition with a defect stops a node of release 0.2.0.
+      IndexSchema.of(definition).requireUsable();
+    }
     return metadata
         .submit(
             new BeginRestore(new CreateIndex(definition, spec.aliases()), spec.source()), TIMEOUT)

@@ -30,7 +30,7 @@ public record RestoreReferences(
    */
   public record ConsumerRequest(
       String name,
-      String requestedName,
+      @Nullable String requestedName,
       ConsumerStart start,
       @Nullable String missedAlias,
       List<ConsumerConfig.KeyedFeed> formerFeeds) {}

@@ -5,7 +5,6 @@ import io.cedarline.cluster.state.IndexMetadata;
 import io.cedarline.common.id.RangePositions;
 import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.common.index.IndexSettings;
-import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.shard.state.RangePeriod;
 import java.util.List;
 import java.util.UUID;
@@ -32,18 +31,10 @@ public record RestoreSpec(
 
   /** The content of an {@link IndexDefinition}. */
   public record Definition(String settingsJson, String mappingsJson) {
-    /** Throws a 400 unless a shard can open the result. */
+    /** The result may have a defect, as its source had; a rollover corrects that. */
     IndexDefinition toIndexDefinition(String name, UUID indexUuid, long version) {
-      return IndexSchema.of(
-              new IndexDefinition(
-                  name,
-                  indexUuid,
-                  version,
-                  1,
-                  IndexSettings.fromJson(settingsJson).toJson(),
-                  mappingsJson))
-          .requireUsable()
-          .getDefinition();
+      return new IndexDefinition(
+          name, indexUuid, version, 1, IndexSettings.fromJson(settingsJson).toJson(), mappingsJson);
     }
   }
 

@@ -13,6 +13,7 @@ import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.RoutingHash;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.sink.FeedId;
+import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.shard.backup.BackupEvents;
 import io.cedarline.shard.consumer.ConsumerStart;
 import io.cedarline.shard.event.Event;
@@ -163,5 +164,21 @@ class RestoreTest {
             Objects.requireNonNull(cluster.await(node.getFeed().getStatus("audit")).lag())
                 .eventCount())
         .isEqualTo(2);
+  }
+
+  @Test
+  void definitionThatCannotBeBuiltIsRestored() {
+    String mappings =
+        "{\"dynamic_templates\":[{\"a\":{\"match_pattern\":\"regex\",\"match\":\"?[\",\"mapping\":{}}}]}";
+    RestoreSpec spec =
+        new RestoreSpec(
+            "listings", new RestoreSpec.Definition("{}", mappings), List.of(), 0, 0, 0, null, null);
+
+    cluster.await(
+        node.getBackups().finishRestore(cluster.await(node.getBackups().beginRestore(spec))));
+
+    assertThat(
+            IndexSchema.of(cluster.getState().indices().get("listings").definition()).findDefect())
+        .isPresent();
   }
 }

@@ -280,6 +280,57 @@ class FeedServiceTest {
     assertThat(cluster.await(getFeed().getStatus("pricing")).state()).isEqualTo(State.RUNNING);
   }
 
+  @Test
+  void copyOfASinkWithLostEventsIsRefusedAfterTheShardHasPassedItsCursor() {
+    startCluster(3, "\"number_of_shards\":1");
+    createPushConsumer("pricing", Origin.CLIENT);
+    writeDocuments(5);
+    List<SimulatedNode.Backup> backups = copyDisks();
+    SimulatedSink sink = cluster.getSink();
+    sink.getTopic("valid").copyFrom(sink.getTopic("pricing"));
+    writeDocuments(10);
+    assertThat(awaitTopicEvents("pricing")).hasSize(15);
+    sink.getTopic("renamed").copyFrom(sink.getTopic("pricing"));
+    startFromDisks(backups);
+    redirectPricing("empty");
+    writeDocuments(30);
+    reshardIndex(2);
+    assertThat(awaitTopicEvents("empty")).hasSize(35);
+
+    redirectPricing("renamed");
+    assertThat(awaitTopicEvents("renamed")).hasSize(15);
+    assertThat(getPricingStatus().state()).isEqualTo(State.FAILED);
+
+    redirectPricing("valid");
+    assertThat(awaitTopicEvents("valid")).hasSize(35);
+  }
+
+  @Test
+  void cursorWithoutATokenIsAcceptedOnlyFromBeforeTheSinkStoredTokens() {
+    startCluster(3, "\"number_of_shards\":1");
+    SimulatedSink.Topic topic = cluster.getSink().getTopic("pricing");
+    topic.setStoresTokens(false);
+    createPushConsumer("pricing", Origin.CLIENT);
+    writeDocuments(5);
+    assertThat(awaitTopicEvents("pricing")).hasSize(5);
+    cluster.getSink().getTopic("valid").copyFrom(topic);
+    topic.setStoresTokens(true);
+    cluster.runFor(SETTLE_DURATION);
+    writeDocuments(10);
+    assertThat(awaitTopicEvents("pricing")).hasSize(15);
+    restartFirstLeader();
+
+    SimulatedSink.Topic edited = cluster.getSink().getTopic("edited");
+    edited.setCursor(getPricingStatus().config().toFeedId(), RangePositions.of(HashRange.ALL, 8));
+    edited.setStoresTokens(true);
+    redirectPricing("edited");
+    assertThat(awaitTopicEvents("edited")).isEmpty();
+    assertThat(getPricingStatus().lastError()).contains("lacks the token");
+
+    redirectPricing("valid");
+    assertThat(awaitTopicEvents("valid")).hasSize(15);
+  }
+
   private void answerOneRequest(SimulatedSink.Topic topic) {
     int requestCount = topic.getRequests().size();
     topic.setReachable(true);
@@ -396,8 +447,7 @@ class FeedServiceTest {
     assertThat(getPricingStatus().snapshot()).isEqualTo(SnapshotStatus.COMPLETED);
   }
 
-  @Test
-  void cursorOfTheFirstFeatureLevelStaysValidAndGainsEpochsWithoutAnElection() {
+  private SimulatedNode startAtFirstFeatureLevel() {
     cluster = new SimulatedCluster(1, SimulatedCluster.Options.createDefault(1));
     SimulatedNode node = cluster.addNode(null);
     node.kill();
@@ -410,6 +460,29 @@ class FeedServiceTest {
     createPullConsumer("audit");
     node.setSupportedLevels(LevelRange.SUPPORTED);
     restartFirstLeader();
+    return node;
+  }
+
+  @Test
+  void cursorOfAnIdleShardIsRefusedAfterAStartFromDisksOfTheFirstFeatureLevel() {
+    SimulatedNode node = startAtFirstFeatureLevel();
+    writeDocuments(5);
+    List<SimulatedNode.Backup> backups = copyDisks();
+    writeDocuments(5);
+    cluster.await(node.getProcess().getMetadata().submit(new RaiseFeatureLevel(2), TIMEOUT));
+    String cursor = readAudit(null, 1000).cursor();
+    restartFirstLeader();
+    assertThat(readAudit(cursor, 1000).events()).isEmpty();
+
+    startFromDisks(backups);
+    writeDocuments(30);
+
+    assertCursorIsRefused(cursor);
+  }
+
+  @Test
+  void cursorOfTheFirstFeatureLevelStaysValidAndGainsEpochsWithoutAnElection() {
+    SimulatedNode node = startAtFirstFeatureLevel();
     writeDocuments(5);
     String firstLevelCursor = readAudit(null, 3).cursor();
     assertThat(Base64.getUrlDecoder().decode(firstLevelCursor)).startsWith(1);

@@ -24,7 +24,7 @@ public final class AppendRequestJson {
   /** The request, the batch array, a batch, the event array and an event enclose a document. */
   private static final int ENVELOPE_DEPTH = 5;
 
-  private static final int BATCH_HEADER_BYTES = 160;
+  private static final int BATCH_HEADER_BYTES = 192;
 
   /** Accepts every document that a node accepts, because a refused event would block its feed. */
   private static final JsonFactory FACTORY =
@@ -67,6 +67,9 @@ public final class AppendRequestJson {
       output.writeSyntax(",\"start\":").writeNumber(batch.start());
       output.writeSyntax(",\"from\":").writeNumber(batch.from());
       output.writeSyntax(",\"to\":").writeNumber(batch.to());
+      if (batch.token() != SinkBatch.NO_TOKEN) {
+        output.writeSyntax(",\"token\":").writeString(Long.toString(batch.token()));
+      }
       output.writeSyntax(",\"events\":").writeArray(batch.events()).writeSyntax("}");
       separator = ",";
     }
@@ -129,6 +132,7 @@ public final class AppendRequestJson {
     Long start = null;
     Long from = null;
     Long to = null;
+    long token = SinkBatch.NO_TOKEN;
     List<byte[]> events = null;
     Set<String> seenFields = new HashSet<>();
     while (advanceToValue(seenFields)) {
@@ -137,6 +141,7 @@ public final class AppendRequestJson {
         case "start" -> start = parseLong();
         case "from" -> from = parseLong();
         case "to" -> to = parseLong();
+        case "token" -> token = parseToken();
         case "events" -> events = parseEvents();
         default -> throw createUnknownFieldError();
       }
@@ -146,7 +151,8 @@ public final class AppendRequestJson {
         requireField("start", start),
         requireField("from", from),
         requireField("to", to),
-        requireField("events", events));
+        requireField("events", events),
+        token);
   }
 
   private List<byte[]> parseEvents() throws IOException {
@@ -198,6 +204,14 @@ public final class AppendRequestJson {
   private String parseString() throws IOException {
     expectToken(JsonToken.VALUE_STRING, "[" + parser.currentName() + "] must be a string");
     return parser.getText();
+  }
+
+  private long parseToken() throws IOException {
+    try {
+      return Long.parseLong(parseString());
+    } catch (NumberFormatException e) {
+      throw new IllegalArgumentException("[token] must hold a 64-bit integer", e);
+    }
   }
 
   private UUID parseUuid() throws IOException {

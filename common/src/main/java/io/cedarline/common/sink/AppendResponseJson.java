@@ -19,10 +19,21 @@ public final class AppendResponseJson {
     ObjectNode root = Json.MAPPER.createObjectNode().put("version", SinkProtocol.VERSION);
     ArrayNode resultNodes = root.putArray("results");
     for (BatchResult result : results) {
-      ArrayNode cursor =
-          resultNodes.addObject().put("accepted", result.accepted()).putArray("cursor");
+      ObjectNode resultNode = resultNodes.addObject().put("accepted", result.accepted());
+      ArrayNode cursor = resultNode.putArray("cursor");
       for (RangePositions.Entry entry : result.cursor().entries()) {
         cursor.addObject().put("range", entry.range().toString()).put("position", entry.position());
+      }
+      if (result.tokens() != null) {
+        ArrayNode tokens = resultNode.putArray("tokens");
+        for (RangePositions.Entry entry : result.tokens().entries()) {
+          if (entry.position() != SinkBatch.NO_TOKEN) {
+            tokens
+                .addObject()
+                .put("range", entry.range().toString())
+                .put("token", Long.toString(entry.position()));
+          }
+        }
       }
     }
     return Json.toBytes(root);
@@ -74,7 +85,21 @@ public final class AppendResponseJson {
           "[cursor] contradicts the batch for range [%s] with start=%d, from=%d, to=%d"
               .formatted(batch.range(), batch.start(), batch.from(), batch.to()));
     }
-    return result;
+    return node.has("tokens")
+        ? new BatchResult(result.accepted(), result.cursor(), parseTokens(getArray(node, "tokens")))
+        : result;
+  }
+
+  private static RangePositions parseTokens(JsonNode tokens) {
+    return new RangePositions(
+        tokens
+            .valueStream()
+            .map(
+                entry ->
+                    new RangePositions.Entry(
+                        HashRange.parse(entry.path("range").asText()),
+                        Long.parseLong(entry.path("token").asText())))
+            .toList());
   }
 
   private static JsonNode getArray(JsonNode parent, String name) {

@@ -10,6 +10,7 @@ import io.cedarline.feed.FeedErrors;
 import io.cedarline.feed.FeedEvent;
 import io.cedarline.feed.RenderingPage;
 import io.cedarline.shard.ShardReplica;
+import io.cedarline.shard.command.ShardCommand;
 import io.cedarline.shard.consumer.ConsumerPosition;
 import io.cedarline.shard.consumer.Epochs;
 import io.cedarline.shard.consumer.FeedState;
@@ -58,6 +59,7 @@ public final class RangeReader {
     }
     return replica
         .awaitCommittedState()
+        .thenCompose(_ -> ensureEpoch(replica, read))
         .thenApply(
             _ -> {
               Optional<String> problem = findCursorProblem(replica, read);
@@ -71,6 +73,19 @@ public final class RangeReader {
                       .orElseThrow(() -> createNotReadyError(replica, consumer));
               return positions.fillGaps(logged.acknowledged().restrictTo(range));
             });
+  }
+
+  /**
+   * A leader logs its epoch before its next entry, which an idle shard may lack since the raise of
+   * the feature level.
+   */
+  private static CompletableFuture<Void> ensureEpoch(ShardReplica replica, RangeRead read) {
+    FeedState state = replica.getFeedState();
+    return (read.epochIds() != null
+            && state.nextSequence() > 0
+            && state.epochs().entries().isEmpty())
+        ? replica.execute(new ShardCommand.Refresh())
+        : CompletableFuture.completedFuture(null);
   }
 
   private static Optional<String> findCursorProblem(ShardReplica replica, RangeRead read) {

@@ -185,7 +185,9 @@ final class ConsumerPublisher {
     lastServedShard = collector.getItems().getLast().delivery().getReplica().getShardId();
     items.forEach(item -> item.delivery().recordSentBatch(item.batch()));
     AppendRequest request =
-        new AppendRequest(consumer.toFeedId(), items.stream().map(Item::batch).toList());
+        new AppendRequest(
+            consumer.toFeedId(),
+            items.stream().map(item -> item.delivery().addToken(item.batch())).toList());
     List<ShardDelivery> senders = items.stream().map(Item::delivery).toList();
     boolean backlogged = collector.isBacklogged();
     CompletableFuture<BatchCollector> nextCollection = backlogged ? collectAhead(items) : null;

@@ -69,6 +69,7 @@ final class ShardDelivery {
   private @Nullable String cursorProblem;
 
   private @Nullable String error;
+  private boolean usesTokens;
   private long idleTickCount;
   private boolean suspendedUntilTick;
   private boolean commandInFlight;
@@ -144,6 +145,14 @@ final class ShardDelivery {
     return formerCursors;
   }
 
+  /** A query has no token, so that a sink without tokens can answer it. */
+  SinkBatch addToken(SinkBatch batch) {
+    boolean isRequired = getLatestLimit().requiresTokens() || getCommittedLimit().requiresTokens();
+    return (isRequired && batch.to() > batch.from())
+        ? batch.withToken(replica.getFeedState().epochs().findId(batch.to()))
+        : batch;
+  }
+
   void recordSentBatch(SinkBatch batch) {
     idleTickCount = 0;
     maxSentPosition = Math.max(maxSentPosition, batch.to());
@@ -169,6 +178,16 @@ final class ShardDelivery {
           () -> logRefusal(new RefusedCursor(sinkId, cursor, maxPosition), loop), loop);
       return;
     }
+    RangePositions tokens = result.tokens();
+    if (tokens != null && findProblem(cursor) == null && !hasExpectedToken(position, tokens)) {
+      refuseCursor(
+          "the sink is at sequence number %d, but lacks the token that shard [%s] sends with that position, as after an edit of the sink or a start from old disks"
+              .formatted(position, replica.getShardId()),
+          loop);
+      return;
+    }
+    // Every later batch needs an epoch, which a shard logs from feature level 2 on.
+    usesTokens = tokens != null && !replica.getFeedState().epochs().entries().isEmpty();
     delivered = cursor;
     String problem = findProblem(cursor);
     if (problem == null) {
@@ -176,6 +195,21 @@ final class ShardDelivery {
     } else {
       refuseCursor(problem, loop);
     }
+  }
+
+  /** The token of a position is the epoch id of the event before it. */
+  private boolean hasExpectedToken(long position, RangePositions tokens) {
+    FeedState state = replica.getFeedState();
+    long expected = state.epochs().findId(position);
+    boolean isOptional =
+        position <= getLatestLimit().maxTokenlessPosition()
+            || state.findConsumer(consumerUuid).stream()
+                .allMatch(logged -> position == logged.startSequence());
+    return tokens.fillGaps(RangePositions.of(range, SinkBatch.NO_TOKEN)).entries().stream()
+        .allMatch(
+            token ->
+                token.position() == expected
+                    || (isOptional && token.position() == SinkBatch.NO_TOKEN));
   }
 
   private void acceptCursor(Executor loop) {
@@ -187,7 +221,8 @@ final class ShardDelivery {
           getLatestLimit()
               .withMaxPosition(maxSentPosition)
               .withoutMaxPosition()
-              .withRefusedCursor(sinkId, null);
+              .withRefusedCursor(sinkId, null)
+              .withTokens(usesTokens, maxSentPosition);
       logPendingChange(loop);
     }
     // Until that commits, the next leader would refuse the position after a batch, and a trim could
@@ -201,6 +236,7 @@ final class ShardDelivery {
   private boolean needsNewLimit() {
     CursorLimit latest = getLatestLimit();
     if (latest.isActive()
+        || latest.requiresTokens() != usesTokens
         || latest.findRefusedCursor(sinkId).isPresent()
         || proposedLimit.equals(CursorLimit.NONE)
         || proposedLimit.version() < latest.version()) {

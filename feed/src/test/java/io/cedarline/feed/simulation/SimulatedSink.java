@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 
@@ -35,6 +36,8 @@ public final class SimulatedSink {
     private final List<JsonNode> events = new ArrayList<>();
     private final Map<FeedId, RangePositions> cursors = new HashMap<>();
     private final List<AppendRequest> requests = new ArrayList<>();
+    private final Map<FeedId, RangePositions> tokens = new HashMap<>();
+    private boolean storesTokens = true;
     private boolean reachable = true;
     private double faultRate;
     private Duration requestDelay = Duration.ofMillis(1);
@@ -66,14 +69,32 @@ public final class SimulatedSink {
       requestDelay = newRequestDelay;
     }
 
+    /**
+     * A sink without tokens ignores them. {@link #restore} and {@link #setCursor} model such a
+     * sink.
+     */
+    public void setStoresTokens(boolean newStoresTokens) {
+      storesTokens = newStoresTokens;
+      tokens.clear();
+    }
+
+    /** Copies the content of {@code other}, as a move of its files does. */
+    public void copyFrom(Topic other) {
+      events.addAll(other.events);
+      cursors.putAll(other.cursors);
+      tokens.putAll(other.tokens);
+    }
+
     /** Replaces the content with no events and {@code cursor}, as a restore from backup does. */
     public void restore(FeedId feed, RangePositions cursor) {
+      setStoresTokens(false);
       events.clear();
       cursors.put(feed, cursor);
     }
 
     /** Replaces a part of the cursor, and keeps the events. */
     public void setCursor(FeedId feed, RangePositions part) {
+      setStoresTokens(false);
       cursors.put(feed, part.fillGaps(cursors.getOrDefault(feed, RangePositions.EMPTY)));
     }
 
@@ -86,6 +107,12 @@ public final class SimulatedSink {
         if (result.accepted()) {
           cursors.put(request.feed(), stored.mergeByMaximum(result.cursor()));
           batch.events().forEach(e -> events.add(Json.parseObject(e, ErrorType.PARSING, "event")));
+        }
+        if (storesTokens) {
+          RangePositions storedTokens = tokens.getOrDefault(request.feed(), RangePositions.EMPTY);
+          result = result.withTokens(batch, storedTokens);
+          tokens.put(
+              request.feed(), Objects.requireNonNull(result.tokens()).fillGaps(storedTokens));
         }
         results.add(result);
       }

@@ -2,6 +2,7 @@ package io.cedarline.queue.log;
 
 import io.cedarline.common.codec.BinaryReader;
 import io.cedarline.common.codec.BinaryWriter;
+import io.cedarline.common.codec.UnsupportedVersionException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
@@ -20,6 +21,9 @@ import java.util.Optional;
  */
 final class IndexFile {
   static final int ENTRY_BYTES = 2 * Long.BYTES;
+
+  /** Marks a log with tokens, which a build that reads only version 1 would report as damaged. */
+  private static final int TOKEN_FORMAT_VERSION = 2;
 
   private static final int MAGIC = 0x43514958;
   private static final int FIELD_BYTES = 4 * Long.BYTES;
@@ -54,15 +58,18 @@ final class IndexFile {
     if (checksum != RecordFile.computeChecksum(0, fields) || input.readInt() != MAGIC) {
       return Optional.empty();
     }
-    RecordFile.checkVersion(file, input.readInt());
+    UnsupportedVersionException.checkVersion(
+        "[" + file + "]", input.readInt(), 1, TOKEN_FORMAT_VERSION);
     Checkpoint checkpoint = new Checkpoint(input.readLong(), input.readLong());
     boolean complete = file.getSize() >= getEntryPosition(checkpoint.entryCount());
     return Optional.of(new Header(complete ? checkpoint : Checkpoint.INITIAL, input.readLong()));
   }
 
-  static void writeHeader(DataFile file, Header header) throws IOException {
+  static void writeHeader(DataFile file, Header header, boolean hasTokens) throws IOException {
     BinaryWriter output =
-        new BinaryWriter(HEADER_BYTES).writeInt(MAGIC).writeInt(RecordFile.FORMAT_VERSION);
+        new BinaryWriter(HEADER_BYTES)
+            .writeInt(MAGIC)
+            .writeInt(hasTokens ? TOKEN_FORMAT_VERSION : RecordFile.FORMAT_VERSION);
     output.writeLong(header.checkpoint().position()).writeLong(header.checkpoint().entryCount());
     output.writeLong(header.syncedLength());
     output.writeInt(RecordFile.computeChecksum(0, output.toByteArray()));

@@ -16,6 +16,7 @@ import java.util.Map;
  * <pre>
  * Events = 0x01, firstOffset (varint), count (varint), {length (varint), JSON}*
  * Commit = 0x02, nextOffset (varint), count (varint), {index UUID, consumer UUID, positions}*
+ *        | 0x03, the same, and then the tokens in the form of the cursors
  * </pre>
  */
 sealed interface LogRecord {
@@ -25,22 +26,19 @@ sealed interface LogRecord {
   record Events(long firstOffset, List<byte[]> events) implements LogRecord {}
 
   /**
-   * Ends an append and raises cursors. A checkpoint is a commit that lists every cursor in full.
+   * Ends an append and raises cursors. A checkpoint is a commit that lists every cursor and token
+   * in full. {@code tokens} replace those of their ranges.
    */
-  record Commit(long nextOffset, Map<FeedId, RangePositions> cursors) implements LogRecord {}
+  record Commit(
+      long nextOffset, Map<FeedId, RangePositions> cursors, Map<FeedId, RangePositions> tokens)
+      implements LogRecord {}
 
   private static LogRecord read(BinaryReader input) {
     int tag = input.readByte();
     return switch (tag) {
       case 1 -> new Events(input.readVarLong(), input.readList(BinaryReader::readBytes));
-      case 2 -> {
-        long nextOffset = input.readVarLong();
-        Map<FeedId, RangePositions> cursors = new LinkedHashMap<>();
-        for (int count = input.readLength(); count > 0; count--) {
-          cursors.put(FeedId.read(input), RangePositions.read(input));
-        }
-        yield new Commit(nextOffset, cursors);
-      }
+      case 2, 3 ->
+          new Commit(input.readVarLong(), readFeeds(input), tag == 2 ? Map.of() : readFeeds(input));
       default -> throw new CorruptDataException("unknown record tag " + tag);
     };
   }
@@ -52,14 +50,30 @@ sealed interface LogRecord {
               .writeByte(1)
               .writeVarLong(firstOffset)
               .writeList(events, (event, out) -> out.writeBytes(event));
-      case Commit(long nextOffset, Map<FeedId, RangePositions> cursors) -> {
-        output.writeByte(2).writeVarLong(nextOffset).writeVarLong(cursors.size());
-        cursors.forEach(
-            (feed, positions) -> {
-              feed.write(output);
-              positions.write(output);
-            });
+      case Commit commit -> {
+        output.writeByte(commit.tokens.isEmpty() ? 2 : 3).writeVarLong(commit.nextOffset);
+        writeFeeds(commit.cursors, output);
+        if (!commit.tokens.isEmpty()) {
+          writeFeeds(commit.tokens, output);
+        }
       }
     }
+  }
+
+  private static Map<FeedId, RangePositions> readFeeds(BinaryReader input) {
+    Map<FeedId, RangePositions> valuesByFeed = new LinkedHashMap<>();
+    for (int count = input.readLength(); count > 0; count--) {
+      valuesByFeed.put(FeedId.read(input), RangePositions.read(input));
+    }
+    return valuesByFeed;
+  }
+
+  private static void writeFeeds(Map<FeedId, RangePositions> valuesByFeed, BinaryWriter output) {
+    output.writeVarLong(valuesByFeed.size());
+    valuesByFeed.forEach(
+        (feed, values) -> {
+          feed.write(output);
+          values.write(output);
+        });
   }
 }

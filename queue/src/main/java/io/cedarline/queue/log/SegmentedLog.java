@@ -95,7 +95,7 @@ public final class SegmentedLog implements Closeable {
                   + " would repeat events. To start the topic again at offset 0, remove [%s]")
               .formatted(resolveSegment(active.firstOffset), active.firstOffset, directory));
     }
-    active.log.append(List.of(), previous.log.getCursors());
+    active.log.append(List.of(), previous.log.getCursors(), previous.log.getTokens());
   }
 
   private Path resolveSegment(long firstOffset) {
@@ -134,6 +134,10 @@ public final class SegmentedLog implements Closeable {
     return active.log.getCursors();
   }
 
+  public Map<FeedId, RangePositions> getTokens() {
+    return active.log.getTokens();
+  }
+
   public long getFirstOffset() {
     return firstOffsets.first();
   }
@@ -145,11 +149,15 @@ public final class SegmentedLog implements Closeable {
   }
 
   /** See {@link TopicLog#append}. */
-  public void append(List<byte[]> events, Map<FeedId, RangePositions> changes) throws IOException {
+  public void append(
+      List<byte[]> events,
+      Map<FeedId, RangePositions> changes,
+      Map<FeedId, RangePositions> tokenChanges)
+      throws IOException {
     if (active.log.getNextOffset() > 0 && active.log.getLength() >= segmentBytes) {
       addSegment();
     }
-    active.log.append(events, changes);
+    active.log.append(events, changes, tokenChanges);
   }
 
   /** After a failure, the next append repeats this, so the full segment never grows again. */
@@ -159,7 +167,7 @@ public final class SegmentedLog implements Closeable {
       deleteTemporarySegment();
       Path temporary = Files.createDirectory(directory.resolve(TEMPORARY_NAME));
       try (TopicLog log = openFiles(temporary)) {
-        log.append(List.of(), getCursors());
+        log.append(List.of(), getCursors(), getTokens());
       }
       Files.move(temporary, resolveSegment(firstOffset), ATOMIC_MOVE);
     }

@@ -32,6 +32,7 @@ public final class TopicLog implements Closeable {
   private final DataFile index;
   private final long checkpointIntervalBytes;
   private final Map<FeedId, RangePositions> cursors = new LinkedHashMap<>();
+  private final Map<FeedId, RangePositions> tokens = new LinkedHashMap<>();
   private Checkpoint checkpoint;
   private volatile Tail tail;
 
@@ -57,7 +58,7 @@ public final class TopicLog implements Closeable {
     RecordFile.initialize(log);
     // A killed process leaves complete appends that were never synced. They become visible now.
     truncateToTail();
-    IndexFile.writeHeader(index, new Header(checkpoint, tail.length()));
+    IndexFile.writeHeader(index, new Header(checkpoint, tail.length()), !tokens.isEmpty());
     index.force();
   }
 
@@ -75,6 +76,7 @@ public final class TopicLog implements Closeable {
           long entryCount = IndexFile.writeEntries(index, committed.entryCount(), entries);
           entries = new BinaryWriter();
           mergeCursors(commit.cursors(), cursors);
+          replaceTokens(commit.tokens(), tokens);
           committed = new Tail(frame.get().endPosition(), commit.nextOffset(), entryCount);
         }
       }
@@ -96,6 +98,17 @@ public final class TopicLog implements Closeable {
         (feed, positions) -> target.merge(feed, positions, RangePositions::mergeByMaximum));
   }
 
+  private static void replaceTokens(
+      Map<FeedId, RangePositions> source, Map<FeedId, RangePositions> target) {
+    source.forEach(
+        (feed, values) -> target.merge(feed, values, (old, added) -> added.fillGaps(old)));
+  }
+
+  /** Returns a live view of the tokens that are stored with the cursors. */
+  public Map<FeedId, RangePositions> getTokens() {
+    return Collections.unmodifiableMap(tokens);
+  }
+
   /** Returns a live view of the durable cursors. */
   public Map<FeedId, RangePositions> getCursors() {
     return Collections.unmodifiableMap(cursors);
@@ -112,10 +125,14 @@ public final class TopicLog implements Closeable {
   }
 
   /**
-   * Appends {@code events} and raises cursors to {@code changes}, with one fsync. After a failure
-   * or a crash, the log holds both or neither.
+   * Appends {@code events}, raises cursors to {@code changes} and stores {@code tokenChanges}, with
+   * one fsync. After a failure or a crash, the log holds all or none.
    */
-  public void append(List<byte[]> events, Map<FeedId, RangePositions> changes) throws IOException {
+  public void append(
+      List<byte[]> events,
+      Map<FeedId, RangePositions> changes,
+      Map<FeedId, RangePositions> tokenChanges)
+      throws IOException {
     if (truncationPending) {
       truncateToTail();
     }
@@ -134,7 +151,11 @@ public final class TopicLog implements Closeable {
     if (checkpointDue) {
       mergeCursors(cursors, logged);
     }
-    RecordFile.encodeFrame(new LogRecord.Commit(nextOffset, logged), frames, start.length());
+    Map<FeedId, RangePositions> loggedTokens =
+        new LinkedHashMap<>(checkpointDue ? tokens : Map.of());
+    replaceTokens(tokenChanges, loggedTokens);
+    RecordFile.encodeFrame(
+        new LogRecord.Commit(nextOffset, logged, loggedTokens), frames, start.length());
 
     long entryCount = IndexFile.writeEntries(index, start.entryCount(), entries);
     if (checkpointDue) {
@@ -143,11 +164,12 @@ public final class TopicLog implements Closeable {
     writeDurably(frames);
 
     mergeCursors(changes, cursors);
+    replaceTokens(tokenChanges, tokens);
     tail = new Tail(start.length() + frames.size(), nextOffset, entryCount);
     if (checkpointDue) {
       checkpoint = new Checkpoint(commitPosition, entryCount);
     }
-    IndexFile.writeHeader(index, new Header(checkpoint, tail.length()));
+    IndexFile.writeHeader(index, new Header(checkpoint, tail.length()), !tokens.isEmpty());
   }
 
   private void writeDurably(BinaryWriter frames) throws IOException {

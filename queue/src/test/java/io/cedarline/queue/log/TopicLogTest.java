@@ -47,7 +47,8 @@ class TopicLogTest {
         LongStream.range(log.getNextOffset(), end)
             .mapToObj(offset -> formatEvent(offset).getBytes(UTF_8))
             .toList(),
-        Map.of(FEED, RangePositions.of(HashRange.ALL, end)));
+        Map.of(FEED, RangePositions.of(HashRange.ALL, end)),
+        Map.of());
   }
 
   private static void assertRead(TopicLog log, long offset, int limit) throws IOException {
@@ -141,13 +142,17 @@ class TopicLogTest {
   @Test
   void restartScansOnlyTheTailAndKeepsOldCursors() throws IOException {
     TopicLog log = openLog();
-    log.append(List.of(), Map.of(IDLE_FEED, RangePositions.of(HashRange.ALL, 7)));
+    log.append(
+        List.of(),
+        Map.of(IDLE_FEED, RangePositions.of(HashRange.ALL, 7)),
+        Map.of(IDLE_FEED, RangePositions.of(HashRange.ALL, 99)));
     for (int i = 0; i < 500; i++) {
       appendEvents(log, 4);
     }
     TopicLog reopened = openLog();
     assertThat(logFile.getReadByteCount()).isLessThan(2 * CHECKPOINT_INTERVAL_BYTES);
     assertThat(reopened.getCursors()).isEqualTo(log.getCursors()).containsKey(IDLE_FEED);
+    assertThat(reopened.getTokens()).isEqualTo(log.getTokens()).containsKey(IDLE_FEED);
     assertCursorMatchesEvents(reopened);
   }
 

@@ -110,6 +110,7 @@ final class BackupJson {
     ObjectNode rendered = Json.MAPPER.createObjectNode();
     for (ConsumerConfig consumer : consumers) {
       ObjectNode body = rendered.putObject(consumer.uuid().toString());
+      body.put("requested_name", consumer.requestedName());
       ArrayNode feeds = body.put("missed_alias", consumer.missedAlias()).putArray("former_feeds");
       for (ConsumerConfig.KeyedFeed feed : consumer.listFeeds()) {
         feeds
@@ -230,7 +231,7 @@ final class BackupJson {
     RestoreReferences.ConsumerRequest consumer =
         new RestoreReferences.ConsumerRequest(
             options.requireString("name"),
-            options.requireString("index"),
+            options.findString("index"),
             FeedRequestParser.parseStart(options),
             options.findString("missed_alias"),
             options.getList("former_feeds", BackupJson::parseFormerFeed));

@@ -3,6 +3,7 @@ package io.cedarline.server.operations;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.common.codec.Codec;
 import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.common.json.Json;
@@ -21,5 +22,14 @@ class BackupJsonTest {
         .asString(UTF_8)
         .isEqualTo(
             "{\"settings\":%s,\"mappings\":%s}", logged.settingsJson(), logged.mappingsJson());
+  }
+
+  @Test
+  void consumerWithoutARequestedNameIsRestoredWithoutOne() throws Exception {
+    JsonNode body = Json.MAPPER.readTree("{\"consumers\":[{\"name\":\"audit\"}]}");
+
+    assertThat(
+            BackupJson.parseReferences(new UUID(1, 1), body).consumers().getFirst().requestedName())
+        .isNull();
   }
 }

@@ -164,9 +164,9 @@ public sealed interface ShardCommand {
       }
       case Acknowledge acknowledge -> acknowledge.writeFields(output.writeByte(3));
       case SetCursorLimit set -> {
-        boolean hasRefusedCursors = !set.limit.refusedCursors().isEmpty();
-        output.writeByte(hasRefusedCursors ? 21 : 14).writeUuid(set.consumerUuid);
-        set.limit.write(output, hasRefusedCursors);
+        boolean hasSecondLevelFields = set.limit.hasSecondLevelFields();
+        output.writeByte(hasSecondLevelFields ? 21 : 14).writeUuid(set.consumerUuid);
+        set.limit.write(output, hasSecondLevelFields);
       }
       case RewindConsumer rewind -> {
         output.writeByte(22).writeUuid(rewind.consumerUuid).writeVarLong(rewind.position);

@@ -14,23 +14,45 @@ import org.jspecify.annotations.Nullable;
  *
  * @param version orders the changes of one consumer's limit, and the rewinds of its position
  * @param refusedCursors at most one for each sink; empty below feature level 2
+ * @param maxTokenlessPosition every batch that ends above it was sent with a token; unlimited below
+ *     feature level 2, and for a sink that stores no tokens
  */
-public record CursorLimit(long version, long maxPosition, List<RefusedCursor> refusedCursors) {
+public record CursorLimit(
+    long version, long maxPosition, List<RefusedCursor> refusedCursors, long maxTokenlessPosition) {
   private static final long UNLIMITED = Long.MAX_VALUE;
-  public static final CursorLimit NONE = new CursorLimit(0, UNLIMITED, List.of());
+  public static final CursorLimit NONE = new CursorLimit(0, UNLIMITED, List.of(), UNLIMITED);
 
-  public static CursorLimit read(BinaryReader input, boolean hasRefusedCursors) {
+  public static CursorLimit read(BinaryReader input, boolean hasSecondLevelFields) {
     return new CursorLimit(
         input.readVarLong(),
         input.readVarLong(),
-        hasRefusedCursors ? input.readList(RefusedCursor::read) : List.of());
+        hasSecondLevelFields ? input.readList(RefusedCursor::read) : List.of(),
+        hasSecondLevelFields ? input.readVarLong() : UNLIMITED);
   }
 
-  public void write(BinaryWriter output, boolean hasRefusedCursors) {
+  public void write(BinaryWriter output, boolean hasSecondLevelFields) {
     output.writeVarLong(version).writeVarLong(maxPosition);
-    if (hasRefusedCursors) {
+    if (hasSecondLevelFields) {
       output.writeList(refusedCursors, RefusedCursor::write);
+      output.writeVarLong(maxTokenlessPosition);
     }
+  }
+
+  public boolean hasSecondLevelFields() {
+    return !refusedCursors.isEmpty() || requiresTokens();
+  }
+
+  public boolean requiresTokens() {
+    return maxTokenlessPosition != UNLIMITED;
+  }
+
+  /** {@code maxSentPosition} is the highest position that any leader has sent so far. */
+  public CursorLimit withTokens(boolean isRequired, long maxSentPosition) {
+    return new CursorLimit(
+        version + 1,
+        maxPosition,
+        refusedCursors,
+        isRequired ? Math.min(maxTokenlessPosition, maxSentPosition) : UNLIMITED);
   }
 
   public boolean isActive() {
@@ -38,7 +60,7 @@ public record CursorLimit(long version, long maxPosition, List<RefusedCursor> re
   }
 
   public CursorLimit withMaxPosition(long position) {
-    return new CursorLimit(version + 1, position, refusedCursors);
+    return new CursorLimit(version + 1, position, refusedCursors, maxTokenlessPosition);
   }
 
   public CursorLimit withoutMaxPosition() {
@@ -57,7 +79,10 @@ public record CursorLimit(long version, long maxPosition, List<RefusedCursor> re
     Stream<RefusedCursor> others =
         refusedCursors.stream().filter(each -> !each.sinkId().equals(sinkId));
     return new CursorLimit(
-        version + 1, maxPosition, Stream.concat(others, Stream.ofNullable(cursor)).toList());
+        version + 1,
+        maxPosition,
+        Stream.concat(others, Stream.ofNullable(cursor)).toList(),
+        maxTokenlessPosition);
   }
 
   /** Returns {@code other} if its version is higher, and otherwise this limit. */

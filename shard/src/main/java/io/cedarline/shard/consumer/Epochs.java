@@ -15,8 +15,8 @@ import java.util.List;
 public record Epochs(List<Epoch> entries) {
   public static final Epochs EMPTY = new Epochs(List.of());
 
-  /** The id of the events before the first logged epoch. */
-  private static final long INITIAL_ID = 0;
+  /** The id of a position that follows no event, or whose shard has no epoch yet. */
+  public static final long INITIAL_ID = 0;
 
   /** The events from {@code firstSequence} to the next epoch. {@code id} is random and positive. */
   public record Epoch(long id, long firstSequence) {}
@@ -30,10 +30,13 @@ public record Epochs(List<Epoch> entries) {
         entries, (epoch, out) -> out.writeLong(epoch.id).writeVarLong(epoch.firstSequence));
   }
 
-  /** Adds an epoch. It replaces the last one, if that has no event. */
+  /**
+   * Adds an epoch. It replaces the last one, if that has no event. The first epoch includes the
+   * earlier events, which disks from below feature level 2 may lack.
+   */
   public Epochs beginEpoch(long id, long firstSequence) {
     List<Epoch> updated = new ArrayList<>(entries.subList(0, countEpochsBefore(firstSequence)));
-    updated.add(new Epoch(id, firstSequence));
+    updated.add(new Epoch(id, entries.isEmpty() ? 0 : firstSequence));
     return new Epochs(List.copyOf(updated));
   }
 
@@ -51,7 +54,8 @@ public record Epochs(List<Epoch> entries) {
             .toList());
   }
 
-  long findId(long position) {
+  /** Returns the epoch id of the event before {@code position}. */
+  public long findId(long position) {
     int epochCount = countEpochsBefore(position);
     return epochCount == 0 ? INITIAL_ID : entries.get(epochCount - 1).id;
   }

@@ -35,7 +35,9 @@ public record FeedState(
   private boolean followsLostEvent(RangePositions positions, RangePositions epochIds) {
     for (RangePositions.Entry id : epochIds.entries()) {
       for (RangePositions.Entry entry : positions.restrictTo(id.range()).entries()) {
-        if (entry.position() >= floorSequence && epochs.findId(entry.position()) != id.position()) {
+        if (id.position() != Epochs.INITIAL_ID
+            && entry.position() >= floorSequence
+            && epochs.findId(entry.position()) != id.position()) {
           return true;
         }
       }

@@ -60,7 +60,7 @@ public record FeedHistory(
   boolean needsFormatVersion4() {
     return !epochs.entries().isEmpty()
         || importedPageNumber > 0
-        || consumers.stream().anyMatch(each -> !each.cursorLimit().refusedCursors().isEmpty());
+        || consumers.stream().anyMatch(each -> each.cursorLimit().hasSecondLevelFields());
   }
 
   /** Returns the consumer that holds the oldest history. */
