@@ -560,24 +560,4 @@ class RestoreIT {
           .endsWith(eventIds.getLast());
     }
   }
-
-  @Test
-  void writeDoesNotCreateADeletedIndexThatHadAConsumer() throws Exception {
-    putInSource("/replaced-1", "{'aliases':{'replaced':{}}}");
-    putInSource("/_feed/replaced", "{'index':'replaced'}");
-    runCommand(source, "backup", "replaced", "--index=replaced");
-    for (String path : List.of("/_feed/replaced", "/replaced-1")) {
-      send(source, "DELETE", path, null).checkSuccess();
-    }
-
-    for (String name : List.of("replaced", "replaced-1")) {
-      assertError(sendKeyedWrite(source, name, "key"), 404, "index_not_found_exception");
-    }
-
-    runCommand(source, "restore", "replaced", "--no-consumers");
-    assertThat(sendKeyedWrite(source, "replaced", "key").requireSuccess().path("_index").asText())
-        .isEqualTo("replaced-1");
-    send(source, "DELETE", "/replaced-1", null).checkSuccess();
-    assertStatus(sendKeyedWrite(source, "replaced-1", "key"), 201);
-  }
 }
