@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.RangePositions;
+import io.cedarline.common.runtime.WorkerPool;
 import io.cedarline.replication.testing.TestNode;
 import io.cedarline.shard.command.ShardCommand;
 import io.cedarline.shard.consumer.CursorLimit;
@@ -192,5 +193,21 @@ class HistoryTest {
         new ShardCommand.RewindConsumer(CONSUMER_UUID, 59, limit.withoutMaxPosition());
     assertThatThrownBy(() -> cluster.execute(ROOT, belowFloor))
         .hasMessageContaining("trimming sequence number 59");
+  }
+
+  @Test
+  void logKeepsWhatTheSearchIndexHasNotCommitted() {
+    TestNode<ShardHost> follower = cluster.getFollowerNode(ROOT);
+    cluster.awaitSearchableIds(1, List.of());
+    follower.getRuntime().setMaxPoolDelay(WorkerPool.INDEXING, Duration.ofDays(100));
+    GroupLog log = follower.getLogStore().getGroups().get(ROOT);
+    long firstUnindexedIndex = log.getLastIndex() + 1;
+    cluster.loadDocuments(50, "{'price':1}");
+
+    assertThat(getFloorAfterTrimming()).isEqualTo(50);
+
+    assertThat(cluster.nodes.awaitLeader(ROOT).getLogStore().getGroups().get(ROOT).getFirstIndex())
+        .isGreaterThan(firstUnindexedIndex);
+    assertThat(log.getFirstIndex()).isLessThanOrEqualTo(firstUnindexedIndex);
   }
 }
