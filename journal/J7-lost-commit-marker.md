@@ -23,3 +23,14 @@
 - **Unexplained.** One run of `KafkaLostMarkerIT` on a shared machine failed because SIGCONT could not be sent to a paused relay.
   A stopped process cannot exit by itself, so a signal from outside is the guess; its output was not kept. The next run passed, and
   a relay that was not paused survived the same outage with 3,000 of 3,000 events.
+
+## The remaining cases
+
+A second review, by reasoning only, found no change that is better than the bug. Nothing was built.
+
+| Case | Why it stays |
+|---|---|
+| No `Read` on the event topic | Only a fetch shows whether records were aborted; the last stable offset passes them either way. Refusing to start would stop every relay with the released minimum of permissions, and stopping after an aborted transaction would stop it after most kills. |
+| The discarded records have expired | A range below the log's start looks the same whether it was committed or discarded. Writing it again would repeat events after every long outage. |
+| A deposed broker answers `DescribeProducers` or `ListOffsets` | Only a write proves that a broker leads, and the relay has no record to write to each event partition. |
+| Brokers before 2.5 | They have no conditional increment of the epoch; [clients-4](clients-4-late-commit-request.md) has the alternatives. |

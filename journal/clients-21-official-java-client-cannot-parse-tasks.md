@@ -3,4 +3,9 @@
 A model tester of the area `clients` found it on real processes of release 0.2.0. Section 21 of [its findings](findings/clients.md) has the
 trigger, and a cause that was read in the code but not confirmed.
 
-It is open, and no fix has been attempted. Expected to fail: `clients/official_java_client_cannot_parse_tasks.py`.
+- **Cause.** The client reads `id` as a `long`, requires five further fields, and expects a list of bare descriptions.
+- **Fix.** New task ids are strings of digits, which the client accepts. The description has those fields, and each element of the list repeats it.
+- **Test.** `OfficialClientTasksIT` and `official_java_client_cannot_parse_tasks.py`.
+- **Cost.** Ids are no longer UUIDs. They are stored as strings, so no format changes.
+- **Limit.** A task that 0.2.0 started has id 0 in the client's list, and its `get` still fails there.
+- **Rejected on paper.** A JSON number, or OpenSearch's list alone, would break programs that follow the released docs.

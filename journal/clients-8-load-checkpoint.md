@@ -9,4 +9,6 @@
   `failsIfTheIndexIsDeleted`, `doesNotFollowAnAliasThatMoves`, `changedContentBehindASymbolicLinkIsAChangedFile`.
 - **Cost.** One request for each batch, and checkpoint format version 2. A rollover stops a load into its alias.
 - **Failed attempt.** The test of the deleted index left an index with replicas on one node, so the next test waited for green in vain.
-- **Not fixed.** A bulk cannot name an index UUID, so one batch still recreates a deleted index. The load then exits with 1, and says so.
+- **Second fix.** One batch still recreated a deleted index, or reached a new one of that name. From feature level 2, each item has the new
+  bulk field `index_uuid`, which the coordinator checks. `failsIfTheIndexIsDeleted` now also requires that the index stays absent.
+  It costs 52 bytes for each item.

@@ -11,20 +11,25 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 
-/** Turns feed events into Kafka records. */
+/** Turns feed events into Kafka records. The relay's thread owns it. */
 final class EventEncoder {
   /** Covers the batch header, the record's own fields and its headers. */
   private static final int RECORD_OVERHEAD_BYTES = 512;
 
   private final RelayConfig config;
   private final int maxMessageBytes;
+  private final Runnable limitCheck;
+  private boolean hasCheckedLimit;
 
-  EventEncoder(RelayConfig config, int maxMessageBytes) {
+  /** {@code limitCheck} throws if the topic's limit is no longer {@code maxMessageBytes}. */
+  EventEncoder(RelayConfig config, int maxMessageBytes, Runnable limitCheck) {
+    this.limitCheck = limitCheck;
     this.config = config;
     this.maxMessageBytes = maxMessageBytes;
   }
 
   List<ProducerRecord<byte[], byte[]>> encodeEvents(List<FeedEvent> events) throws RelayException {
+    hasCheckedLimit = false;
     List<ProducerRecord<byte[], byte[]>> records = new ArrayList<>(events.size());
     for (FeedEvent event : events) {
       // A marker has no document, and a compacted topic refuses a record without a key.
@@ -44,6 +49,10 @@ final class EventEncoder {
 
   private byte[] encodeValue(FeedEvent event, int maxValueBytes) throws RelayException {
     byte[] value = event.json();
+    if (value.length > maxValueBytes && !hasCheckedLimit) {
+      limitCheck.run();
+      hasCheckedLimit = true;
+    }
     if (value.length > maxValueBytes && config.omitsOversizedDocuments()) {
       ObjectNode envelope = (ObjectNode) event.parseJson();
       envelope.remove(List.of("after", "before"));

@@ -5,6 +5,7 @@ import io.cedarline.client.feed.FeedConsumer;
 import io.cedarline.client.feed.FeedProcessor;
 import io.cedarline.client.feed.ReadOptions;
 import io.cedarline.client.http.ApiException;
+import io.cedarline.client.http.RetryPolicy;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.time.Duration;
@@ -21,7 +22,9 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
+import org.apache.kafka.common.errors.InvalidProducerEpochException;
 import org.apache.kafka.common.errors.PolicyViolationException;
+import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,7 +39,9 @@ import org.slf4j.LoggerFactory;
 public final class KafkaRelay {
   private static final Logger LOGGER = LoggerFactory.getLogger(KafkaRelay.class);
 
-  /** Also lets a newer relay, which has just fenced this one, claim the cursor. */
+  /** How long a fenced relay waits for a newer one to commit its session record. */
+  private static final Duration TAKEOVER_TIMEOUT = Duration.ofSeconds(30);
+
   private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
 
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
@@ -80,18 +85,29 @@ public final class KafkaRelay {
       LostMarkerRecovery recovery =
           new LostMarkerRecovery(admin, topics, config, consumer.getName());
       ApiException feedFailure = null;
+      long takeoverDeadlineNanos = System.nanoTime();
       while (true) {
         try {
+          // A new epoch would fence a newer relay that has not committed its session record yet.
+          boolean awaitsTakeover =
+              takeoverDeadlineNanos - System.nanoTime() > 0 && recovery.mayHaveActiveProducer();
           if (isSuperseded(cursors, consumerUuid)) {
             return;
           }
           if (feedFailure != null) {
             throw feedFailure;
           }
-          feedFailure = runSession(topics, cursors, recovery, consumerUuid);
+          if (awaitsTakeover) {
+            Thread.sleep(RETRY_DELAY);
+          } else {
+            feedFailure = runSession(topics, cursors, recovery, consumerUuid);
+          }
         } catch (KafkaException e) {
           checkRetryable(e);
           LOGGER.warn("{}: {}; retrying", config, describeFailure(e));
+          if (isFencing(e)) {
+            takeoverDeadlineNanos = System.nanoTime() + TAKEOVER_TIMEOUT.toNanos();
+          }
           Thread.sleep(RETRY_DELAY);
         }
       }
@@ -162,11 +178,14 @@ public final class KafkaRelay {
       String cursor = findStartCursor(topics, state.cursor(), consumerUuid);
       TransactionalStore store =
           new TransactionalStore(
+              consumer.withRetryPolicy(
+                  RetryPolicy.withoutTimeout(problem -> LOGGER.warn("{}; retrying", problem))),
               session,
               cursors,
               topicId,
               new UnstableRanges(topics),
-              new EventEncoder(config, maxMessageBytes),
+              new EventEncoder(
+                  config, maxMessageBytes, () -> checkMessageLimit(topics, maxMessageBytes)),
               CursorRecord.of(consumerUuid, relayId, cursor),
               limits,
               eventCountListener);
@@ -181,8 +200,24 @@ public final class KafkaRelay {
       return e;
     } catch (InterruptException e) {
       throw convertInterrupt(e);
+    } catch (KafkaException e) {
+      if (streamCauses(e).anyMatch(RecordTooLargeException.class::isInstance)) {
+        checkMessageLimit(topics, maxMessageBytes);
+      }
+      throw e;
     } finally {
       producer.close(CLOSE_TIMEOUT);
+    }
+  }
+
+  /** Ends the session if the limit has changed, because its producer is configured for it. */
+  private static void checkMessageLimit(Topics topics, int maxMessageBytes) {
+    try {
+      if (topics.fetchMaxMessageBytes() != maxMessageBytes) {
+        throw new KafkaException("[max.message.bytes] is no longer " + maxMessageBytes);
+      }
+    } catch (InterruptedException e) {
+      throw new InterruptException(e);
     }
   }
 
@@ -217,6 +252,14 @@ public final class KafkaRelay {
             + ", so events may be missing or repeated. To start at the consumer's committed"
             + " position anyway, pass --accept-consumer "
             + consumerUuid);
+  }
+
+  private static boolean isFencing(KafkaException failure) {
+    return streamCauses(failure)
+        .anyMatch(
+            cause ->
+                cause instanceof ProducerFencedException
+                    || cause instanceof InvalidProducerEpochException);
   }
 
   private static void checkRetryable(KafkaException failure)

@@ -84,6 +84,14 @@ final class LostMarkerRecovery {
     return openOffsets;
   }
 
+  /** Returns false if the last transaction is complete, and no producer epoch has begun since. */
+  boolean mayHaveActiveProducer() throws InterruptedException {
+    TransactionDescription description = fetchCoordinatorState();
+    return description == null
+        || (description.state() != TransactionState.COMPLETE_ABORT
+            && description.state() != TransactionState.COMPLETE_COMMIT);
+  }
+
   /** Returns null before the first session, and for a broker older than 3.0. */
   private @Nullable TransactionDescription fetchCoordinatorState() throws InterruptedException {
     try {

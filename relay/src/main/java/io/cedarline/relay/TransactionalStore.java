@@ -1,7 +1,9 @@
 package io.cedarline.relay;
 
+import io.cedarline.client.feed.FeedConsumer;
 import io.cedarline.client.feed.FeedPage;
 import io.cedarline.client.feed.FeedStore;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * start} was read in the producer's epoch, and Kafka refuses that epoch once another relay has
  * started. The relay's thread owns it, and discards it after any failure.
  */
-final class TransactionalStore implements FeedStore<RelayException> {
+final class TransactionalStore implements FeedStore<IOException> {
+  private final FeedConsumer consumer;
   private final SessionProducer producer;
   private final CursorLog cursors;
   private final String topicId;
@@ -29,6 +32,7 @@ final class TransactionalStore implements FeedStore<RelayException> {
   private long cursorOffset;
 
   TransactionalStore(
+      FeedConsumer consumer,
       SessionProducer producer,
       CursorLog cursors,
       String topicId,
@@ -37,6 +41,7 @@ final class TransactionalStore implements FeedStore<RelayException> {
       CursorRecord start,
       TransactionLimits limits,
       IntConsumer eventCountListener) {
+    this.consumer = consumer;
     this.producer = producer;
     this.cursors = cursors;
     this.topicId = topicId;
@@ -60,7 +65,15 @@ final class TransactionalStore implements FeedStore<RelayException> {
   }
 
   @Override
-  public void storePage(FeedPage page) throws RelayException {
+  public void storePage(FeedPage page) throws IOException {
+    // Only a cursor makes the cluster refuse a read from a recreated consumer.
+    if (page.startCursor() == null
+        && !consumer.fetchStatus().path("uuid").asText().equals(start.consumerUuid())) {
+      throw new RelayException(
+          "consumer ["
+              + consumer.getName()
+              + "] was deleted and created again, so events may be missing");
+    }
     int eventCount = page.events().size();
     long startNanos = System.nanoTime();
     try {

@@ -14,9 +14,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.RoundRobinPartitioner;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.quota.ClientQuotaAlteration;
 import org.apache.kafka.common.quota.ClientQuotaEntity;
 import org.junit.jupiter.api.Test;
@@ -116,6 +120,48 @@ class KafkaRelayIT {
       broker.getAdmin().deleteTopics(List.of("recreated.cursors")).all().get();
       assertExit(fixture.startRelay(), 1, "has no cursor for consumer [recreated]");
     }
+  }
+
+  @Test
+  void noticesAConsumerThatIsRecreatedBeforeItsFirstPage() throws Exception {
+    try (RelayFixture fixture = new RelayFixture(cluster, broker, directory, "unread")) {
+      cluster.getClient().send("POST", "/_feed/unread/_pause", null).checkSuccess();
+      CommandProcess relay = awaitSession(fixture.startRelay("--partitions=1"), 1);
+      relay.pause();
+      recreateConsumer("unread", "");
+      fixture.writeEdit(1);
+      relay.resume();
+      assertExit(relay, 1, "unread");
+      assertThat(broker.readTopic("unread", "read_committed")).isEmpty();
+    }
+  }
+
+  @Test
+  void followsChangesOfTheMessageLimit() throws Exception {
+    createTopic("limit", Map.of("max.message.bytes", "20000"));
+    try (RelayFixture fixture = new RelayFixture(cluster, broker, directory, "limit")) {
+      awaitSession(fixture.startRelay("--omit-oversized-documents"), 1);
+      for (int limit : new int[] {100_000, 20_000}) {
+        setMessageLimit("limit", String.valueOf(limit));
+        fixture.getClient().write(Write.index("limit", "L1", createSource(30_000)));
+        assertThat(fixture.awaitRecords().getLast().value().contains("documents_omitted"))
+            .isEqualTo(limit < 30_000);
+      }
+    }
+  }
+
+  private static void setMessageLimit(String topic, String limit) throws Exception {
+    ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    AlterConfigOp change =
+        new AlterConfigOp(new ConfigEntry("max.message.bytes", limit), AlterConfigOp.OpType.SET);
+    broker.getAdmin().incrementalAlterConfigs(Map.of(resource, List.of(change))).all().get();
+    Polling.waitUntil(
+        "the broker has the limit",
+        () -> {
+          Config config =
+              broker.getAdmin().describeConfigs(List.of(resource)).all().get().get(resource);
+          return config.get("max.message.bytes").value().equals(limit);
+        });
   }
 
   @Test

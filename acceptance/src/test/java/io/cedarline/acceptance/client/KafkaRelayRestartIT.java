@@ -1,6 +1,7 @@
 package io.cedarline.acceptance.client;
 
 import static io.cedarline.acceptance.client.RelayFixture.awaitSession;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarline.acceptance.fixture.CommandProcess;
@@ -8,7 +9,11 @@ import io.cedarline.acceptance.fixture.Polling;
 import io.cedarline.acceptance.fixture.TestCluster;
 import io.cedarline.client.Write;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -17,7 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Two relays keep fencing each other if the start of a session takes a request per partition. */
+/** A slow start of a session must not make two relays keep fencing each other. */
 class KafkaRelayRestartIT {
   private static final String NAME = "restart";
   private static final int PARTITION_COUNT = 64;
@@ -68,6 +73,34 @@ class KafkaRelayRestartIT {
           .extracting(ConsumerRecord::key)
           .hasSize(EVENT_COUNT)
           .doesNotHaveDuplicates();
+    }
+  }
+
+  @Test
+  void aFencedRelayWaitsForASlowSuccessor() throws Exception {
+    KafkaProxy proxy = broker.getProxy();
+    Path properties =
+        Files.writeString(directory.resolve("kafka.properties"), "client.id=successor");
+    try (RelayFixture fixture = new RelayFixture(cluster, broker, directory, "takeover")) {
+      CommandProcess first = awaitSession(fixture.startRelay("--partitions=1"), 1);
+      List<EditLoad.Edit> edits = new CopyOnWriteArrayList<>();
+      proxy.setInterceptor(
+          ApiKeys.PRODUCE,
+          request -> {
+            // The successor has fenced the first relay, which this edit makes it notice.
+            if (edits.isEmpty() && new String(request, ISO_8859_1).contains("successor")) {
+              edits.add(fixture.writeEdit(1));
+              Thread.sleep(Duration.ofSeconds(10));
+            }
+            return request;
+          });
+      CommandProcess second = awaitSession(fixture.startRelay("--kafka-config=" + properties), 1);
+      RelayFixture.assertExit(first, 3, "has taken over");
+      assertThat(Files.readString(first.outputFile())).containsOnlyOnce("relaying");
+      assertThat(Files.readString(second.outputFile())).doesNotContain("; retrying");
+      fixture.checkTopic(edits);
+    } finally {
+      proxy.removeInterceptors();
     }
   }
 

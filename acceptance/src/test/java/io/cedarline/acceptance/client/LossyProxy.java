@@ -27,6 +27,8 @@ final class LossyProxy implements AutoCloseable {
     NONE,
     /** Forwards the request, and closes the connection in place of the response. */
     LOSE_RESPONSE,
+    /** Forwards the request, and answers with status 503 in place of the response. */
+    REPLACE_RESPONSE,
     /** Answers a bulk of two items with status 429 for each, without forwarding it. */
     REJECT_ITEMS,
     /** Answers with status 429, without forwarding the request. */
@@ -90,6 +92,10 @@ final class LossyProxy implements AutoCloseable {
           sendResponse(exchange, response.statusCode(), response.body());
         }
         case LOSE_RESPONSE -> forwardRequest(request);
+        case REPLACE_RESPONSE -> {
+          forwardRequest(request);
+          sendResponse(exchange, 503, "{}");
+        }
         case REJECT_ITEMS ->
             sendResponse(
                 exchange,

@@ -147,6 +147,18 @@ class OfficialClientRetryIT {
     assertRejectedResendIsNotRetried(Language.PYTHON, REJECT_REQUEST);
   }
 
+  @Test
+  void itemsThatAnAutomaticRetryRejectedHaveAnUnknownOutcome() throws Exception {
+    int earlierEventCount = feed.readAvailableEvents().size();
+    try (LossyProxy proxy =
+        new LossyProxy(
+            cluster.getNode(0).getUrl(), List.of(Fault.REPLACE_RESPONSE, REJECT_ITEMS))) {
+      assertThat(runJavaClient(proxy.getUrls(), Operation.BULK, true, true))
+          .containsExactly("failed 504", "failed 504");
+    }
+    assertThat(feed.readAvailableEvents()).hasSize(earlierEventCount + 4);
+  }
+
   private static void assertRejectedResendIsNotRetried(Language language, Fault rejection)
       throws Exception {
     Outcome outcome = runClient(language, Operation.BULK, true, LOSE_RESPONSE, rejection);
@@ -163,7 +175,7 @@ class OfficialClientRetryIT {
       URI url = proxy.getUrls().getFirst();
       List<String> failures =
           switch (language) {
-            case JAVA -> runJavaClient(proxy.getUrls(), operation, usesHook);
+            case JAVA -> runJavaClient(proxy.getUrls(), operation, usesHook, false);
             case JAVASCRIPT -> runScript("node", "write.js", url, operation, usesHook);
             case PYTHON -> {
               assumeTrue(
@@ -198,7 +210,8 @@ class OfficialClientRetryIT {
     }
   }
 
-  private static List<String> runJavaClient(List<URI> urls, Operation operation, boolean usesHook)
+  private static List<String> runJavaClient(
+      List<URI> urls, Operation operation, boolean usesHook, boolean hasAutomaticRetries)
       throws IOException {
     HttpHost[] hosts = urls.stream().map(HttpHost::create).toArray(HttpHost[]::new);
     Map<String, String> document = Map.of("title", "Lamp");
@@ -206,6 +219,7 @@ class OfficialClientRetryIT {
     try (ApacheHttpClient5Transport transport =
         ApacheHttpClient5TransportBuilder.builder(hosts)
             .setMapper(new JacksonJsonpMapper())
+            .setAutomaticRetriesDisabled(!hasAutomaticRetries)
             .build()) {
       OpenSearchClient client =
           new OpenSearchClient(

@@ -238,8 +238,7 @@ class LoadIT {
               FaultProxy.forwardExchange(cluster, exchange);
             });
     assertExit(runLoadThrough(proxy, "--bulk-size=500", "--concurrency=1"), 1, "was deleted");
-    // The new index has replicas, with which one node cannot be green.
-    sendRequest("DELETE", "/" + index, null);
+    assertThat(cluster.getClient().get("/" + index).status()).isEqualTo(404);
   }
 
   @Test

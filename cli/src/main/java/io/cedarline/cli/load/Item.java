@@ -30,8 +30,13 @@ record Item(long rowNumber, Row.Write write, boolean hasDerivedId) {
     metadata.setAll(write.metadata());
     if (batch.alias() != null && hasOwnKey()) {
       metadata.put("_index", batch.alias()).put("require_alias", true);
-    } else if (batch.alias() != null || index.alias() != null) {
-      metadata.remove("require_alias");
+    } else {
+      if (batch.alias() != null || index.alias() != null) {
+        metadata.remove("require_alias");
+      }
+      if (index.acceptsUuid()) {
+        metadata.put("index_uuid", index.uuid().toString());
+      }
     }
     return Write.ofBulkItem(hasDerivedId ? "create" : write.action(), metadata, body);
   }

@@ -10,6 +10,7 @@ import io.cedarline.client.http.Retries;
 import io.cedarline.client.http.RetryPolicy;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.json.Json;
+import io.cedarline.common.runtime.FeatureLevel;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -33,10 +34,16 @@ final class TargetIndex {
 
   /**
    * The identity and the fields of an index. {@code name} is never an alias; {@code alias} is
-   * {@code --index} if that is one. {@code isNew} is whether this command has created the index.
+   * {@code --index} if that is one. {@code isNew} is whether this command has created the index,
+   * and {@code acceptsUuid} whether every node takes {@code index_uuid} in a bulk action.
    */
   record Description(
-      String name, @Nullable String alias, UUID uuid, FieldMappings mappings, boolean isNew) {}
+      String name,
+      @Nullable String alias,
+      UUID uuid,
+      FieldMappings mappings,
+      boolean isNew,
+      boolean acceptsUuid) {}
 
   TargetIndex(ApiClient client, String name, RetryPolicy retryPolicy) {
     this.retryPolicy = retryPolicy;
@@ -90,7 +97,16 @@ final class TargetIndex {
         index.path("aliases").has(name) ? name : null,
         UUID.fromString(index.at("/settings/index/uuid").asText()),
         new FieldMappings(index.path("mappings")),
-        isNew);
+        isNew,
+        fetchFeatureLevel() >= FeatureLevel.SECOND);
+  }
+
+  /** Release 0.1.0 lacks the endpoint. */
+  private int fetchFeatureLevel() throws IOException {
+    ApiResponse response = sendRequest("GET", "/_cluster/feature_level", null);
+    return response.isSuccessful()
+        ? response.parseJson().path("level").asInt()
+        : FeatureLevel.FIRST;
   }
 
   /** Returns false if the index exists, as after a lost response. */
@@ -155,10 +171,8 @@ final class TargetIndex {
     ApiResponse response = sendRequest("GET", path + "/_settings", null);
     boolean isAlias = expected.alias() != null;
     JsonNode indices =
-        isAlias && response.status() == 404 ? MissingNode.getInstance() : response.requireSuccess();
-    if (indices.size() != 1
-        || !indices.has(expected.name())
-        || (isAlias && !isWriteIndex(expected, name))) {
+        response.status() == 404 ? MissingNode.getInstance() : response.requireSuccess();
+    if (isAlias && !isWriteIndex(expected, name)) {
       throw new IOException(
           "alias [%s] was changed during the load. To resume in its earlier index, pass --index %s"
               .formatted(name, expected.name()));
@@ -169,7 +183,7 @@ final class TargetIndex {
         .asText()
         .equals(expected.uuid().toString())) {
       throw new IOException(
-          "index [%s] was deleted during the load, and the new index of that name has only the last batch. Running the same command again loads the whole file."
+          "index [%s] was deleted during the load. Running the same command again loads the whole file."
               .formatted(expected.name()));
     }
   }

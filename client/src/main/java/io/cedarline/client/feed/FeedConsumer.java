@@ -28,7 +28,7 @@ public final class FeedConsumer {
     return name;
   }
 
-  FeedConsumer withRetryPolicy(RetryPolicy policy) {
+  public FeedConsumer withRetryPolicy(RetryPolicy policy) {
     return new FeedConsumer(client, policy, name);
   }
 

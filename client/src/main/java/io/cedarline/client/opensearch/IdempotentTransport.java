@@ -76,8 +76,10 @@ public record IdempotentTransport(ApacheHttpClient5Transport delegate)
    * That could write twice if an earlier attempt was applied.
    */
   @SuppressWarnings("unchecked")
-  private static <R> R markUnknownOutcomes(R response, int attemptCount) {
-    if (attemptCount == 1 || !(response instanceof BulkResponse bulk) || !bulk.errors()) {
+  private <R> R markUnknownOutcomes(R response, int attemptCount) {
+    if (!(response instanceof BulkResponse bulk)
+        || !bulk.errors()
+        || (attemptCount == 1 && !AutomaticRetries.mayBeEnabled(delegate))) {
       return response;
     }
     return (R)

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param idempotencyKey the header of a single write, or the {@code idempotency_key} of a bulk
  *     action
  * @param requiresAlias whether {@code index} must be an alias, so that no index is created
+ * @param indexUuid if not null, the write index must exist and have this UUID
  */
 public record WriteItem(
     String index,
@@ -19,13 +20,14 @@ public record WriteItem(
     Operation operation,
     @Nullable Precondition precondition,
     @Nullable String idempotencyKey,
-    boolean requiresAlias) {
+    boolean requiresAlias,
+    @Nullable String indexUuid) {
   public WriteItem(
       String index,
       @Nullable String documentId,
       Operation operation,
       @Nullable Precondition precondition,
       @Nullable String idempotencyKey) {
-    this(index, documentId, operation, precondition, idempotencyKey, false);
+    this(index, documentId, operation, precondition, idempotencyKey, false, null);
   }
 }

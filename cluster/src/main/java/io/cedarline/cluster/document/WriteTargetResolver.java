@@ -30,9 +30,9 @@ final class WriteTargetResolver {
   private static final int MAX_CACHED_SETTINGS_COUNT = 1024;
 
   /** What the items that share one resolution of their index have in common. */
-  record TargetName(String name, boolean requiresAlias) {
+  record TargetName(String name, boolean requiresAlias, @Nullable String indexUuid) {
     static TargetName of(WriteItem item) {
-      return new TargetName(item.index(), item.requiresAlias());
+      return new TargetName(item.index(), item.requiresAlias(), item.indexUuid());
     }
   }
 
@@ -183,12 +183,21 @@ final class WriteTargetResolver {
 
   private static Optional<IndexMetadata> findIndex(
       ClusterState state, TargetName target, Creation creation) {
-    if (target.requiresAlias) {
-      return Optional.of(IndexNames.resolveAliasForWrite(state, target.name));
+    boolean mayCreate = creation.isRequested && !target.requiresAlias && target.indexUuid == null;
+    if (mayCreate && !state.containsName(target.name)) {
+      return Optional.empty();
     }
-    return creation.isRequested && !state.containsName(target.name)
-        ? Optional.empty()
-        : Optional.of(IndexNames.resolveForWrite(state, target.name));
+    IndexMetadata index =
+        target.requiresAlias
+            ? IndexNames.resolveAliasForWrite(state, target.name)
+            : IndexNames.resolveForWrite(state, target.name);
+    if (target.indexUuid != null && !target.indexUuid.equals(index.uuid().toString())) {
+      throw new CedarlineException(
+          ErrorType.INDEX_NOT_FOUND,
+          "index [%s] has UUID [%s], but [index_uuid] is [%.64s]"
+              .formatted(index.name(), index.uuid(), target.indexUuid));
+    }
+    return Optional.of(index);
   }
 
   private WriteTarget createTarget(

@@ -108,7 +108,7 @@ public final class TaskController implements ClusterController {
   private void startDueRepairs(ClusterState state) {
     for (IndexMetadata index : state.indices().values()) {
       if (TaskCommands.StartRepair.isDue(state, index, clock.getEpochMillis())) {
-        String taskId = metadata.generateUuid().toString();
+        String taskId = TaskService.generateTaskId(metadata);
         metadata.submit(new TaskCommands.StartRepair(taskId, index.uuid(), true), SUBMIT_TIMEOUT);
       }
     }

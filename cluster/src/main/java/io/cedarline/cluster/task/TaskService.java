@@ -99,7 +99,7 @@ public final class TaskService {
       Task.Type type,
       BiFunction<String, IndexMetadata, MetadataCommand> commandFactory,
       Duration timeout) {
-    String taskId = metadata.generateUuid().toString();
+    String taskId = generateTaskId(metadata);
     return editor
         .submitDerived(
             state -> commandFactory.apply(taskId, IndexNames.resolveForWrite(state, indexName)),
@@ -145,6 +145,11 @@ public final class TaskService {
     return metadata.getState().tasks().values().stream()
         .sorted(Comparator.comparingLong(Task::startMillis))
         .toList();
+  }
+
+  /** The id is decimal, because opensearch-java parses it as a {@code long}. */
+  static String generateTaskId(MetadataClient metadata) {
+    return Long.toString(metadata.generateUuid().getMostSignificantBits() >>> 1);
   }
 
   private static CedarlineException createNotFoundError(String taskId) {

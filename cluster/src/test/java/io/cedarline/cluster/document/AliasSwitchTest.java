@@ -114,13 +114,13 @@ class AliasSwitchTest {
     Operation operation = createIndexItem(ALIAS, "a", "{}", null).operation();
     List<WriteItem> items = new ArrayList<>();
     for (String id : new String[] {"a", "a", null}) {
-      items.add(new WriteItem(ALIAS, id, operation, null, null, true));
+      items.add(new WriteItem(ALIAS, id, operation, null, null, true, null));
     }
     List<WriteResult> originals = cluster.await(writeBulk(node, items, "key"));
     cluster.await(
         node.getIndices()
             .updateAliases(List.of(new AliasAction(type, index, ALIAS, null, false)), TIMEOUT));
-    items.add(new WriteItem(ALIAS, "b", operation, null, null, true));
+    items.add(new WriteItem(ALIAS, "b", operation, null, null, true, null));
 
     CompletableFuture<List<WriteResult>> pending = writeBulk(node, items, "key");
     cluster.runFor(Duration.ofSeconds(1));

@@ -166,6 +166,7 @@ final class BulkParser {
             // A delete creates no index, so the default of the request does not cover it.
             options.getBoolean(
                 "require_alias", defaultRequiresAlias && type != WriteAction.Type.DELETE),
+            options.findString("index_uuid"),
             filter);
     options.rejectUnreadKeys();
     return action;

@@ -26,6 +26,7 @@ record WriteAction(
     @Nullable Precondition precondition,
     @Nullable String idempotencyKey,
     boolean requiresAlias,
+    @Nullable String indexUuid,
     SourceFilter sourceFilter) {
 
   /** A missing document, a version conflict and a reused key. */
@@ -109,13 +110,15 @@ record WriteAction(
             update.operation(),
             update.precondition(),
             idempotencyKey,
-            requiresAlias),
+            requiresAlias,
+            indexUuid),
         update.sourceFilter());
   }
 
   private Parsed complete(Operation operation, SourceFilter filter) {
     return new Parsed(
-        new WriteItem(index, documentId, operation, precondition, idempotencyKey, requiresAlias),
+        new WriteItem(
+            index, documentId, operation, precondition, idempotencyKey, requiresAlias, indexUuid),
         filter);
   }
 

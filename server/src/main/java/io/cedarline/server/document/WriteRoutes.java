@@ -97,6 +97,7 @@ public final class WriteRoutes {
             ConditionFields.readPrecondition(parameters::findString),
             request.findHeader(DocumentParameters.IDEMPOTENCY_KEY_HEADER),
             parameters.getBoolean("require_alias", false),
+            null,
             DocumentParameters.parseSourceFilter(parameters, SourceFilter.NONE));
     WriteAction.Parsed write =
         action.parse(type == WriteAction.Type.DELETE ? request.getBody() : request.requireBody());

@@ -20,7 +20,9 @@ import io.cedarline.http.Route;
 import io.cedarline.http.Router;
 import io.cedarline.search.parse.JsonOptions;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 
 /** Starts reshard, rollover and repair tasks, and reports on them. */
@@ -88,7 +90,12 @@ public record TaskRoutes(TaskService tasks) {
   private CompletableFuture<RestResponse> listTasks(RestRequest request) {
     ObjectNode body = Json.MAPPER.createObjectNode();
     ArrayNode list = body.putArray("tasks");
-    tasks.getTasks().forEach(task -> list.add(renderTask(task, request.getPrincipal())));
+    for (Task task : tasks.getTasks()) {
+      // OpenSearch lists bare descriptions, with numeric ids. A task of release 0.2.0 has a UUID.
+      ObjectNode element = describeTask(task).put("id", task.id().contains("-") ? "0" : task.id());
+      element.setAll(renderTask(task, request.getPrincipal()));
+      list.add(element);
+    }
     return RestResponse.ofJson(200, body).toFuture();
   }
 
@@ -107,15 +114,7 @@ public record TaskRoutes(TaskService tasks) {
 
   private static ObjectNode renderTask(Task task, Principal principal) {
     ObjectNode body = Json.MAPPER.createObjectNode().put("completed", task.isCompleted());
-    ObjectNode description =
-        body.putObject("task")
-            .put("id", task.id())
-            .put("action", task.type().getApiName())
-            .put("index", task.indexName())
-            .put("start_time_in_millis", task.startMillis());
-    if (task.isCompleted()) {
-      description.put("end_time_in_millis", task.endMillis());
-    }
+    body.set("task", describeTask(task));
     Task.Progress progress = task.progress();
     ObjectNode progressJson =
         body.putObject("progress")
@@ -133,6 +132,30 @@ public record TaskRoutes(TaskService tasks) {
           .put("reason", redactError(task.type(), task.error(), principal));
     }
     return body;
+  }
+
+  /** opensearch-java requires the constant fields. A task belongs to no node. */
+  private static ObjectNode describeTask(Task task) {
+    long endMillis = Objects.requireNonNullElse(task.endMillis(), System.currentTimeMillis());
+    ObjectNode description =
+        Json.MAPPER
+            .createObjectNode()
+            .put("id", task.id())
+            .put("action", task.type().getApiName())
+            .put("index", task.indexName())
+            .put("start_time_in_millis", task.startMillis())
+            .put(
+                "running_time_in_nanos",
+                TimeUnit.MILLISECONDS.toNanos(Math.max(0, endMillis - task.startMillis())));
+    if (task.isCompleted()) {
+      description.put("end_time_in_millis", endMillis);
+    }
+    description
+        .put("type", "persistent")
+        .put("node", "")
+        .put("cancellable", false)
+        .putObject("headers");
+    return description;
   }
 
   /** The error of a rollover may quote a document's id, field names and values. */
