@@ -19,9 +19,15 @@ those that [`PeerConnector` tries](operations-8-stale-seed-address.md).
 
 `IdentityAdmissionTest.addressFromAHandshakeReplacesOneThatFails`.
 
+## The remainder: all voters move
+
+Two moved nodes learned each other's address only from the metadata leader, so voters that all moved never met, although a fourth node had admitted each of them.
+
+A node that fails to connect to a peer now asks one random connected node for that peer's addresses, at most once a second (`AddressFinder`). The answer is only one more address to try,
+which the handshake verifies.
+
+Tests: `IdentityAdmissionTest.addressThatOnlyAnotherNodeKnowsReplacesOneThatFails`, and `all_voters_move_without_seeds.py`.
+
 ## Cost and limit
 
-None beyond the admission. Two moved nodes learn each other's address from the metadata leader. If all metadata voters move at once,
-their `seeds` must name their new addresses.
-
-`all_voters_move_without_seeds.py` shows the remaining case, and is an expected failure.
+One small request a second, from each node, for each peer that it cannot reach. If every node moves at once, nobody knows a valid address, so `seeds` must name one.

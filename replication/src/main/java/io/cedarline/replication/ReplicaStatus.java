@@ -50,6 +50,14 @@ public record ReplicaStatus(
             .anyMatch(follower -> follower.current() && follower.replicaId().equals(member));
   }
 
+  /**
+   * Returns whether this is a failed replica of {@code member}, or an earlier member of its node.
+   */
+  public boolean isReplaceableBy(ReplicaId member) {
+    return replicaId.number() < member.number()
+        || (replicaId.equals(member) && state == ReplicaState.FAILED);
+  }
+
   public static ReplicaStatus read(BinaryReader input) {
     return new ReplicaStatus(
         ShardId.read(input),

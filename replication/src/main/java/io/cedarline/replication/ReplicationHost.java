@@ -40,10 +40,10 @@ public interface ReplicationHost {
   CompletableFuture<Void> createInheritedMember(ShardId shardId, DiskIncarnation assignee);
 
   /**
-   * Restores this node's {@code voter}, of which the disk has no record. The caller must know from
-   * the metadata that it and a replica on {@code peer} are members. Does nothing unless that
-   * replica is not suspect, and its latest membership has just these two as its voters or previous
-   * voters. The future completes once the copy of that replica is installed.
+   * Restores this node's {@code voter}, which has failed, or of which the disk has no record. The
+   * caller must know from the metadata that it and a replica on {@code peer} are members. Does
+   * nothing unless that replica is not suspect, and its latest membership has just these two as its
+   * voters or previous voters. The future completes once the copy of that replica is installed.
    */
   CompletableFuture<Void> restoreLostVoter(ShardId shardId, ReplicaId voter, NodeId peer);
 

@@ -9,6 +9,7 @@ import io.cedarline.replication.testing.TestNode;
 import io.cedarline.storage.disk.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class SplitTest extends ListClusterFixture {
@@ -75,6 +76,40 @@ class SplitTest extends ListClusterFixture {
     appendValues(UPPER, 1);
     awaitAllValues(n2);
     assertThat(n2.getFactory().getInstallCount()).isZero();
+  }
+
+  @Test
+  void missedSplitsAreFetchedInTurnWithGrowingTimeouts() {
+    splitGroup(SHARD);
+    cluster.runUntil(() -> listShards(n2).size() == 2);
+    n2.kill();
+    splitGroup(LOWER);
+    splitGroup(UPPER);
+    n1.kill();
+    AtomicInteger requestCount = new AtomicInteger();
+    cluster
+        .getNetwork()
+        .setMessageObserver(
+            (packet, _) -> {
+              if (packet.rpcName().equals("replication/fetch-prefix")
+                  && packet.sender().equals(n2.getId())) {
+                requestCount.incrementAndGet();
+              }
+            });
+    cluster
+        .getNetwork()
+        .setDelayFilter(
+            packet -> packet.rpcName().equals("replication/fetch-prefix") && packet.isResponse());
+
+    restart(n2);
+    cluster.runUntil(() -> requestCount.get() > 0);
+    cluster.runFor(Duration.ofMillis(900));
+    assertThat(requestCount).hasValue(1);
+    cluster.runFor(Duration.ofSeconds(9));
+    assertThat(requestCount).as("requests with timeouts of 1, 2, 4 and 8 s").hasValue(4);
+
+    cluster.getNetwork().heal();
+    cluster.runUntil(() -> listShards(n2).size() == 4);
   }
 
   @Test

@@ -12,11 +12,13 @@ import io.cedarline.replication.ReplicaStatus;
 import io.cedarline.replication.ReplicationHost;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,12 +47,10 @@ final class LostVoterReconciler {
 
   /** Starts an attempt for each lost voter of {@code state} that has none. */
   void restoreVoters(ClusterState state) {
-    Set<ShardId> localGroups =
-        replication.getStatuses().stream().map(ReplicaStatus::shardId).collect(Collectors.toSet());
+    Map<ShardId, ReplicaStatus> localReplicas = indexLocalReplicas();
     for (ShardRoute route : state.routes().values()) {
       ShardId shardId = route.shardId();
-      if (!localGroups.contains(shardId)
-          && findRestorableMember(route).isPresent()
+      if (findRestorableMember(route, localReplicas.get(shardId)).isPresent()
           && runningAttempts.add(shardId)) {
         readCurrentState(shardId)
             .thenCompose(current -> restoreVoter(current, shardId))
@@ -83,7 +83,7 @@ final class LostVoterReconciler {
     }
     List<NodeId> peers = route.getNodes().stream().filter(node -> !node.equals(localNode)).toList();
     List<CompletableFuture<Void>> attempts =
-        findRestorableMember(route).stream()
+        findRestorableMember(route, indexLocalReplicas().get(shardId)).stream()
             .flatMap(
                 member ->
                     peers.stream().map(peer -> replication.restoreLostVoter(shardId, member, peer)))
@@ -91,10 +91,22 @@ final class LostVoterReconciler {
     return Futures.collectAll(attempts).thenAccept(_ -> {});
   }
 
-  private Optional<ReplicaId> findRestorableMember(ShardRoute route) {
+  private Map<ShardId, ReplicaStatus> indexLocalReplicas() {
+    return replication.getStatuses().stream()
+        .collect(Collectors.toMap(ReplicaStatus::shardId, status -> status));
+  }
+
+  /** With a third voter, the log of a failed replica may hold entries that the peer lacks. */
+  private Optional<ReplicaId> findRestorableMember(
+      ShardRoute route, @Nullable ReplicaStatus localReplica) {
     return route.membership().getMembers().stream()
         .filter(member -> member.node().equals(localNode))
-        .filter(member -> member.number() > 0 || isAssignedToReplacedDisk(route))
+        .filter(
+            member ->
+                localReplica == null
+                    ? member.number() > 0 || isAssignedToReplacedDisk(route)
+                    : localReplica.isReplaceableBy(member)
+                        && route.membership().getElectorate().size() == 2)
         .findFirst();
   }
 

@@ -145,8 +145,24 @@ public final class ClusterFormation {
         firstAnswer,
         CompletableFuture.allOf(
             peers.stream()
-                .map(peer -> askPeer(peer).thenRun(() -> firstAnswer.complete(null)))
+                .map(
+                    peer ->
+                        askPeer(peer)
+                            .thenAccept(this::requireRegisteredDisk)
+                            .thenRun(() -> firstAnswer.complete(null)))
                 .toArray(CompletableFuture<?>[]::new)));
+  }
+
+  /**
+   * A node on any other disk may have no state, or only the one that it has just fetched from here.
+   */
+  private void requireRegisteredDisk(Discovery answer) {
+    NodeInfo peer = answer.node();
+    NodeMetadata registered = localState.get().nodes().get(peer.id());
+    if (registered == null
+        || !registered.info().incarnation().diskId().equals(peer.incarnation().diskId())) {
+      throw new IllegalStateException("node [" + peer.id() + "] is not on its registered disk");
+    }
   }
 
   /** Asks {@code peers} for a newer state, except those that have yet to answer. */

@@ -52,9 +52,25 @@ final class IdentityAdmission implements PeerAdmission {
     this.local = local;
     this.prober = prober;
     registry = new RunRegistry(local.runtime(), local.disk(), local.registryFile());
+    markInheritedAddresses();
     List<Holder> predecessors =
         Stream.ofNullable(registry.findRun(localName)).map(Holder::of).toList();
     registry.recordRun(null, localName, local.run(), listReplacedIds(predecessors, local.run()));
+  }
+
+  /**
+   * A data directory that runs at a new address may be part of a copy of the whole cluster. The
+   * addresses that it has stored are then those of the original, and must not override its seeds.
+   */
+  private void markInheritedAddresses() {
+    List<Holder> ownHolders = listHolders(localName);
+    if (!ownHolders.isEmpty() && !ownHolders.getFirst().address().equals(local.run().address())) {
+      registry.markInherited(
+          local.stateSupplier().get().nodes().keySet().stream()
+              .flatMap(node -> listHolders(node).stream())
+              .map(Holder::address)
+              .toList());
+    }
   }
 
   private static List<UUID> listReplacedIds(List<Holder> holders, NodeRun successor) {
@@ -206,7 +222,10 @@ final class IdentityAdmission implements PeerAdmission {
   public List<HostAndPort> listPublishedAddresses(NodeId peer) {
     return getClusterUuid() == null
         ? List.of()
-        : listHolders(peer).stream().map(Holder::address).toList();
+        : listHolders(peer).stream()
+            .map(Holder::address)
+            .filter(address -> !registry.isInherited(address))
+            .toList();
   }
 
   /** A refused process that kept running would take the name at the holder's next restart. */

@@ -63,6 +63,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
   private final Map<NodeId, Peer> peers = new ConcurrentHashMap<>();
   private final AtomicLong lastRequestId = new AtomicLong();
   private volatile PeerAdmission admission = PeerAdmission.BY_NAME;
+  private final AddressFinder addressFinder = new AddressFinder(this, () -> admission);
 
   public NettyTransport(TransportConfig config, FeatureLevel featureLevel) {
     this.config = config;
@@ -91,6 +92,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
    */
   public void verifyIdentities(LocalNode localNode) {
     admission = new IdentityAdmission(config.localNode(), localNode, this::probePeer);
+    addressFinder.registerHandler();
   }
 
   private CompletableFuture<List<IdentityProbe.Answer>> probePeer(
@@ -110,7 +112,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
   }
 
   private PeerConnector createConnector(NodeId node, HostAndPort address) {
-    return new PeerConnector(config, versions, () -> admission, node, address);
+    return new PeerConnector(config, versions, () -> admission, addressFinder, node, address);
   }
 
   private synchronized void setAddressIfAbsent(NodeId node, HostAndPort address) {

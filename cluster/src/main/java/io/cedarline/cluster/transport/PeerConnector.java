@@ -13,16 +13,22 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Opens the channels to one peer, and selects their address. It starts with the configured address,
- * and tries the published ones in turn while the peer is not found. Thread-safe.
+ * and tries the published ones in turn while the peer is not found, including one that only another
+ * node knows. Thread-safe.
  */
 final class PeerConnector {
   private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
+  private static final long LOOKUP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final TransportConfig config;
   private final ProtocolVersions versions;
@@ -30,16 +36,21 @@ final class PeerConnector {
   private final NodeId peer;
   private final HostAndPort configuredAddress;
   private final AtomicReference<HostAndPort> selectedAddress;
+  private final AddressFinder addressFinder;
+  private final AtomicLong nextLookupNanos = new AtomicLong(System.nanoTime());
+  private volatile @Nullable HostAndPort reportedAddress;
 
   PeerConnector(
       TransportConfig config,
       ProtocolVersions versions,
       Supplier<PeerAdmission> admission,
+      AddressFinder addressFinder,
       NodeId peer,
       HostAndPort configuredAddress) {
     this.config = config;
     this.versions = versions;
     this.admission = admission;
+    this.addressFinder = addressFinder;
     this.peer = peer;
     this.configuredAddress = configuredAddress;
     selectedAddress = new AtomicReference<>(configuredAddress);
@@ -54,8 +65,11 @@ final class PeerConnector {
   }
 
   List<HostAndPort> listAddresses() {
-    return Stream.concat(
-            Stream.of(configuredAddress), getAdmission().listPublishedAddresses(peer).stream())
+    return Stream.of(
+            Stream.of(configuredAddress),
+            getAdmission().listPublishedAddresses(peer).stream(),
+            Stream.ofNullable(reportedAddress))
+        .flatMap(Function.identity())
         .distinct()
         .toList();
   }
@@ -65,6 +79,23 @@ final class PeerConnector {
     List<HostAndPort> addresses = listAddresses();
     HostAndPort next = addresses.get((addresses.indexOf(failedAddress) + 1) % addresses.size());
     selectedAddress.updateAndGet(selected -> selected.equals(failedAddress) ? next : selected);
+    lookUpAddress();
+  }
+
+  private void lookUpAddress() {
+    long now = System.nanoTime();
+    long dueNanos = nextLookupNanos.get();
+    if (now - dueNanos >= 0
+        && nextLookupNanos.compareAndSet(dueNanos, now + LOOKUP_INTERVAL_NANOS)) {
+      addressFinder
+          .findAddresses(peer)
+          .thenAccept(
+              found ->
+                  found.stream()
+                      .filter(address -> !listAddresses().contains(address))
+                      .findFirst()
+                      .ifPresent(address -> reportedAddress = address));
+    }
   }
 
   /** Connects to {@code address}; {@code handler} gets the frames, on {@code loop}. */

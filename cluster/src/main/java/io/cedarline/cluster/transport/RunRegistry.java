@@ -16,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -36,13 +37,18 @@ final class RunRegistry {
 
   record Entry(NodeId node, NodeRun run) {}
 
-  record Content(@Nullable UUID clusterUuid, List<Entry> runs, List<UUID> supersededIds) {}
+  record Content(
+      @Nullable UUID clusterUuid,
+      List<Entry> runs,
+      List<UUID> supersededIds,
+      List<HostAndPort> inheritedAddresses) {}
 
   private final AtomicFile<Content> file;
   private final Executor writer;
   private final EventLoop timers;
   private final Map<NodeId, NodeRun> runs = new ConcurrentHashMap<>();
   private final SequencedSet<UUID> supersededIds = new LinkedHashSet<>();
+  private final Set<HostAndPort> inheritedAddresses = ConcurrentHashMap.newKeySet();
   private volatile @Nullable UUID clusterUuid;
 
   /** The write that has yet to capture the content. */
@@ -61,6 +67,7 @@ final class RunRegistry {
         clusterUuid = content.clusterUuid();
         content.runs().forEach(entry -> runs.put(entry.node(), entry.run()));
         supersededIds.addAll(content.supersededIds());
+        inheritedAddresses.addAll(content.inheritedAddresses());
       }
     } catch (CorruptDataException e) {
       logger.warn("{} is damaged; the node learns its content from its peers", path, e);
@@ -79,6 +86,17 @@ final class RunRegistry {
     return supersededIds.contains(continuityId);
   }
 
+  /**
+   * Marks {@code addresses} until a run is admitted there. The next {@link #recordRun} stores that.
+   */
+  synchronized void markInherited(List<HostAndPort> addresses) {
+    inheritedAddresses.addAll(addresses);
+  }
+
+  boolean isInherited(HostAndPort address) {
+    return inheritedAddresses.contains(address);
+  }
+
   /** Returns the last {@code maxCount} ids, oldest first. */
   synchronized List<UUID> listSupersededIds(int maxCount) {
     return supersededIds.reversed().stream().limit(maxCount).toList().reversed();
@@ -91,6 +109,7 @@ final class RunRegistry {
   synchronized CompletableFuture<Void> recordRun(
       @Nullable UUID newClusterUuid, NodeId node, NodeRun run, List<UUID> newSupersededIds) {
     NodeRun previous = runs.put(node, run);
+    boolean wasInherited = inheritedAddresses.remove(run.address());
     boolean hasNewCluster = newClusterUuid != null && !newClusterUuid.equals(clusterUuid);
     if (hasNewCluster) {
       clusterUuid = newClusterUuid;
@@ -100,7 +119,7 @@ final class RunRegistry {
         || !previous.continuityId().equals(run.continuityId())) {
       runs.values().removeIf(each -> supersededIds.contains(each.continuityId()));
       lastContinuityWrite = scheduleWrite();
-    } else if (hasNewCluster || !previous.equals(run)) {
+    } else if (hasNewCluster || wasInherited || !previous.equals(run)) {
       scheduleWrite();
     }
     return lastContinuityWrite;
@@ -135,6 +154,7 @@ final class RunRegistry {
     return new Content(
         clusterUuid,
         runs.entrySet().stream().map(entry -> new Entry(entry.getKey(), entry.getValue())).toList(),
-        List.copyOf(supersededIds));
+        List.copyOf(supersededIds),
+        List.copyOf(inheritedAddresses));
   }
 }

@@ -6,6 +6,8 @@ import io.cedarline.cluster.health.HealthStatus;
 import io.cedarline.cluster.simulation.SimulatedCluster;
 import io.cedarline.cluster.simulation.SimulatedNode;
 import io.cedarline.common.id.ShardId;
+import io.cedarline.replication.ReplicaState;
+import io.cedarline.replication.ReplicaStatus;
 import io.cedarline.storage.log.GroupLog;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
@@ -40,6 +42,47 @@ class LostVoterTest {
   @Test
   void voterIsRestoredOnADiskThatPredatesItsReplica() {
     addedNode.restoreBackup(backupWithoutReplicas);
+    addedNode.start();
+
+    checkRecovery();
+  }
+
+  @Test
+  void failedVoterIsRestored() {
+    addedNode.start();
+    cluster.runFor(Duration.ofMinutes(1));
+    addedNode.kill();
+    var disk = addedNode.getDisk();
+    disk.listAllFiles().stream()
+        .filter(path -> path.startsWith("/data/stores"))
+        .forEach(path -> disk.create(path).close());
+
+    addedNode.start();
+    cluster.awaitStartup();
+    assertThat(PlacementFixture.getShardReplicas(addedNode))
+        .extracting(ReplicaStatus::state)
+        .containsOnly(ReplicaState.FAILED);
+
+    checkRecovery();
+  }
+
+  @Test
+  void voterIsRestoredOnADiskWithItsEarlierIdentity() {
+    SimulatedNode.Backup earlierDisk = addedNode.createBackup();
+    addedNode.start();
+    PlacementTest.setReplicaCount(fixture, 0);
+    fixture.drainNode(addedNode);
+    fixture.writeUntil(() -> fixture.isConverged(1, 1));
+    cluster.await(
+        fixture
+            .getProcess()
+            .getPlacement()
+            .cancelDrain(addedNode.getId(), SimulatedCluster.TIMEOUT));
+    PlacementTest.setReplicaCount(fixture, 1);
+    fixture.writeUntil(() -> fixture.isConverged(2, 1));
+
+    addedNode.kill();
+    addedNode.restoreBackup(earlierDisk);
     addedNode.start();
 
     checkRecovery();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cedarline.cluster.simulation.SimulatedNode;
 import io.cedarline.cluster.simulation.TestDocuments;
+import io.cedarline.common.id.ShardId;
 import io.cedarline.replication.ReplicaState;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -86,6 +87,22 @@ class OldDiskTest {
     fixture.writeUntil(() -> fixture.isConverged(3, 3));
 
     checkIsolatedRestoration(fixture, node, backup);
+  }
+
+  @Test
+  void wipedPeerDoesNotConfirmASoleMetadataVoter() {
+    PlacementFixture fixture = new PlacementFixture(1, 2, 1);
+    fixture.cluster.getNodes().forEach(SimulatedNode::losePower);
+    fixture.cluster.getNode(1).wipeDisk();
+
+    fixture.cluster.getNodes().forEach(SimulatedNode::start);
+    fixture.cluster.runFor(Duration.ofSeconds(30));
+    assertThat(fixture.cluster.findLeader(ShardId.METADATA)).isEmpty();
+
+    fixture.cluster.await(
+        fixture.getProcess().getPlacement().trustDisk(fixture.cluster.getNode(0).getId(), TIMEOUT));
+    fixture.writeUntil(() -> fixture.isConverged(2, 1));
+    fixture.checkFeedAndDocuments();
   }
 
   private static void checkIsolatedRestoration(

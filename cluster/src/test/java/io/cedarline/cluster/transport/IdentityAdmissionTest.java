@@ -124,7 +124,7 @@ class IdentityAdmissionTest {
               null,
               incarnation,
               Release.UNREPORTED);
-      state = CLUSTER.toBuilder().putNode(new NodeMetadata(info, 0, true, false)).build();
+      state = state.toBuilder().putNode(new NodeMetadata(info, 0, true, false)).build();
     }
   }
 
@@ -278,6 +278,41 @@ class IdentityAdmissionTest {
     witness.runtime.getFeatureLevel().recordCommitted(FeatureLevel.SECOND);
 
     assertRefused(new TestProcess("n2", 2, 1), witness, "sent no identity");
+  }
+
+  @Test
+  void addressThatOnlyAnotherNodeKnowsReplacesOneThatFails() throws Exception {
+    TestProcess sender = startProcess("n1", 3, 1);
+    TestProcess original = startProcess("n2", 1, 1);
+    sender.sendText(original, "original");
+    TestProcess moved = startProcess("n2", 1, 2);
+    original.transport.close();
+    moved.sendText(witness, "moved");
+    sender.sendText(witness, "connected");
+
+    sender.sendUntilDelivered(moved);
+
+    assertThat(moved.receivedTexts).containsExactly("found");
+  }
+
+  @Test
+  void copyOfAClusterIgnoresTheStoredAddressesOfItsSeeds() throws Exception {
+    TestProcess original = startProcess("n2", 1, 1);
+    TestProcess copy = new TestProcess("n1", 4, 2);
+    copy.registerNode(startProcess("n1", 3, 1));
+    copy.registerNode(original);
+    copy.presentRun(copy.run);
+    NodeId seed = original.transport.getLocalNode();
+    copy.transport.setAddress(seed, witness.run.address().toString());
+
+    assertThatThrownBy(() -> copy.transport.request(seed, CONTROL_ECHO, "first", TIMEOUT).join())
+        .hasMessageContaining("refused");
+    assertThatThrownBy(() -> copy.transport.request(seed, ECHO, "second", TIMEOUT).join())
+        .hasMessageContaining("refused");
+    startProcess("n2", 2, 2).sendText(copy, "copy of the seed");
+
+    assertThat(original.receivedTexts).isEmpty();
+    assertThat(copy.receivedTexts).containsExactly("copy of the seed");
   }
 
   @Test

@@ -87,6 +87,7 @@ final class CopyInstaller {
 
   /**
    * Creates a member from a copy of {@code source}, if {@code check} succeeds once that is staged.
+   * Only then does it delete a replica that {@link #findReplaceableSlot} yields.
    */
   CompletableFuture<Void> copyMember(
       ShardId shardId,
@@ -95,14 +96,29 @@ final class CopyInstaller {
       HardState hardState,
       NodeId source,
       Supplier<CompletableFuture<Void>> check) {
-    requireJoinable(shardId);
-    ReplicaSlot slot = ReplicaSlot.ofInactive(shardId, replicaId, ReplicaState.COPYING);
-    table.addSlot(slot);
+    ReplicaSlot slot = findReplaceableSlot(shardId, replicaId).orElse(null);
+    if (slot == null) {
+      requireJoinable(shardId);
+      slot = ReplicaSlot.ofInactive(shardId, replicaId, ReplicaState.COPYING);
+      table.addSlot(slot);
+    }
     Function<StagedCopy, CompletableFuture<Void>> installer =
         copy ->
             check.get().thenCompose(_ -> installCopy(shardId, shardId, replicaId, hardState, copy));
     return lifecycle.runOperation(
         slot, () -> client.copyGroup(source, shardId, LogPosition.START, reservedBytes, installer));
+  }
+
+  /**
+   * Returns the slot of a replica that has failed or precedes {@code member}, if a copy can start.
+   */
+  Optional<ReplicaSlot> findReplaceableSlot(ShardId shardId, ReplicaId member) {
+    return Optional.ofNullable(table.getSlot(shardId))
+        .filter(
+            slot ->
+                !slot.claimed
+                    && slot.getStatus().isReplaceableBy(member)
+                    && client.canCopy(shardId));
   }
 
   private void requireJoinable(ShardId shardId) {

@@ -3,7 +3,9 @@ package io.cedarline.replication.host;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.runtime.EventLoop;
+import io.cedarline.common.runtime.Futures;
 import io.cedarline.common.runtime.WorkerPool;
+import io.cedarline.common.transport.TransportException;
 import io.cedarline.raft.LogEntry;
 import io.cedarline.raft.LogPosition;
 import io.cedarline.replication.ReplicaState;
@@ -15,8 +17,12 @@ import io.cedarline.replication.host.HostProtocol.PrefixResponse;
 import io.cedarline.replication.host.ReplicaSlot.InboundMessage;
 import io.cedarline.storage.log.GroupLog;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Brings a replica past a split that it missed. A message for a descendant proves that the split is
@@ -24,7 +30,8 @@ import java.util.concurrent.CompletableFuture;
  * owns all state.
  */
 final class LateSplitter {
-  private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration FIRST_FETCH_TIMEOUT = Duration.ofSeconds(1);
+  private static final int MAX_TIMEOUT_DOUBLING_COUNT = 4;
   private static final int MAX_FETCH_BYTES = 1 << 20;
 
   private enum FetchResult {
@@ -37,6 +44,9 @@ final class LateSplitter {
   private final EventLoop controlLoop;
   private final ReplicaTable table;
   private final CopyInstaller installer;
+
+  /** The latest fetch from each source, while it runs or waits. */
+  private final Map<NodeId, CompletableFuture<PrefixResponse>> lastFetches = new HashMap<>();
 
   LateSplitter(
       NodeContext context, EventLoop controlLoop, ReplicaTable table, CopyInstaller installer) {
@@ -59,17 +69,7 @@ final class LateSplitter {
 
   private void fetchPrefix(
       ReplicaSlot slot, ReplicaHandle parent, NodeId source, ShardId descendant) {
-    parent
-        .getCommitIndex()
-        .thenCompose(
-            commitIndex ->
-                context
-                    .transport()
-                    .request(
-                        source,
-                        HostProtocol.FETCH_PREFIX,
-                        new PrefixRequest(slot.shardId, descendant, commitIndex),
-                        FETCH_TIMEOUT))
+    enqueueFetch(source, () -> requestPrefix(slot, parent, source, descendant))
         .thenCompose(response -> appendPrefix(parent, response))
         .whenCompleteAsync(
             (result, failure) -> {
@@ -80,10 +80,51 @@ final class LateSplitter {
               if (result == FetchResult.TRIMMED) {
                 installer.startCatchUp(source, descendant, slot.replicaId);
               }
+              if (failure != null
+                  && Futures.unwrap(failure) instanceof TransportException unanswered
+                  && unanswered.isPossiblyDelivered()) {
+                slot.splitFetchTimeoutCount++;
+              }
               // After a failure, the next message for a descendant starts another attempt.
               slot.splitFetchStarted = result == FetchResult.COMPLETE;
             },
             controlLoop);
+  }
+
+  /**
+   * Runs the fetches from one source in turn, because concurrent responses would all time out on a
+   * slow link. If the source does not answer one, those that wait fail too.
+   */
+  private CompletableFuture<PrefixResponse> enqueueFetch(
+      NodeId source, Supplier<CompletableFuture<PrefixResponse>> request) {
+    CompletableFuture<PrefixResponse> previous = lastFetches.get(source);
+    CompletableFuture<PrefixResponse> fetch =
+        previous == null
+            ? request.get()
+            : previous
+                .handleAsync(
+                    (_, failure) ->
+                        failure != null && Futures.unwrap(failure) instanceof TransportException
+                            ? previous
+                            : request.get(),
+                    controlLoop)
+                .thenCompose(Function.identity());
+    lastFetches.put(source, fetch);
+    fetch.whenCompleteAsync((_, _) -> lastFetches.remove(source, fetch), controlLoop);
+    return fetch;
+  }
+
+  private CompletableFuture<PrefixResponse> requestPrefix(
+      ReplicaSlot slot, ReplicaHandle parent, NodeId source, ShardId descendant) {
+    Duration timeout =
+        FIRST_FETCH_TIMEOUT.multipliedBy(
+            1L << Math.min(slot.splitFetchTimeoutCount, MAX_TIMEOUT_DOUBLING_COUNT));
+    return parent
+        .getCommitIndex()
+        .thenApply(commitIndex -> new PrefixRequest(slot.shardId, descendant, commitIndex))
+        .thenCompose(
+            request ->
+                context.transport().request(source, HostProtocol.FETCH_PREFIX, request, timeout));
   }
 
   private static CompletableFuture<FetchResult> appendPrefix(

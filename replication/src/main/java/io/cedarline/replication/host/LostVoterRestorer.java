@@ -13,7 +13,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Restores one of two voters after the loss of its disk. The other voter alone cannot admit a new
+ * Restores one of two voters after the loss of its data. The other voter alone cannot admit a new
  * identity, but it holds every committed entry and knows every term that had a leader. The member
  * therefore returns under its old identity, as a suspect. It exists only once it holds the whole
  * log of a peer that was intact after the export, so a later rollback of that peer loses nothing.
@@ -30,14 +30,14 @@ record LostVoterRestorer(
 
   /** See {@code ReplicationHost.restoreLostVoter}. */
   CompletableFuture<Void> restoreVoter(ShardId shardId, ReplicaId voter, NodeId peer) {
-    if (!lifecycle.canCreateMember(shardId, voter)) {
+    if (!canRestore(shardId, voter)) {
       return CompletableFuture.completedFuture(null);
     }
     SolePeerRequest request = new SolePeerRequest(shardId, voter);
     return requestConfirmation(peer, request)
         .thenComposeAsync(
             confirmed ->
-                confirmed && lifecycle.canCreateMember(shardId, voter)
+                confirmed && canRestore(shardId, voter)
                     ? installer.copyMember(
                         shardId,
                         /* reservedBytes= */ 0,
@@ -47,6 +47,11 @@ record LostVoterRestorer(
                         () -> requireConfirmation(peer, request))
                     : CompletableFuture.completedFuture(null),
             controlLoop);
+  }
+
+  private boolean canRestore(ShardId shardId, ReplicaId voter) {
+    return lifecycle.canCreateMember(shardId, voter)
+        || installer.findReplaceableSlot(shardId, voter).isPresent();
   }
 
   private CompletableFuture<Boolean> requestConfirmation(NodeId peer, SolePeerRequest request) {

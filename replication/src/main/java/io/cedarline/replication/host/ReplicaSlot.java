@@ -43,6 +43,9 @@ final class ReplicaSlot {
   /** Whether the log is being completed up to its split entry, or already holds it. */
   boolean splitFetchStarted;
 
+  /** The number of those fetches whose response did not arrive in time. */
+  int splitFetchTimeoutCount;
+
   private ReplicaSlot(
       ShardId shardId,
       ReplicaId replicaId,

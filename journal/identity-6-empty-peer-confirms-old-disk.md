@@ -1,0 +1,10 @@
+# identity-6: an empty node confirms an old sole voter
+
+Found by a model tester of the second fix of [J9](J9-undetected-old-disks.md).
+
+- **Symptom.** A former sole metadata voter returns on an old disk, and the only peer that runs is empty. The old disk leads, and acknowledged writes are lost.
+- **Cause.** `ClusterFormation.compareStateWithPeer` accepted any answer.
+- **Fix.** An answer counts only if the peer runs on the disk that the cluster state registers for it.
+- **Rejected on paper.** Requiring only that the peer has a state: an empty node fetches the old one from its seed at once.
+- **Cost.** In a cluster of two, a reboot of the metadata voter beside a wiped node needs `trust-disk`, as its shards already did.
+- **Test.** `OldDiskTest.wipedPeerDoesNotConfirmASoleMetadataVoter`.

@@ -1,0 +1,12 @@
+# operations-27: a copy of a cluster writes into the original
+
+Found by a model tester of the operator's tools. The fix of [operations-8](operations-8-stale-seed-address.md) caused it.
+
+- **Symptom.** The disks are copied to rehearse an upgrade, with new addresses and `seeds`. The first node of the copy joins the original, and its writes are committed there.
+- **Cause.** A seed that did not answer was tried at its address in the copied cluster state.
+- **Fix.** A start at another address than the directory's last one marks all stored addresses as inherited, in `metadata/runs`. Such an address neither replaces a seed's, nor is probed for a
+  holder, until a process that publishes it is admitted.
+- **Rejected on paper.** Never using a stored address for a seed would bring back operations-8. Keeping the mark only until the node has registered would let it fall back to a peer whose copy starts later.
+- **Cost.** A node that moves while its `seeds` are outdated learns their addresses from [a connected peer](operations-19-new-addresses.md), not from its disk.
+- **Limit.** As in 0.2.0, a node that is no seed is contacted at its stored address. A copy of such a cluster needs another `cluster-name`.
+- **Tests.** `IdentityAdmissionTest.copyOfAClusterIgnoresTheStoredAddressesOfItsSeeds`, and `upgraded_copy_joins_original.py`.
