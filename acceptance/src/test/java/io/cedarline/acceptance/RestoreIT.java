@@ -560,4 +560,46 @@ class RestoreIT {
           .endsWith(eventIds.getLast());
     }
   }
+
+  @Test
+  void cursorFromBeforeTheRestoredEventsIsRefused() throws Exception {
+    putInSource("/gap", "{}");
+    putInSource("/_feed/gap", "{'index':'gap'}");
+    for (int i = 0; i < 3; i++) {
+      putInSource("/gap/_doc/" + i, "{}");
+    }
+    String earlier =
+        "{'cursor':" + readFeed(source, "gap", "{'max_events':1}").path("cursor") + "}";
+    String committed =
+        "{'cursor':" + readFeed(source, "gap", "{'max_events':2}").path("cursor") + "}";
+    send(source, "POST", "/_feed/gap/_commit", committed).checkSuccess();
+
+    copyIndices("gap");
+
+    send(target, "POST", "/_feed/gap/_resume", null).checkSuccess();
+    assertError(
+        send(target, "POST", "/_feed/gap/_read", earlier), 410, "history_trimmed_exception");
+    assertThat(readFeed(target, "gap", committed).path("events").findValuesAsText("id"))
+        .containsExactly("2");
+  }
+
+  @Test
+  void writeDoesNotCreateADeletedIndexThatHadAConsumer() throws Exception {
+    putInSource("/replaced-1", "{'aliases':{'replaced':{}}}");
+    putInSource("/_feed/replaced", "{'index':'replaced'}");
+    runCommand(source, "backup", "replaced", "--index=replaced");
+    for (String path : List.of("/_feed/replaced", "/replaced-1")) {
+      send(source, "DELETE", path, null).checkSuccess();
+    }
+
+    for (String name : List.of("replaced", "replaced-1")) {
+      assertError(sendKeyedWrite(source, name, "key"), 404, "index_not_found_exception");
+    }
+
+    runCommand(source, "restore", "replaced", "--no-consumers");
+    assertThat(sendKeyedWrite(source, "replaced", "key").requireSuccess().path("_index").asText())
+        .isEqualTo("replaced-1");
+    send(source, "DELETE", "/replaced-1", null).checkSuccess();
+    assertStatus(sendKeyedWrite(source, "replaced-1", "key"), 201);
+  }
 }

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import io.cedarline.common.codec.BinaryReader;
 import io.cedarline.common.codec.BinaryWriter;
+import io.cedarline.common.id.RangePositions;
 import io.cedarline.common.sink.FeedId;
 import io.cedarline.shard.consumer.ConsumerRegistration;
 import io.cedarline.shard.consumer.ConsumerStart;
@@ -41,8 +42,23 @@ public record ConsumerConfig(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<KeyedFeed> formerFeeds) {
 
-  /** A feed, and the secret that signs its pull cursors. */
-  public record KeyedFeed(FeedId id, UUID cursorKey) {}
+  /**
+   * A feed, and the secret that signs its pull cursors. The events below {@code backlogStart} were
+   * not restored.
+   */
+  public record KeyedFeed(FeedId id, UUID cursorKey, RangePositions backlogStart) {
+    /**
+     * Returns whether a cursor of this feed at {@code positions} needs events that were not
+     * restored.
+     */
+    public boolean lacksEventsFrom(RangePositions positions) {
+      return positions.entries().stream()
+          .anyMatch(
+              entry ->
+                  entry.position()
+                      < backlogStart.restrictTo(entry.range()).findMaximum().orElse(0));
+    }
+  }
 
   public static ConsumerConfig read(BinaryReader input) {
     return new ConsumerConfig(
@@ -79,7 +95,9 @@ public record ConsumerConfig(
 
   /** Returns the former feeds, and then the consumer's own. */
   public List<KeyedFeed> listFeeds() {
-    return Stream.concat(formerFeeds.stream(), Stream.of(new KeyedFeed(toFeedId(), cursorKey)))
+    return Stream.concat(
+            formerFeeds.stream(),
+            Stream.of(new KeyedFeed(toFeedId(), cursorKey, RangePositions.EMPTY)))
         .toList();
   }
 

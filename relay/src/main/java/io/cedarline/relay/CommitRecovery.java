@@ -32,6 +32,7 @@ final class CommitRecovery implements AutoCloseable {
   record State(
       @Nullable CursorRecord cursor,
       long cursorOffset,
+      int partitionCount,
       List<Range> openRanges,
       List<ProducerRecord<byte[], byte[]>> discardedEvents) {}
 
@@ -86,8 +87,13 @@ final class CommitRecovery implements AutoCloseable {
           topic);
     }
     return latest == null
-        ? new State(null, CursorLog.NO_OFFSET, openRanges, discardedEvents)
-        : new State(latest.decodeCursor(), latest.cursor().offset(), openRanges, discardedEvents);
+        ? new State(null, CursorLog.NO_OFFSET, 0, openRanges, discardedEvents)
+        : new State(
+            latest.decodeCursor(),
+            latest.cursor().offset(),
+            latest.getPartitionCount(),
+            openRanges,
+            discardedEvents);
   }
 
   private boolean isOpen(Range range) {

@@ -28,6 +28,8 @@ final class CursorLog {
   private static final Logger LOGGER = LoggerFactory.getLogger(CursorLog.class);
   private static final String PREVIOUS_OFFSET_HEADER = "previous_offset";
 
+  private static final String PARTITION_COUNT_HEADER = "partition_count";
+
   /** The records of one transaction. A released relay wrote only the first, without a header. */
   record Entry(
       ConsumerRecord<byte[], byte[]> cursor, @Nullable ConsumerRecord<byte[], byte[]> offsets) {
@@ -35,6 +37,15 @@ final class CursorLog {
     long getPreviousOffset() {
       Header header = cursor.headers().lastHeader(PREVIOUS_OFFSET_HEADER);
       return header == null ? NO_OFFSET : ByteBuffer.wrap(header.value()).getLong();
+    }
+
+    /**
+     * Returns the number of partitions over which keys were distributed, or 0 if it is not
+     * recorded.
+     */
+    int getPartitionCount() {
+      Header header = cursor.headers().lastHeader(PARTITION_COUNT_HEADER);
+      return header == null ? 0 : ByteBuffer.wrap(header.value()).getInt();
     }
 
     /** Returns null for a tombstone. */
@@ -78,10 +89,16 @@ final class CursorLog {
     return createRecord(sessionKey, owner.encode());
   }
 
-  ProducerRecord<byte[], byte[]> createCursorRecord(CursorRecord cursor, long previousOffset) {
+  ProducerRecord<byte[], byte[]> createCursorRecord(
+      CursorRecord cursor, long previousOffset, int partitionCount) {
     ProducerRecord<byte[], byte[]> record = createRecord(cursorKey, cursor.encode());
     byte[] offset = ByteBuffer.allocate(Long.BYTES).putLong(previousOffset).array();
     record.headers().add(PREVIOUS_OFFSET_HEADER, offset);
+    record
+        .headers()
+        .add(
+            PARTITION_COUNT_HEADER,
+            ByteBuffer.allocate(Integer.BYTES).putInt(partitionCount).array());
     return record;
   }
 

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.internals.BuiltInPartitioner;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 
@@ -18,14 +19,20 @@ final class EventEncoder {
 
   private final RelayConfig config;
   private final int maxMessageBytes;
+  private final int partitionCount;
   private final Runnable limitCheck;
   private boolean hasCheckedLimit;
 
   /** {@code limitCheck} throws if the topic's limit is no longer {@code maxMessageBytes}. */
-  EventEncoder(RelayConfig config, int maxMessageBytes, Runnable limitCheck) {
+  EventEncoder(RelayConfig config, int maxMessageBytes, Runnable limitCheck, int partitionCount) {
+    this.partitionCount = partitionCount;
     this.limitCheck = limitCheck;
     this.config = config;
     this.maxMessageBytes = maxMessageBytes;
+  }
+
+  int getPartitionCount() {
+    return partitionCount;
   }
 
   List<ProducerRecord<byte[], byte[]>> encodeEvents(List<FeedEvent> events) throws RelayException {
@@ -34,14 +41,15 @@ final class EventEncoder {
     for (FeedEvent event : events) {
       // A marker has no document, and a compacted topic refuses a record without a key.
       byte[] key = Objects.requireNonNullElse(event.documentId(), event.eventId()).getBytes(UTF_8);
+      int partition = BuiltInPartitioner.partitionForKey(key, partitionCount);
       List<Header> headers =
           List.of(
               new RecordHeader("op", event.operation().getBytes(UTF_8)),
               new RecordHeader("origin", event.origin().getBytes(UTF_8)));
       byte[] value = encodeValue(event, maxMessageBytes - RECORD_OVERHEAD_BYTES - key.length);
-      records.add(new ProducerRecord<>(config.topic(), null, key, value, headers));
+      records.add(new ProducerRecord<>(config.topic(), partition, key, value, headers));
       if (event.isDelete() && config.writesTombstones()) {
-        records.add(new ProducerRecord<>(config.topic(), null, key, null, headers));
+        records.add(new ProducerRecord<>(config.topic(), partition, key, null, headers));
       }
     }
     return records;

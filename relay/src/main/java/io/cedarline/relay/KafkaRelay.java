@@ -185,7 +185,10 @@ public final class KafkaRelay {
               topicId,
               new UnstableRanges(topics),
               new EventEncoder(
-                  config, maxMessageBytes, () -> checkMessageLimit(topics, maxMessageBytes)),
+                  config,
+                  maxMessageBytes,
+                  () -> checkMessageLimit(topics, maxMessageBytes),
+                  selectPartitionCount(topics, state.partitionCount())),
               CursorRecord.of(consumerUuid, relayId, cursor),
               limits,
               eventCountListener);
@@ -219,6 +222,27 @@ public final class KafkaRelay {
     } catch (InterruptedException e) {
       throw new InterruptException(e);
     }
+  }
+
+  /**
+   * Added partitions would move keys, so that a reader could get a document's events out of order.
+   */
+  private int selectPartitionCount(Topics topics, int storedCount) throws InterruptedException {
+    int currentCount = topics.listPartitions(config.topic()).size();
+    if (storedCount == 0
+        || storedCount >= currentCount
+        || Objects.equals(config.partitionCount(), currentCount)
+        || !topics.hasRecords()) {
+      return currentCount;
+    }
+    LOGGER.warn(
+        "the relay writes to {} of the {} partitions of topic [{}], to keep the order of events;"
+            + " stop it, let the readers catch up, and start it with --partitions {}",
+        storedCount,
+        currentCount,
+        config.topic(),
+        currentCount);
+    return storedCount;
   }
 
   private void commitSessionRecord(SessionProducer session, CursorLog cursors, String consumerUuid)

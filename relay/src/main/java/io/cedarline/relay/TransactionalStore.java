@@ -88,7 +88,7 @@ final class TransactionalStore implements FeedStore<IOException> {
 
   private void commitTransaction(List<ProducerRecord<byte[], byte[]>> events, CursorRecord cursor) {
     List<ProducerRecord<byte[], byte[]>> records = new ArrayList<>(events.size() + 1);
-    records.add(cursors.createCursorRecord(cursor, cursorOffset));
+    records.add(cursors.createCursorRecord(cursor, cursorOffset, encoder.getPartitionCount()));
     records.addAll(events);
     try {
       List<EventOffsets.Range> earlierRanges = unstableRanges.pruneRanges();

@@ -17,6 +17,7 @@ import java.util.Map;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.RoundRobinPartitioner;
@@ -81,6 +82,31 @@ class KafkaRelayIT {
       List<ConsumerRecord<String, String>> records = fixture.awaitRecords();
       assertThat(records).map(ConsumerRecord::key).containsExactlyInAnyOrderElementsOf(ids);
       assertThat(records).map(KafkaRelayIT::getOperation).containsOnly("copy");
+    }
+  }
+
+  @Test
+  void usesAddedPartitionsOnlyWhenTheirCountIsPassed() throws Exception {
+    try (RelayFixture fixture = new RelayFixture(cluster, broker, directory, "widened")) {
+      CommandProcess relay = awaitSession(fixture.startRelay("--partitions=1"), 1);
+      fixture.getClient().write(Write.index("widened", "L0", "{}"));
+      fixture.awaitRecords();
+      relay.close();
+      broker
+          .getAdmin()
+          .createPartitions(Map.of("widened", NewPartitions.increaseTo(2)))
+          .all()
+          .get();
+
+      for (int partitionCount : List.of(1, 2)) {
+        relay = awaitSession(fixture.startRelay("--partitions=" + partitionCount), 1);
+        for (int i = 0; i < 10; i++) {
+          fixture.getClient().write(Write.index("widened", "L" + i, "{}"));
+        }
+        assertThat(fixture.awaitRecords().stream().map(ConsumerRecord::partition).distinct())
+            .hasSize(partitionCount);
+        relay.close();
+      }
     }
   }
 

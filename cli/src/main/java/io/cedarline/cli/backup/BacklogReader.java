@@ -3,8 +3,10 @@ package io.cedarline.cli.backup;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.client.http.ApiClient;
 import io.cedarline.client.http.ApiException;
+import io.cedarline.cluster.backup.EventTransfer;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.RangePositions;
+import io.cedarline.common.json.Json;
 import io.cedarline.feed.FeedErrors;
 import io.cedarline.shard.backup.BackupEvents;
 import io.cedarline.shard.event.Event;
@@ -27,6 +29,7 @@ final class BacklogReader implements BackupDirectory.PageSource {
   private final Deque<RangePositions.Entry> remainder = new ArrayDeque<>();
 
   private long eventCount;
+  private RangePositions backlogStart = RangePositions.EMPTY;
 
   BacklogReader(
       Transfer transfer, String indexName, String consumerUuid, PageSequences pageSequences) {
@@ -34,6 +37,11 @@ final class BacklogReader implements BackupDirectory.PageSource {
     this.pageSequences = pageSequences;
     path = "/" + ApiClient.encodeComponent(indexName) + "/_backup/_events/" + consumerUuid;
     remainder.add(new RangePositions.Entry(HashRange.ALL, 0));
+  }
+
+  /** Returns the positions below which the pages so far omit events. */
+  RangePositions getBacklogStart() {
+    return backlogStart;
   }
 
   long getEventCount() {
@@ -63,13 +71,15 @@ final class BacklogReader implements BackupDirectory.PageSource {
       }
       throw e;
     }
-    HashRange range = new HashRange(start.range().start(), response.path("end_hash").asLong());
+    EventTransfer.Page page = Json.MAPPER.treeToValue(response, EventTransfer.Page.class);
+    backlogStart = backlogStart.mergeByMaximum(page.skippedTo());
+    HashRange range = new HashRange(start.range().start(), page.endHash());
     if (range.end() < start.range().end()) {
       remainder.addFirst(
           new RangePositions.Entry(
               new HashRange(range.end(), start.range().end()), start.position()));
     }
-    long nextSequence = response.path("next_sequence").asLong();
+    long nextSequence = page.nextSequence();
     if (nextSequence < pageSequences.findEndSequence(range)) {
       if (nextSequence == start.position()) {
         throw new IOException(
@@ -78,8 +88,6 @@ final class BacklogReader implements BackupDirectory.PageSource {
       }
       remainder.addFirst(new RangePositions.Entry(range, nextSequence));
     }
-    return BackupEvents.decode(response.path("page").binaryValue()).stream()
-        .filter(pageSequences::includesEvent)
-        .toList();
+    return BackupEvents.decode(page.page()).stream().filter(pageSequences::includesEvent).toList();
   }
 }

@@ -119,7 +119,10 @@ record ConsumerRestore(Transfer transfer, Manifest.Index index, List<JsonNode> c
       references.set("missed_alias", feed.get("missed_alias"));
     }
     if (index.countEvents(consumer) > 0) {
-      references.set("former_feeds", feed.get("former_feeds"));
+      JsonNode formerFeeds = feed.get("former_feeds").deepCopy();
+      ((ObjectNode) formerFeeds.get(formerFeeds.size() - 1))
+          .set("backlog_start", feed.get("backlog_start"));
+      references.set("former_feeds", formerFeeds);
     }
     return references;
   }

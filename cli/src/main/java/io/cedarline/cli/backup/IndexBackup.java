@@ -145,10 +145,16 @@ final class IndexBackup {
       BacklogReader reader = new BacklogReader(transfer, name, uuid, pageSequences);
       int partNumber = firstPartNumber + backlogs.size();
       directory.writePart(indexNumber, partNumber, reader);
-      backlogs
-          .putObject(uuid)
-          .put("part_number", partNumber)
-          .put("event_count", reader.getEventCount());
+      ObjectNode start =
+          backlogs
+              .putObject(uuid)
+              .put("part_number", partNumber)
+              .put("event_count", reader.getEventCount())
+              .putObject("backlog_start");
+      reader
+          .getBacklogStart()
+          .entries()
+          .forEach(entry -> start.put(entry.range().toString(), entry.position()));
     }
     return backlogs;
   }

@@ -28,6 +28,7 @@ import io.cedarline.feed.FormerCursors;
 import io.cedarline.shard.ShardReplica;
 import io.cedarline.shard.backup.BackupEvents;
 import io.cedarline.shard.command.ShardCommand;
+import io.cedarline.shard.consumer.ConsumerPosition;
 import io.cedarline.shard.consumer.FeedState;
 import io.cedarline.shard.event.Event;
 import io.cedarline.shard.event.HistoryTrimmedException;
@@ -59,10 +60,12 @@ public final class EventTransfer {
    * The unacknowledged events of one shard below {@code nextSequence}. It maps to JSON.
    *
    * @param endHash ends the part of the requested range that the shard holds
+   * @param skippedTo where the page omits events from the requested position on, because the
+   *     consumer has acknowledged them
    * @param page the output of {@link BackupEvents#encode}
    */
   @JsonNaming(SnakeCaseStrategy.class)
-  public record Page(long endHash, long nextSequence, byte[] page) {}
+  public record Page(long endHash, long nextSequence, RangePositions skippedTo, byte[] page) {}
 
   private static final ShardRpc<Request, Page> EXPORT =
       new ShardRpc<>(
@@ -135,6 +138,18 @@ public final class EventTransfer {
             .mergeByMaximum(
                 RangePositions.of(range, Math.max(request.fromSequence, state.floorSequence())));
     EventFilter filter = new EventFilter(request.consumer, positions, FormerCursors.EMPTY);
+    long firstSequence =
+        Math.max(
+            request.fromSequence,
+            state
+                .findConsumer(request.consumer.uuid())
+                .map(ConsumerPosition::startSequence)
+                .orElse(state.nextSequence()));
+    RangePositions skippedTo =
+        new RangePositions(
+            positions.entries().stream()
+                .filter(entry -> entry.position() > firstSequence)
+                .toList());
     FeedId feed = request.consumer.toFeedId();
     return replica
         .readEvents(filter.getFirstSequence(), MAX_PAGE_EVENT_COUNT, MAX_PAGE_BYTES)
@@ -145,7 +160,8 @@ public final class EventTransfer {
                       .filter(filter::matches)
                       .map(event -> event.exportFrom(feed))
                       .toList();
-              return new Page(range.end(), page.nextSequence(), BackupEvents.encode(events));
+              return new Page(
+                  range.end(), page.nextSequence(), skippedTo, BackupEvents.encode(events));
             })
         // A concurrent trim follows an acknowledgement, from which the next attempt starts.
         .exceptionallyCompose(

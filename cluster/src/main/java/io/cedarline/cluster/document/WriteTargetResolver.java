@@ -177,6 +177,12 @@ final class WriteTargetResolver {
                     "the idempotency key dates from a former write index of alias [%s], whose outcomes are deleted"
                         .formatted(name));
               }
+              if (history.hadConsumers() && !state.containsName(name)) {
+                throw new CedarlineException(
+                    ErrorType.INDEX_NOT_FOUND,
+                    "no such index [%s]; a write does not create it, because a deleted index under that name had feed consumers. Restore or create it first"
+                        .formatted(name));
+              }
               return indices.createIfMissing(name, deadline.getRemaining());
             });
   }

@@ -327,6 +327,12 @@ class FeedServiceTest {
     assertThat(awaitTopicEvents("edited")).isEmpty();
     assertThat(getPricingStatus().lastError()).contains("lacks the token");
 
+    SimulatedSink.Topic copy = cluster.getSink().getTopic("copy");
+    copy.copyFrom(topic);
+    copy.editCursor(getPricingStatus().config().toFeedId(), RangePositions.of(HashRange.ALL, 12));
+    redirectPricing("copy");
+    assertThat(awaitTopicEvents("copy")).hasSize(15);
+
     redirectPricing("valid");
     assertThat(awaitTopicEvents("valid")).hasSize(15);
   }

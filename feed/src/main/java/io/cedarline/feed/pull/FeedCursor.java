@@ -96,6 +96,7 @@ public record FeedCursor(
               RangePositions.read(input),
               version > 1 ? RangePositions.read(input) : RangePositions.EMPTY,
               version > 1 ? FormerCursors.read(input) : FormerCursors.EMPTY);
+      cursor.checkRestoredEvents(consumer, feed);
       return feed.equals(consumer.toFeedId())
           ? cursor
           : new FeedCursor(
@@ -105,6 +106,23 @@ public record FeedCursor(
               cursor.formerCursors.withCursor(feed, cursor.positions));
     } catch (IllegalArgumentException | CorruptDataException | UnsupportedVersionException e) {
       throw createError("it is malformed: " + e.getMessage());
+    }
+  }
+
+  /** Throws a 410 if this cursor of {@code feed} precedes an event that no backup has kept. */
+  private void checkRestoredEvents(ConsumerConfig consumer, FeedId feed) {
+    boolean hasGap =
+        consumer.formerFeeds().stream()
+            .dropWhile(former -> !former.id().equals(feed))
+            .anyMatch(
+                former ->
+                    former.lacksEventsFrom(
+                        former.id().equals(feed) ? positions : RangePositions.of(scope, 0)));
+    if (hasGap) {
+      throw new CedarlineException(
+          FeedErrors.HISTORY_TRIMMED,
+          "[cursor] is below the position that consumer [%s] had committed at the backup, and the events between them were not restored"
+              .formatted(consumer.name()));
     }
   }
 

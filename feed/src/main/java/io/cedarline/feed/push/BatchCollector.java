@@ -1,5 +1,6 @@
 package io.cedarline.feed.push;
 
+import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.RangePositions;
 import io.cedarline.common.runtime.EventLoop;
@@ -148,9 +149,29 @@ final class BatchCollector {
                   sinkClient
                       .append(sink, new AppendRequest(feed.id(), query))
                       .thenApply(
-                          results -> known.withCursor(feed.id(), results.getFirst().cursor())));
+                          results ->
+                              known.withCursor(
+                                  feed.id(),
+                                  requireRestoredEvents(feed, results.getFirst().cursor()))));
     }
     return cursors;
+  }
+
+  /**
+   * Returns {@code cursor}. Position 0 is that of a new sink, which starts with the restored
+   * events.
+   */
+  private static RangePositions requireRestoredEvents(
+      ConsumerConfig.KeyedFeed feed, RangePositions cursor) {
+    if (feed.lacksEventsFrom(
+        new RangePositions(
+            cursor.entries().stream().filter(entry -> entry.position() > 0).toList()))) {
+      throw new CedarlineException(
+          FeedErrors.HISTORY_TRIMMED,
+          "the sink lacks events that it had at the cluster's backup; restore a newer backup of the"
+              + " sink, or create the consumer again and accept the gap");
+    }
+    return cursor;
   }
 
   private void addBatch(Item candidate, EventScan.Result scan) {

@@ -41,12 +41,16 @@ final class ConsumerPublisher {
   private static final Duration MIN_BACKOFF = Duration.ofMillis(50);
   private static final Duration MAX_BACKOFF = Duration.ofSeconds(2);
 
+  /** A sink that fails or exceeds this uses a separate budget, so that it delays no fast sink. */
+  private static final Duration SLOW_APPEND_DURATION = Duration.ofSeconds(1);
+
   private final NodeRuntime runtime;
   private final EventLoop loop;
   private final Executor renderer;
   private final SinkClient sinkClient;
   private final DeliveryRounds rounds;
-  private final RequestBudget budget;
+  private final RequestBudget fastSinkBudget;
+  private final RequestBudget slowSinkBudget;
   private final SinkConfig sink;
   private final NavigableMap<ShardId, ShardDelivery> deliveries = new TreeMap<>();
   private ConsumerConfig consumer;
@@ -54,6 +58,10 @@ final class ConsumerPublisher {
   /** True from the start of a request until the delay after it has passed. */
   private boolean busy;
 
+  /** Holds the reservations of the current request, and of the one that is collected ahead. */
+  private RequestBudget budget;
+
+  private RequestBudget nextBudget;
   private long requestRound;
   private final Backoff backoff = new Backoff(MIN_BACKOFF, MAX_BACKOFF);
   private @Nullable String sinkError;
@@ -67,8 +75,12 @@ final class ConsumerPublisher {
       EventLoop loop,
       SinkClient sinkClient,
       DeliveryRounds rounds,
-      RequestBudget budget) {
-    this.budget = budget;
+      RequestBudget fastSinkBudget,
+      RequestBudget slowSinkBudget) {
+    this.fastSinkBudget = fastSinkBudget;
+    this.slowSinkBudget = slowSinkBudget;
+    budget = fastSinkBudget;
+    nextBudget = fastSinkBudget;
     this.consumer = consumer;
     this.runtime = runtime;
     this.loop = loop;
@@ -130,6 +142,7 @@ final class ConsumerPublisher {
     }
     if (!findCandidates(List.of()).isEmpty()) {
       busy = true;
+      budget = nextBudget;
       budget.reserve(
           () -> {
             requestRound = rounds.getCurrentRound();
@@ -140,11 +153,12 @@ final class ConsumerPublisher {
 
   /** Reduces the caller's reservation to the collected bytes, which the caller must release. */
   private CompletableFuture<BatchCollector> collectBatches(List<Item> candidates) {
+    RequestBudget reserved = budget;
     return new BatchCollector(consumer, rounds, sinkClient, loop, renderer, candidates)
         .start()
         .thenApply(
             collector -> {
-              budget.release(RequestBudget.RESERVATION_BYTES - collector.getByteCount());
+              reserved.release(RequestBudget.RESERVATION_BYTES - collector.getByteCount());
               return collector;
             });
   }
@@ -191,6 +205,7 @@ final class ConsumerPublisher {
     List<ShardDelivery> senders = items.stream().map(Item::delivery).toList();
     boolean backlogged = collector.isBacklogged();
     CompletableFuture<BatchCollector> nextCollection = backlogged ? collectAhead(items) : null;
+    long startNanos = runtime.getClock().getNanoTime();
     // The client encodes on the calling thread, which must not be the loop that consumers share.
     CompletableFuture.completedFuture(request)
         .thenComposeAsync(each -> sinkClient.append(sink, each), renderer)
@@ -198,6 +213,13 @@ final class ConsumerPublisher {
             (results, failure) ->
                 loop.execute(
                     () -> {
+                      if (byteCount > 0) {
+                        boolean isSlow =
+                            failure != null
+                                || runtime.getClock().getNanoTime() - startNanos
+                                    > SLOW_APPEND_DURATION.toNanos();
+                        nextBudget = isSlow ? slowSinkBudget : fastSinkBudget;
+                      }
                       if (failure == null) {
                         handleResults(senders, results);
                         continueDelivery(results, backlogged, nextCollection);
@@ -211,14 +233,17 @@ final class ConsumerPublisher {
 
   /** Returns null if the position of some shard is not known yet, or the budget is exhausted. */
   private @Nullable CompletableFuture<BatchCollector> collectAhead(List<Item> inFlight) {
-    return deliveries.values().stream().allMatch(ShardDelivery::isConfirmed) && budget.tryReserve()
+    return deliveries.values().stream().allMatch(ShardDelivery::isConfirmed)
+            && budget.equals(nextBudget)
+            && budget.tryReserve()
         ? collectBatches(findCandidates(inFlight))
         : null;
   }
 
   private void discardCollection(@Nullable CompletableFuture<BatchCollector> collection) {
     if (collection != null) {
-      collection.thenAccept(collector -> budget.release(collector.getByteCount()));
+      RequestBudget reserved = budget;
+      collection.thenAccept(collector -> reserved.release(collector.getByteCount()));
     }
   }
 

@@ -29,7 +29,8 @@ public final class FeedPublisher implements ShardListener {
   private final EventLoop loop;
   private final SinkClient sinkClient;
   private final DeliveryRounds rounds;
-  private final RequestBudget budget;
+  private final RequestBudget fastSinkBudget;
+  private final RequestBudget slowSinkBudget;
   private final Map<UUID, ConsumerPublisher> publishers = new TreeMap<>();
   private final Set<ShardReplica> leaders = new LinkedHashSet<>();
   private boolean ticking;
@@ -39,7 +40,8 @@ public final class FeedPublisher implements ShardListener {
 
   public FeedPublisher(
       NodeRuntime runtime, EventLoop loop, SinkClient sinkClient, long memoryBytes) {
-    budget = new RequestBudget(memoryBytes);
+    fastSinkBudget = new RequestBudget(memoryBytes / 2);
+    slowSinkBudget = new RequestBudget(memoryBytes / 2);
     this.runtime = runtime;
     this.loop = loop;
     this.sinkClient = sinkClient;
@@ -65,7 +67,9 @@ public final class FeedPublisher implements ShardListener {
         publisher = null;
       }
       if (publisher == null) {
-        publisher = new ConsumerPublisher(consumer, runtime, loop, sinkClient, rounds, budget);
+        publisher =
+            new ConsumerPublisher(
+                consumer, runtime, loop, sinkClient, rounds, fastSinkBudget, slowSinkBudget);
         leaders.forEach(publisher::updateRole);
       }
       publisher.setConfig(consumer);

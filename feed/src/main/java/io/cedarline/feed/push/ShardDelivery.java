@@ -149,7 +149,7 @@ final class ShardDelivery {
   SinkBatch addToken(SinkBatch batch) {
     boolean isRequired = getLatestLimit().requiresTokens() || getCommittedLimit().requiresTokens();
     return (isRequired && batch.to() > batch.from())
-        ? batch.withToken(replica.getFeedState().epochs().findId(batch.to()))
+        ? batch.withToken(computeToken(batch.to()))
         : batch;
   }
 
@@ -197,10 +197,14 @@ final class ShardDelivery {
     }
   }
 
-  /** The token of a position is the epoch id of the event before it. */
+  /** Combines {@code position} with the epoch id of the event before it. */
+  private long computeToken(long position) {
+    return replica.getFeedState().epochs().findId(position) ^ position;
+  }
+
   private boolean hasExpectedToken(long position, RangePositions tokens) {
     FeedState state = replica.getFeedState();
-    long expected = state.epochs().findId(position);
+    long expected = computeToken(position);
     boolean isOptional =
         position <= getLatestLimit().maxTokenlessPosition()
             || state.findConsumer(consumerUuid).stream()

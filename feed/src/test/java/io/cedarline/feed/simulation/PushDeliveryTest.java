@@ -386,4 +386,22 @@ class PushDeliveryTest {
         .isBetween(1L, 13L);
     consumers.forEach(shared::assertDeliveredExactly);
   }
+
+  @Test
+  void sinksThatTimeOutOnAppendsDoNotDelayAFastSink() {
+    ModelCluster shared = new ModelCluster(1, 1);
+    shared.addConsumer("fast", true, Origin.CLIENT);
+    for (int i = 0; i < 40; i++) {
+      shared.addConsumer("hung-" + i, true, Origin.EXPIRY);
+      shared.sink.getTopic("hung-" + i).dropAppends();
+    }
+    shared.commitEvent("large", Origin.EXPIRY, 2 << 20);
+    shared.scheduler.runFor(Duration.ofSeconds(10));
+
+    for (int eventCount = 1; eventCount <= 10; eventCount++) {
+      shared.commitWrites(1);
+      shared.scheduler.runFor(Duration.ofMillis(300));
+      assertThat(shared.sink.getTopic("fast").getEventCount()).isEqualTo(eventCount);
+    }
+  }
 }

@@ -39,6 +39,7 @@ public final class SimulatedSink {
     private final Map<FeedId, RangePositions> tokens = new HashMap<>();
     private boolean storesTokens = true;
     private boolean reachable = true;
+    private boolean dropsAppends;
     private double faultRate;
     private Duration requestDelay = Duration.ofMillis(1);
 
@@ -57,6 +58,16 @@ public final class SimulatedSink {
 
     public void setReachable(boolean newReachable) {
       reachable = newReachable;
+    }
+
+    /** Leaves each later request with events unanswered, as a hung disk does. */
+    public void dropAppends() {
+      dropsAppends = true;
+    }
+
+    /** Replaces the cursor, and keeps the tokens. */
+    public void editCursor(FeedId feed, RangePositions cursor) {
+      cursors.put(feed, cursor);
     }
 
     /** Sets the probability of each of: a lost request, a lost response, and a late duplicate. */
@@ -146,7 +157,10 @@ public final class SimulatedSink {
     scheduler.schedule(
         CLIENT_TIMEOUT,
         () -> runtime.runTask(() -> future.completeExceptionally(new IOException("timeout"))));
-    if (!topic.reachable || drawFault(topic)) {
+    if (!topic.reachable
+        || (topic.dropsAppends
+            && request.batches().stream().anyMatch(batch -> !batch.events().isEmpty()))
+        || drawFault(topic)) {
       return future;
     }
     scheduler.schedule(

@@ -53,11 +53,7 @@ final class BackupJson {
     ArrayNode rendered = Json.MAPPER.createArrayNode();
     for (RangePeriod period : periods) {
       ObjectNode body = renderDefinition(period.definition());
-      ObjectNode endSequences = body.putObject("end_sequences");
-      period
-          .endSequences()
-          .entries()
-          .forEach(entry -> endSequences.put(entry.range().toString(), entry.position()));
+      body.set("end_sequences", renderPositions(period.endSequences()));
       rendered.add(body);
     }
     return rendered;
@@ -117,7 +113,8 @@ final class BackupJson {
             .addObject()
             .put("index_uuid", feed.id().indexUuid().toString())
             .put("consumer_uuid", feed.id().consumerUuid().toString())
-            .put("cursor_key", feed.cursorKey().toString());
+            .put("cursor_key", feed.cursorKey().toString())
+            .set("backlog_start", renderPositions(feed.backlogStart()));
       }
     }
     return rendered;
@@ -164,30 +161,36 @@ final class BackupJson {
 
   static RestoreSpec.Period parsePeriod(JsonNode body) {
     JsonOptions options = new JsonOptions("mapping_history", body);
-    JsonNode endSequences = options.require("end_sequences");
-    JsonOptions positions = new JsonOptions("end_sequences", endSequences);
+    RangePositions endSequences = readPositions(options, "end_sequences");
     RestoreSpec.Definition definition = readDefinition(options);
     options.require("number");
     int number = options.getInt("number", 1, 1);
     options.rejectUnreadKeys();
+    return new RestoreSpec.Period(number, definition, endSequences);
+  }
+
+  private static RangePositions readPositions(JsonOptions options, String key) {
+    JsonNode body = options.require(key);
+    JsonOptions positions = new JsonOptions(key, body);
     try {
-      return new RestoreSpec.Period(
-          number,
-          definition,
-          new RangePositions(
-              endSequences
-                  .propertyStream()
-                  .map(Map.Entry::getKey)
-                  .sorted()
-                  .map(
-                      range ->
-                          new RangePositions.Entry(
-                              HashRange.parse(range), readPosition(positions, range)))
-                  .toList()));
+      return new RangePositions(
+          body.propertyStream()
+              .map(Map.Entry::getKey)
+              .sorted()
+              .map(
+                  range ->
+                      new RangePositions.Entry(
+                          HashRange.parse(range), readPosition(positions, range)))
+              .toList());
     } catch (IllegalArgumentException _) {
-      throw options.createValueError(
-          "end_sequences", "an object whose keys are disjoint hash ranges");
+      throw options.createValueError(key, "an object whose keys are disjoint hash ranges");
     }
+  }
+
+  private static ObjectNode renderPositions(RangePositions positions) {
+    ObjectNode rendered = Json.MAPPER.createObjectNode();
+    positions.entries().forEach(entry -> rendered.put(entry.range().toString(), entry.position()));
+    return rendered;
   }
 
   static RestoreReferences parseReferences(UUID indexUuid, JsonNode body) {
@@ -245,9 +248,10 @@ final class BackupJson {
         new FeedId(
             parseUuid(options.requireString("index_uuid")),
             parseUuid(options.requireString("consumer_uuid")));
+    RangePositions backlogStart = readPositions(options, "backlog_start");
     UUID cursorKey = parseUuid(options.requireString("cursor_key"));
     options.rejectUnreadKeys();
-    return new ConsumerConfig.KeyedFeed(id, cursorKey);
+    return new ConsumerConfig.KeyedFeed(id, cursorKey, backlogStart);
   }
 
   private static long readPosition(JsonOptions options, String key) {
