@@ -21,7 +21,7 @@ def main():
         cluster.kill(node)
         cluster.set_clock_offset(node, 0 if CONTROL else 2 * 86400)
         cluster.restart(node)
-        cluster.wait_for_green()
+        wait_until(lambda: try_request(url, "GET", "/listings/_doc/L1")[0] in (200, 404), 60, "get")
         try:
             wait_until(lambda: try_request(url, "GET", "/listings/_doc/L1")[0] == 404, 20, "expiry")
         except TimeoutError:
