@@ -7,7 +7,7 @@ Found by review, as [two-voters](two-voters.md) records. **Partly open.**
 The restoration ran only on a node without any replica of the shard. It now also replaces these two kinds, if the route has just two voters. The local files are deleted only after the peer's copy
 is staged and the peer has confirmed again that it is intact, as in [J8](J8-restored-voter-loses-writes.md).
 
-Tests: `LostVoterTest.failedVoterIsRestored` and `voterIsRestoredOnADiskWithItsEarlierIdentity`. The fix has no known cost.
+Tests: `LostVoterTest.failedVoterIsRestored` and `voterIsRestoredOnADiskWithItsEarlierIdentity`. The second at first passed without the fix, because the node returned before the leader had stepped down. The fix has no known cost.
 
 ## Open: the voter's node is down
 

@@ -58,7 +58,7 @@ class RejoinTest {
 
   private final SimulatedCluster cluster = SimulatedCluster.start(1, 5);
 
-  /** A metadata leader also publishes a new version to the empty node. */
+  /** A metadata leader also publishes two new versions, the second as a complete state. */
   private boolean joinsWithSeeds(String... seedNames) {
     cluster.getNode(4).kill();
     SimulatedRuntime runtime = new SimulatedRuntime(cluster.getScheduler(), "n4");
@@ -77,7 +77,10 @@ class RejoinTest {
     formation.start(
         () -> new NodeReport(cluster.getProcess(4).getInfo(), List.of(), List.of(), false),
         CompletableFuture::new);
-    cluster.addNode(null);
+    for (int i = 0; i < 2; i++) {
+      cluster.addNode(null);
+      cluster.runFor(Duration.ofSeconds(1));
+    }
     formation.discoverState();
     cluster.runFor(Duration.ofSeconds(10));
     return state.get().isFormed();

@@ -82,6 +82,8 @@ class LostVoterTest {
     fixture.writeUntil(() -> fixture.isConverged(2, 1));
 
     addedNode.kill();
+    // While a shard still has its leader, placement deletes the earlier replica.
+    cluster.runFor(Duration.ofSeconds(5));
     addedNode.restoreBackup(earlierDisk);
     addedNode.start();
 
