@@ -35,10 +35,15 @@ final class TransferMonitor {
 
   /** Starts an interval if the connection now waits for its client. */
   void watchTransfer() {
+    if (checkScheduled) {
+      return;
+    }
     long initialBytes = heldBytes.getAsLong();
-    if (initialBytes > 0 && !checkScheduled) {
-      checkScheduled = true;
+    if (initialBytes == 0) {
       transferredBytes = 0;
+    } else {
+      // The bytes of the read or write that has just begun this transfer count for its interval.
+      checkScheduled = true;
       channel
           .eventLoop()
           .schedule(() -> checkTransfer(initialBytes), INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
@@ -51,6 +56,7 @@ final class TransferMonitor {
     if (budget.isScarce() && transferredBytes * MAX_INTERVAL_COUNT < heldThroughout) {
       onSlowClient.run();
     } else {
+      transferredBytes = 0;
       watchTransfer();
     }
   }

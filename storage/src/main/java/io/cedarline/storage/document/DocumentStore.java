@@ -32,6 +32,11 @@ public interface DocumentStore extends StoreReader, AutoCloseable {
    */
   boolean isOverloaded();
 
+  /** Returns whether an I/O error has made this instance refuse all further writes. */
+  default boolean needsReopening() {
+    return false;
+  }
+
   /**
    * Seals the newest partition of the outcome table {@code table} with the label {@code ageMillis},
    * and starts another for later writes. Reads see all partitions as one table.

@@ -75,6 +75,10 @@ public final class DocumentStores implements AutoCloseable {
     StoreDirectory directory = directories.get(shard);
     if (directory == null) {
       directory = create(shard, source == null ? disk::createDirectories : source::exportTo);
+    } else if (directory.needsReopening()) {
+      // As in a crash, the writes since the last flush are lost, and the log provides them again.
+      directory = directory.moveTo(allocatePath(shard));
+      directories.put(shard, directory);
     }
     return directory.open();
   }
@@ -130,13 +134,15 @@ public final class DocumentStores implements AutoCloseable {
 
   /** Atomically adds a store, whose directory {@code builder} creates at the given path. */
   StoreDirectory create(ShardId shard, Consumer<Path> builder) {
-    Path path =
-        new StoreDirectory.Name(shard, lastDirectoryNumber.incrementAndGet()).resolveIn(root);
-    StoreDirectory directory = new StoreDirectory(disk, path, opener);
+    StoreDirectory directory = new StoreDirectory(disk, allocatePath(shard), opener);
     directory.build(builder);
     directories.put(shard, directory);
     disk.syncDirectory(root);
     return directory;
+  }
+
+  private Path allocatePath(ShardId shard) {
+    return new StoreDirectory.Name(shard, lastDirectoryNumber.incrementAndGet()).resolveIn(root);
   }
 
   private synchronized void setHosted(ShardId shard, boolean hosted) {

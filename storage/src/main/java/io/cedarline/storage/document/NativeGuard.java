@@ -52,6 +52,10 @@ final class NativeGuard {
     return hasCode(failure, Status.Code.Incomplete);
   }
 
+  static boolean isIoError(RocksDBException failure) {
+    return hasCode(failure, Status.Code.IOError);
+  }
+
   static boolean isDiskFull(RocksDBException failure) {
     Status status = failure.getStatus();
     // A failure to write the options file has only the text of its cause.
@@ -72,7 +76,7 @@ final class NativeGuard {
 
   /** Returns whether to repeat a read that has failed {@code failureCount} times, after a delay. */
   static boolean awaitReadRetry(RocksDBException failure, int failureCount) {
-    if (!hasCode(failure, Status.Code.IOError) || failureCount >= MAX_READ_ATTEMPTS) {
+    if (!isIoError(failure) || failureCount >= MAX_READ_ATTEMPTS) {
       return false;
     }
     LockSupport.parkNanos(READ_RETRY_DELAY_NANOS);
@@ -84,7 +88,7 @@ final class NativeGuard {
    * descriptors says nothing about the data.
    */
   static RuntimeException translateReadException(RocksDBException failure) {
-    return hasCode(failure, Status.Code.IOError)
+    return isIoError(failure)
             && !String.valueOf(failure.getMessage()).contains("Too many open files")
         ? new UnreadableDataException(
             "cannot read the document store: " + failure.getMessage(), failure)

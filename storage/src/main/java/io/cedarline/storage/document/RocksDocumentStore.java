@@ -189,6 +189,21 @@ final class RocksDocumentStore extends EncodedStore implements MemtableBudget.Me
     return overloaded;
   }
 
+  @Override
+  public boolean needsReopening() {
+    return Objects.requireNonNullElse(guard.tryCall(this::hasLastingIoError), false);
+  }
+
+  /** RocksDB resumes by itself only after a full disk. */
+  private boolean hasLastingIoError() {
+    try {
+      checkWritable();
+      return false;
+    } catch (RocksDBException e) {
+      return NativeGuard.isIoError(e) && !NativeGuard.isDiskFull(e);
+    }
+  }
+
   private boolean measureOverload() throws RocksDBException {
     try {
       checkWritable();

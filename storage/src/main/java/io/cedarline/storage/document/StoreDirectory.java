@@ -92,6 +92,20 @@ final class StoreDirectory {
     return opened != null && opened.isOverloaded();
   }
 
+  boolean needsReopening() {
+    DocumentStore opened = store;
+    return opened != null && opened.needsReopening();
+  }
+
+  /**
+   * Closes the store, whose snapshots stay readable, and returns its directory at {@code target}.
+   */
+  synchronized StoreDirectory moveTo(Path target) {
+    disk.rename(path, target);
+    close();
+    return new StoreDirectory(disk, target, opener);
+  }
+
   /** Can be repeated after a failure or a crash. */
   synchronized void delete() {
     close();

@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cedarline.common.codec.CorruptDataException;
+import io.cedarline.common.id.HashRange;
+import io.cedarline.common.id.ShardId;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -110,5 +114,28 @@ final class RocksDocumentStoreTest extends DocumentStoreContract {
     store.flush();
 
     assertThat(listTableFiles()).doesNotContain(partitionFile);
+  }
+
+  @Test
+  void storeIsWritableAgainWhenItIsOpenedAfterAFailedFlush() {
+    Path root = directory.resolve("stores");
+    ShardId shard = new ShardId(new UUID(1, 1), HashRange.ALL);
+    try (DocumentStores stores = new DocumentStores(DISK, root, this::openStore)) {
+      DocumentStore failed = stores.open(shard);
+      writeTableFile(failed);
+      failed.write(new StoreBatch().put(Table.DOCUMENTS, createKey(2, "b"), new byte[1]));
+      try (StoreSnapshot snapshot = failed.openSnapshot()) {
+        DISK.rename(root, directory.resolve("absent"));
+        assertThatThrownBy(failed::flush).isInstanceOf(UncheckedIOException.class);
+        DISK.rename(directory.resolve("absent"), root);
+
+        DocumentStore reopened = stores.open(shard);
+
+        assertThat(reopened.get(Table.DOCUMENTS, createKey(1, "a"))).hasSize(100);
+        writeTableFile(reopened);
+        assertThat(snapshot.get(Table.DOCUMENTS, createKey(1, "a"))).hasSize(100);
+        assertThat(snapshot.get(Table.DOCUMENTS, createKey(2, "b"))).hasSize(1);
+      }
+    }
   }
 }
