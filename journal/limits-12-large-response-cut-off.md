@@ -13,7 +13,8 @@ looked stalled.
 
 ## Fix
 
-`ProgressReporter`, which only TLS connections had, is the first handler of every connection.
+`ProgressReporter`, which only TLS connections had, is the first handler of every connection. With that alone, the test failed
+once: the first write had passed a quarter of the response to a fast reader, and the interval began only after it. Those bytes count now.
 
 ## Test
 
@@ -21,4 +22,4 @@ looked stalled.
 
 ## Cost and limits
 
-None measured.
+A client that reads nothing may be dropped after 2 s instead of 1 s.
