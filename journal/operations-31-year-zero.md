@@ -8,5 +8,8 @@
 
 **Tests.** Two cases of `DateFormatTest`, which were run only with the fix, and `upgrade_drops_stored_date.py`, which failed before.
 
+**Mistake.** The first version also accepted such a date as a new `null_value`, on which a node of 0.2.0 [exits](operations-6-stored-null-value.md).
+`StoredDefinitionTest` caught that in CI. It is refused again.
+
 **Limits.** Beside an era or a weekday, `Y` stays `y`: with `u`, `java.time` would refuse a wrong weekday, which 0.2.0 may have stored.
 Stored text beyond the analysis limits of 0.2.0 also fails updates and rollovers until the document is replaced; that was not changed.

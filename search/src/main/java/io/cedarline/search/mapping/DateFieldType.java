@@ -3,6 +3,7 @@ package io.cedarline.search.mapping;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.search.date.DateFormat;
 import io.cedarline.search.parse.JsonOptions;
+import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.Objects;
@@ -10,6 +11,8 @@ import java.util.Objects;
 /** An instant, encoded as epoch milliseconds. */
 public final class DateFieldType extends NumericFieldType {
   private static final int COST_PER_ALTERNATIVE = 12;
+
+  private static final long YEAR_ONE_MILLIS = Instant.parse("0001-01-01T00:00:00Z").toEpochMilli();
 
   private final DateFormat format;
 
@@ -75,5 +78,14 @@ public final class DateFieldType extends NumericFieldType {
         bounds.includeLower() || bounds.lower() == null,
         upper,
         bounds.includeUpper() || bounds.upper() == null);
+  }
+
+  /** Release 0.2.0 reads {@code Y} as a year from 1 on, and exits on any other null value. */
+  void validateNewNullValue(JsonNode nullValue) {
+    if (format.getPattern().contains("Y") && encodeValue(nullValue) < YEAR_ONE_MILLIS) {
+      throw createError(
+          "[%.64s] is before the year 1, which needs [u] instead of [Y] in [format]"
+              .formatted(nullValue.asText()));
+    }
   }
 }

@@ -101,6 +101,9 @@ record DefinitionValidator(@Nullable IndexSchema previous) {
       if (nullValue != null && !type.isNull(nullValue)) {
         try {
           type.indexValue(nullValue, new DocumentFields());
+          if (type instanceof DateFieldType date) {
+            date.validateNewNullValue(nullValue);
+          }
         } catch (CedarlineException e) {
           errors.add(
               "[field %s] invalid [null_value]: %s".formatted(type.getName(), e.getReason()));
