@@ -16,7 +16,7 @@ from cluster import BASE_PORT, CONTROL, Cluster, run_reproduction, send_checked,
 END_TXN, WRITE_TXN_MARKERS = 26, 27
 
 
-def main():
+def main(expires_records=False):
     kills_broker, kills_relay = threading.Event(), threading.Event()
 
     def kill_relay_before_commit(api_key, *_):
@@ -71,6 +71,8 @@ def main():
         event_ids += write_documents(url, "listings", 5)
         if not CONTROL:
             relay.wait(60)
+            if expires_records:
+                kafka.run_tool("expire", "events")
             relay = kafka.start_relay(cluster.urls, "events", "events")
         wait_until(
             lambda: relay.poll() or send_checked(url, "GET", "/_feed/events")["lag_events"] == 0,
@@ -81,4 +83,5 @@ def main():
         return None if relay.poll() == 1 else compare_events(event_ids, kafka.read_events("events"))
 
 
-run_reproduction(main)
+if __name__ == "__main__":
+    run_reproduction(main)

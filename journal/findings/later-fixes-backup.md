@@ -1,0 +1,48 @@
+# Later findings: the fixes of backup and restore
+
+A model tested commit 617d388b on real processes. The [README](../../README.md#known-issues) says which bugs are still open.
+
+The scripts are in `operations/` and `feed/`.
+
+## backup-9: a restored consumer accepts a cursor from before its restored events, and skips the gap (caused by 75b2d050)
+- Promises: B5, F7, F8 (410 if the history is gone), O6.
+- Trigger: ordinary disaster recovery. The consumer's own database (or Kafka) returns from an earlier time than the cluster's backup, and the consumer
+  had at least one unacknowledged event at the backup. It reads from its stored cursor, as `restore` advises.
+- Effect: 200 and `caught_up`, without the events between its cursor and the position that was committed at the backup. `running`, lag 0.
+- Cause: the backup does not record where the backlog starts (`EventTransfer.readPage` drops `acknowledged`). `FeedCursor.decode` turns any signed former
+  cursor into empty positions and a filter, and nothing compares it with that start.
+- Script: `restore_accepts_cursor_before_backlog.py`: "the read is caught_up without 100 of the 101 events after its cursor". 2 of 2. The control passes.
+- 0.2.0 (`--previous`): no, that cursor gets 400.
+- The same with a queue from an earlier backup (K4): `restore_accepts_sink_before_backlog.py`, "running with a lag of 0, and 200 of 300 events". 1 of 1; the control passes; 0.2.0 not run.
+
+## feed-18: consumers of a silent sink stop all other push consumers of the node (caused by a11eb036, the fix of feed-4)
+- Promise: K2; docs/overload.md, "other consumers continue".
+- Trigger: ordinary fault, but it needs many consumers with a backlog: 32 to 64 on a heap of 640 MiB. Their sink freezes, or answers queries and hangs on appends.
+- Effect: a healthy sink of another index gets nothing for 17 to 20 s. With hung appends, the stall repeats after the timeout. No event is lost.
+- Cause: `RequestBudget` is one FIFO for all sinks. A request and its prefetched successor hold their bytes until `HttpSinkClient`'s timeout of 20 s.
+- Script: `silent_sink_stalls_other_consumers.py --hung-appends`: "events reached the healthy sink of another index after [17.6, 19.2] s". 2 of 2; the control passes.
+  Without the option (SIGSTOP of the real queue): one stall of 20.2 s with 64 consumers, 1 of 1; none with 32.
+- 0.2.0 (`--hung-appends --previous`): no, at most 0.2 s.
+
+## feed-19: an edited sink position keeps a valid token (cc2eba2f fixes J5 only in part)
+- Promises: B5; docs/sink-protocol.md, tokens let the cluster "refuse an edited cursor".
+- Trigger: an operator raises the position in a custom sink that stores tokens, and leaves the token. No election lies between the two positions.
+- Effect: events are skipped; `running`, lag 0.
+- Cause: `ShardDelivery.addToken` and `hasExpectedToken` use the bare epoch id, which is the same for all positions of one leadership. It must depend on the position.
+- Script: `edited_sink_cursor_keeps_valid_token.py`: "running with a lag of 0, and 6 of 16 events". 2 of 2; the control passes.
+- 0.2.0: known as J5; not run.
+
+## backup-10: a consumer without its own cursor gets duplicates after a restore (caused by 75b2d050)
+- Promise: B2.
+- Trigger: plain use. A backup lies between two runs of `feed tail --commit --exit-at-end`, and is restored after the second.
+- Effect: the next run repeats every event that was uncommitted at the backup.
+- Cause: by design; the later commit is lost, and only a former cursor filters restored events. docs/backup.md and journal/J6 state it, but the README's known issues do not.
+- Script: `restore_repeats_committed_events.py`: "100 writes gave 200 exported events". 2 of 2; the control passes.
+- 0.2.0 (`--previous`): no.
+
+## backup-11: the fix of operations-24 landed without its check (22348681)
+- Promises: O6; docs/backup.md and CHANGELOG.md promise a 404, and no longer ask to stop the writers.
+- Trigger: plain use. A write arrives between the deletion and the restore.
+- Effect: 201, an index without consumers, and a failed restore.
+- Cause: nothing in `WriteTargetResolver` reads `WriteHistory.hadConsumers` at 27c36e70. The fixer's checkout has that line.
+- Script: the existing `writer_blocks_replacement_by_restore.py`, "restore exited with 1", once; also once in a separate run, which passed without the write.
