@@ -7,5 +7,5 @@ Found by a model tester of the operator's tools.
 - **Fix.** `GET /_nodes/{node}/_drain` and health also report the node's shards that have no leader.
 - **Rejected on paper.** Counting live voters in the cluster state: that misses suspect and failed replicas.
 - **Cost.** The status of an unfinished drain includes a health request, which takes up to 4 s if a node hangs.
-- **Limit.** A move that waits for an unresolved key or for disk space is still explained only by the leader's log or by health.
+- **Limit.** A move that waits for an unresolved key, or for space on a voter, is still explained only by the leader's log or by health.
 - **Test.** `DrainTest.drainOfADeadNodeReportsItsShardsWithoutALeader`.

@@ -35,6 +35,15 @@ public record DrainStatus(
         findLeaderProblem(state, node, leaderlessShards).orElse(problem));
   }
 
+  DrainStatus withRefusedCopy(RefusedCopies.Refusal refusal) {
+    return new DrainStatus(
+        node,
+        draining,
+        replicaCount,
+        "the drain of node [%s] waits: node [%s] lacks disk space: %s; free space there, or add a node"
+            .formatted(node, refusal.node(), refusal.reason()));
+  }
+
   /** Returns the {@link #problem} of each drain that has one. */
   public static List<String> listProblems(ClusterState state, List<ShardId> leaderlessShards) {
     return state.nodes().values().stream()

@@ -23,7 +23,11 @@ import org.slf4j.LoggerFactory;
  * Carries placement actions to their nodes, and performs those for this node. They are one-way
  * messages, because the controller learns every outcome from the reports. Thread-safe.
  */
-record PlacementAgent(Transport transport, ReplicationHost replication, LocalShards shards) {
+record PlacementAgent(
+    Transport transport,
+    ReplicationHost replication,
+    LocalShards shards,
+    RefusedCopies refusedCopies) {
   private static final Logger LOGGER = LoggerFactory.getLogger(PlacementAgent.class);
   private static final Rpc<Join, Empty> JOIN = createRpc("join", Join.class);
   private static final Rpc<Promote, Empty> PROMOTE = createRpc("promote", Promote.class);
@@ -47,7 +51,12 @@ record PlacementAgent(Transport transport, ReplicationHost replication, LocalSha
   }
 
   void registerHandlers() {
-    register(JOIN, join -> replication.joinGroup(join.shardId(), join.leader()));
+    register(
+        JOIN,
+        join ->
+            replication
+                .joinGroup(join.shardId(), join.leader())
+                .whenComplete((_, failure) -> refusedCopies.recordJoin(join.shardId(), failure)));
     register(PROMOTE, this::promoteLearner);
     register(
         REMOVE,

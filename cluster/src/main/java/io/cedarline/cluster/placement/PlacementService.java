@@ -40,6 +40,7 @@ public final class PlacementService {
   private final Transport transport;
   private final MetadataClient metadata;
   private final ClusterController controller;
+  private final RefusedCopies refusedCopies;
 
   public PlacementService(
       Clock clock,
@@ -51,7 +52,8 @@ public final class PlacementService {
       PlacementSettings settings) {
     this.transport = transport;
     this.metadata = metadata;
-    PlacementAgent agent = new PlacementAgent(transport, replication, shards);
+    refusedCopies = new RefusedCopies(clock, transport);
+    PlacementAgent agent = new PlacementAgent(transport, replication, shards, refusedCopies);
     agent.registerHandlers();
     controller = new PlacementController(clock, settings, agent::sendAction);
     metadata.registerCommand(NodeCommands.SetDraining.class);
@@ -103,6 +105,15 @@ public final class PlacementService {
 
   public CompletableFuture<DrainStatus> getDrainStatus(NodeId node, Duration timeout) {
     return metadata.readLatestState(timeout).thenApply(state -> DrainStatus.of(state, node));
+  }
+
+  /** Unless {@code status} has a problem, adds that of a node which refuses one of its copies. */
+  public CompletableFuture<DrainStatus> addCopyProblem(DrainStatus status) {
+    return status.problem() != null
+        ? CompletableFuture.completedFuture(status)
+        : refusedCopies
+            .findRefusal(metadata.getState(), status.node())
+            .thenApply(refusal -> refusal.map(status::withRefusedCopy).orElse(status));
   }
 
   public CompletableFuture<Void> removeNode(NodeId node, Duration timeout) {

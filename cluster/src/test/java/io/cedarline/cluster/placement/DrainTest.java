@@ -70,6 +70,21 @@ class DrainTest {
   }
 
   @Test
+  void drainReportsATargetThatLacksSpace() {
+    PlacementFixture fixture = new PlacementFixture(1, 3, 2, 1);
+    SimulatedNode spare = startDrainAndStopSpare(fixture);
+    spare.getDisk().setCapacity(spare.getDisk().getUsedBytes() + (64 << 10));
+    spare.start();
+    fixture.cluster.runFor(Duration.ofMinutes(2));
+
+    DrainStatus status =
+        fixture.cluster.await(
+            fixture.getProcess().getPlacement().addCopyProblem(getDrainStatus(fixture)));
+
+    assertThat(status.problem()).contains("drain of node [n1]", "node [n3] lacks disk space");
+  }
+
+  @Test
   void removalOfTheSpareNodeIsRefusedUntilTheDrainIsCancelled() {
     PlacementFixture fixture = new PlacementFixture(1, 3, 2, 1);
     SimulatedCluster cluster = fixture.cluster;

@@ -52,9 +52,7 @@ public record NodeRoutes(PlacementService placement, HealthService health) {
             Route.of(Role.ADMIN, GET),
             DRAIN_PATH,
             (node, request) ->
-                placement
-                    .getDrainStatus(node, parseTimeout(request))
-                    .thenCompose(this::addHealthProblem),
+                placement.getDrainStatus(node, parseTimeout(request)).thenCompose(this::addProblem),
             NodeRoutes::renderDrain));
     router.add(
         createRoute(
@@ -70,8 +68,8 @@ public record NodeRoutes(PlacementService placement, HealthService health) {
             NodeRoutes::renderTrusted));
   }
 
-  /** The cluster state does not show which shards have a leader. */
-  private CompletableFuture<DrainStatus> addHealthProblem(DrainStatus status) {
+  /** The cluster state does not show which shards have a leader, or which copies are refused. */
+  private CompletableFuture<DrainStatus> addProblem(DrainStatus status) {
     if (!status.draining() || status.isCompleted()) {
       return CompletableFuture.completedFuture(status);
     }
@@ -79,7 +77,8 @@ public record NodeRoutes(PlacementService placement, HealthService health) {
         .getHealth("_all")
         .thenApply(
             current -> status.withLeaderlessShards(current.state(), current.listLeaderlessShards()))
-        .exceptionally(_ -> status);
+        .exceptionally(_ -> status)
+        .thenCompose(placement::addCopyProblem);
   }
 
   private static <T> Route createRoute(

@@ -1,0 +1,9 @@
+# identity-9: a rebooted node serves no sole replica while the metadata group is down
+
+Found by a model tester of the second fix of [J9](J9-undetected-old-disks.md), which caused it. **Open**, as the cost of that fix.
+
+- **Symptom.** Two nodes lose power, and one returns. Its shards with `number_of_replicas: 0` wait for the other node or for `trust-disk`. Release 0.2.0 served them.
+- **Cause.** A suspect sole voter waits until its route is confirmed.
+- **Why it stays.** The node sees the same if its volume was restored from before the shard moved or gained replicas, and its peers are down or cut off. Serving then gives old answers, and acknowledges writes
+  that are later lost. Undoing the fix would exchange this stall, which health explains and one command ends, for that silent loss.
+- **Test.** `rebooted_sole_voter_needs_metadata.py`.
