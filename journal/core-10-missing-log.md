@@ -40,7 +40,8 @@ State without a log is an *orphan*; that includes the metadata snapshot. A copy 
 leader shows that its index is deleted, or that no route of its range names the node. No empty initial member is created over it, so a sole replica stays red
 until its log returns. A parent whose children have stores is `FAILED`.
 
-Tests: `OldLogTest`, and `older_log_deletes_later_store.py`.
+Tests: `OldLogTest`, and `older_log_deletes_later_store.py`. `ViewTest.startDeletesTheRowsOfACopyWhoseInstallationCrashed` required the deletion by the start. It was overlooked, and
+failed after the fix. Its replacement requires that the store is kept as an orphan, and that the rows are gone after `deleteOrphan`.
 
 Cost: the space of an interrupted deletion is freed only once a metadata leader answers. A store whose index the cluster state does not know is kept for good,
 and named in a warning at each start.

@@ -7,4 +7,5 @@ Found by a model tester of the second fix of [J9](J9-undetected-old-disks.md).
 - **Fix.** An answer counts only if the peer runs on the disk that the cluster state registers for it.
 - **Rejected on paper.** Requiring only that the peer has a state: an empty node fetches the old one from its seed at once.
 - **Cost.** In a cluster of two, a reboot of the metadata voter beside a wiped node needs `trust-disk`, as its shards already did.
+- **Limit.** By the code, a peer that has itself been down since the old disk's time confirms it too, if no other node is reachable.
 - **Test.** `OldDiskTest.wipedPeerDoesNotConfirmASoleMetadataVoter`.

@@ -208,7 +208,7 @@ class ViewTest {
   }
 
   @Test
-  void startDeletesTheRowsOfACopyWhoseInstallationCrashed() {
+  void rowsOfACopyWhoseInstallationCrashedAreDeletedAsAnOrphan() {
     ShardCluster cluster = new ShardCluster();
     TestNode<ShardHost> node = cluster.getFollowerNode(ROOT);
     ShardId copied = new ShardId(new UUID(7, 7), HashRange.ALL);
@@ -225,6 +225,9 @@ class ViewTest {
     cluster.restartAll();
     cluster.awaitSearchableIds(1, List.of());
 
+    assertThat(cluster.getStores(node).listShards()).contains(copied);
+    assertThat(node.getHost().listOrphans()).containsExactly(copied);
+    cluster.nodes.awaitResult(node.getHost().deleteOrphan(copied));
     assertThat(cluster.getStores(node).open(copied).get(key.table(), key.key())).isNull();
   }
 }
