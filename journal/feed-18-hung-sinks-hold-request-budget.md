@@ -3,6 +3,8 @@
 Found by a model tester of the fix of [feed-4](feed-4-push-backlog-exhausts-heap.md), which caused it. A healthy sink waited 19 s, repeatedly.
 
 - **Cause.** The fix assumed that a failing sink gets only queries. One that answers queries gets full requests again, and held the budget for each timeout.
-- **Fix.** A consumer whose last append failed or took over 1 s uses a separate half of the budget.
+- **Failed attempt.** Sinks whose last append had failed or been slow got a separate half of the budget. When 64 sinks froze at once, each first had to
+  time out in the other half, so the stall grew to 60 s.
+- **Fix.** While the budget is exhausted, a consumer sends requests of at most 128 KiB, which need a reservation only during their collection.
 - **Test.** `PushDeliveryTest.sinksThatTimeOutOnAppendsDoNotDelayAFastSink`.
-- **Cost.** Slow sinks delay each other. Sinks that begin to hang during a backlog still delay the others, until each has had one timeout.
+- **Cost.** Up to 16 MiB more for 128 consumers. An event of over 64 KiB can still wait behind hung sinks.

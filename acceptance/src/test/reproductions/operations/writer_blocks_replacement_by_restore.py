@@ -28,7 +28,9 @@ def main():
         exit_code, output = run_command("restore", deployment.directory / "backup", "--url", url)
         if status == 404:
             response = call_checked(url, *edit)
-            if call_checked(url, "GET", "/_feed/pricing")["lag_events"] != 1:
+            call_checked(url, "POST", "/_feed/pricing/_resume")
+            events = call_checked(url, "POST", "/_feed/pricing/_read", {})["events"]
+            if [event["id"] for event in events] != ["L1", "L2"]:
                 return "the restored consumer lacks the event of the repeated write"
         if exit_code:
             return (

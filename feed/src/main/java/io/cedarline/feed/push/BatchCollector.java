@@ -4,6 +4,7 @@ import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.RangePositions;
 import io.cedarline.common.runtime.EventLoop;
+import io.cedarline.common.runtime.Futures;
 import io.cedarline.common.sink.AppendRequest;
 import io.cedarline.common.sink.SinkBatch;
 import io.cedarline.common.sink.SinkProtocol;
@@ -32,6 +33,7 @@ import java.util.concurrent.Executor;
 final class BatchCollector {
   static final int REQUEST_BYTE_BUDGET = 2 << 20;
 
+  static final int SMALL_REQUEST_BYTE_BUDGET = 64 << 10;
   private static final int MIN_BATCH_BYTES = 256 << 10;
   private static final int MAX_BATCH_EVENT_COUNT = 8192;
 
@@ -46,7 +48,8 @@ final class BatchCollector {
   private final Queue<Item> candidates;
   private final CompletableFuture<BatchCollector> completion = new CompletableFuture<>();
   private final List<Item> items = new ArrayList<>();
-  private int remainingBytes = REQUEST_BYTE_BUDGET;
+  private final int byteBudget;
+  private int remainingBytes;
   private boolean backlogged;
 
   /** {@code candidates} hold empty batches, in the order in which they get the budget. */
@@ -56,7 +59,10 @@ final class BatchCollector {
       SinkClient sinkClient,
       EventLoop loop,
       Executor renderer,
-      List<Item> candidates) {
+      List<Item> candidates,
+      int byteBudget) {
+    this.byteBudget = byteBudget;
+    remainingBytes = byteBudget;
     this.consumer = consumer;
     this.pages = pages;
     this.sinkClient = sinkClient;
@@ -71,7 +77,12 @@ final class BatchCollector {
   }
 
   int getByteCount() {
-    return REQUEST_BYTE_BUDGET - remainingBytes;
+    return byteBudget - remainingBytes;
+  }
+
+  /** A small request holds no reservation once it is collected. */
+  int getReservedByteCount() {
+    return byteBudget == SMALL_REQUEST_BYTE_BUDGET ? 0 : getByteCount();
   }
 
   List<Item> getItemsInRangeOrder() {
@@ -125,6 +136,12 @@ final class BatchCollector {
             (scan, failure) ->
                 loop.execute(
                     () -> {
+                      boolean hasGap =
+                          failure != null
+                              && Futures.unwrap(failure) instanceof CedarlineException error
+                              && error.getType().equals(FeedErrors.HISTORY_TRIMMED);
+                      delivery.setFormerCursorProblem(
+                          hasGap ? FeedErrors.describeFailure(failure) : null);
                       if (failure == null) {
                         addBatch(candidate, scan);
                         backlogged |= scan.truncated();

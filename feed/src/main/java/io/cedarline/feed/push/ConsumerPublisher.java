@@ -41,16 +41,13 @@ final class ConsumerPublisher {
   private static final Duration MIN_BACKOFF = Duration.ofMillis(50);
   private static final Duration MAX_BACKOFF = Duration.ofSeconds(2);
 
-  /** A sink that fails or exceeds this uses a separate budget, so that it delays no fast sink. */
-  private static final Duration SLOW_APPEND_DURATION = Duration.ofSeconds(1);
-
   private final NodeRuntime runtime;
   private final EventLoop loop;
   private final Executor renderer;
   private final SinkClient sinkClient;
   private final DeliveryRounds rounds;
-  private final RequestBudget fastSinkBudget;
-  private final RequestBudget slowSinkBudget;
+  private final RequestBudget budget;
+  private final RequestBudget smallRequestBudget;
   private final SinkConfig sink;
   private final NavigableMap<ShardId, ShardDelivery> deliveries = new TreeMap<>();
   private ConsumerConfig consumer;
@@ -58,10 +55,6 @@ final class ConsumerPublisher {
   /** True from the start of a request until the delay after it has passed. */
   private boolean busy;
 
-  /** Holds the reservations of the current request, and of the one that is collected ahead. */
-  private RequestBudget budget;
-
-  private RequestBudget nextBudget;
   private long requestRound;
   private final Backoff backoff = new Backoff(MIN_BACKOFF, MAX_BACKOFF);
   private @Nullable String sinkError;
@@ -75,12 +68,10 @@ final class ConsumerPublisher {
       EventLoop loop,
       SinkClient sinkClient,
       DeliveryRounds rounds,
-      RequestBudget fastSinkBudget,
-      RequestBudget slowSinkBudget) {
-    this.fastSinkBudget = fastSinkBudget;
-    this.slowSinkBudget = slowSinkBudget;
-    budget = fastSinkBudget;
-    nextBudget = fastSinkBudget;
+      RequestBudget budget,
+      RequestBudget smallRequestBudget) {
+    this.smallRequestBudget = smallRequestBudget;
+    this.budget = budget;
     this.consumer = consumer;
     this.runtime = runtime;
     this.loop = loop;
@@ -142,23 +133,42 @@ final class ConsumerPublisher {
     }
     if (!findCandidates(List.of()).isEmpty()) {
       busy = true;
-      budget = nextBudget;
-      budget.reserve(
-          () -> {
-            requestRound = rounds.getCurrentRound();
-            sendWhenCollected(collectBatches(findCandidates(List.of())));
-          });
+      requestRound = rounds.getCurrentRound();
+      if (budget.tryReserve()) {
+        startRequest();
+      } else {
+        smallRequestBudget.reserve(this::startSmallRequest);
+      }
     }
   }
 
-  /** Reduces the caller's reservation to the collected bytes, which the caller must release. */
-  private CompletableFuture<BatchCollector> collectBatches(List<Item> candidates) {
-    RequestBudget reserved = budget;
-    return new BatchCollector(consumer, rounds, sinkClient, loop, renderer, candidates)
+  private void startRequest() {
+    sendWhenCollected(
+        collectBatches(findCandidates(List.of()), budget, BatchCollector.REQUEST_BYTE_BUDGET));
+  }
+
+  /** While other sinks hold the node's budget, only a large event waits for it. */
+  private void startSmallRequest() {
+    collectBatches(
+            findCandidates(List.of()), smallRequestBudget, BatchCollector.SMALL_REQUEST_BYTE_BUDGET)
+        .thenAccept(
+            collector -> {
+              if (collector.getByteCount() > 2 * BatchCollector.SMALL_REQUEST_BYTE_BUDGET) {
+                budget.reserve(this::startRequest);
+              } else {
+                loop.execute(() -> sendRequest(collector));
+              }
+            });
+  }
+
+  /** Reduces the reservation in {@code source} to the result's, which the caller must release. */
+  private CompletableFuture<BatchCollector> collectBatches(
+      List<Item> candidates, RequestBudget source, int byteBudget) {
+    return new BatchCollector(consumer, rounds, sinkClient, loop, renderer, candidates, byteBudget)
         .start()
         .thenApply(
             collector -> {
-              reserved.release(RequestBudget.RESERVATION_BYTES - collector.getByteCount());
+              source.release(RequestBudget.RESERVATION_BYTES - collector.getReservedByteCount());
               return collector;
             });
   }
@@ -190,7 +200,7 @@ final class ConsumerPublisher {
         collector.getItemsInRangeOrder().stream()
             .filter(item -> !item.delivery().isClosed())
             .toList();
-    int byteCount = collector.getByteCount();
+    int byteCount = collector.getReservedByteCount();
     if (items.isEmpty() || consumer.paused()) {
       budget.release(byteCount);
       resumeAfter(Duration.ZERO);
@@ -205,7 +215,6 @@ final class ConsumerPublisher {
     List<ShardDelivery> senders = items.stream().map(Item::delivery).toList();
     boolean backlogged = collector.isBacklogged();
     CompletableFuture<BatchCollector> nextCollection = backlogged ? collectAhead(items) : null;
-    long startNanos = runtime.getClock().getNanoTime();
     // The client encodes on the calling thread, which must not be the loop that consumers share.
     CompletableFuture.completedFuture(request)
         .thenComposeAsync(each -> sinkClient.append(sink, each), renderer)
@@ -213,13 +222,6 @@ final class ConsumerPublisher {
             (results, failure) ->
                 loop.execute(
                     () -> {
-                      if (byteCount > 0) {
-                        boolean isSlow =
-                            failure != null
-                                || runtime.getClock().getNanoTime() - startNanos
-                                    > SLOW_APPEND_DURATION.toNanos();
-                        nextBudget = isSlow ? slowSinkBudget : fastSinkBudget;
-                      }
                       if (failure == null) {
                         handleResults(senders, results);
                         continueDelivery(results, backlogged, nextCollection);
@@ -233,17 +235,14 @@ final class ConsumerPublisher {
 
   /** Returns null if the position of some shard is not known yet, or the budget is exhausted. */
   private @Nullable CompletableFuture<BatchCollector> collectAhead(List<Item> inFlight) {
-    return deliveries.values().stream().allMatch(ShardDelivery::isConfirmed)
-            && budget.equals(nextBudget)
-            && budget.tryReserve()
-        ? collectBatches(findCandidates(inFlight))
+    return deliveries.values().stream().allMatch(ShardDelivery::isConfirmed) && budget.tryReserve()
+        ? collectBatches(findCandidates(inFlight), budget, BatchCollector.REQUEST_BYTE_BUDGET)
         : null;
   }
 
   private void discardCollection(@Nullable CompletableFuture<BatchCollector> collection) {
     if (collection != null) {
-      RequestBudget reserved = budget;
-      collection.thenAccept(collector -> reserved.release(collector.getByteCount()));
+      collection.thenAccept(collector -> budget.release(collector.getReservedByteCount()));
     }
   }
 

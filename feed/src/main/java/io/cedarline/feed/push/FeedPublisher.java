@@ -29,8 +29,8 @@ public final class FeedPublisher implements ShardListener {
   private final EventLoop loop;
   private final SinkClient sinkClient;
   private final DeliveryRounds rounds;
-  private final RequestBudget fastSinkBudget;
-  private final RequestBudget slowSinkBudget;
+  private final RequestBudget budget;
+  private final RequestBudget smallRequestBudget;
   private final Map<UUID, ConsumerPublisher> publishers = new TreeMap<>();
   private final Set<ShardReplica> leaders = new LinkedHashSet<>();
   private boolean ticking;
@@ -40,8 +40,8 @@ public final class FeedPublisher implements ShardListener {
 
   public FeedPublisher(
       NodeRuntime runtime, EventLoop loop, SinkClient sinkClient, long memoryBytes) {
-    fastSinkBudget = new RequestBudget(memoryBytes / 2);
-    slowSinkBudget = new RequestBudget(memoryBytes / 2);
+    budget = new RequestBudget(memoryBytes / 2);
+    smallRequestBudget = new RequestBudget(memoryBytes / 2);
     this.runtime = runtime;
     this.loop = loop;
     this.sinkClient = sinkClient;
@@ -69,7 +69,7 @@ public final class FeedPublisher implements ShardListener {
       if (publisher == null) {
         publisher =
             new ConsumerPublisher(
-                consumer, runtime, loop, sinkClient, rounds, fastSinkBudget, slowSinkBudget);
+                consumer, runtime, loop, sinkClient, rounds, budget, smallRequestBudget);
         leaders.forEach(publisher::updateRole);
       }
       publisher.setConfig(consumer);

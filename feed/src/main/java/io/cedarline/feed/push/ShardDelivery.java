@@ -68,6 +68,9 @@ final class ShardDelivery {
   /** Why delivery cannot continue from the sink's last cursor. */
   private @Nullable String cursorProblem;
 
+  /** Why delivery cannot continue from the sink's cursor for a former feed. */
+  private @Nullable String formerCursorProblem;
+
   private @Nullable String error;
   private boolean usesTokens;
   private long idleTickCount;
@@ -95,7 +98,14 @@ final class ShardDelivery {
     return replica;
   }
 
+  void setFormerCursorProblem(@Nullable String problem) {
+    formerCursorProblem = problem;
+  }
+
   DeliveryProgress getProgress() {
+    if (formerCursorProblem != null) {
+      return new DeliveryProgress(delivered, formerCursorProblem, true);
+    }
     return new DeliveryProgress(
         delivered, error, cursorProblem != null && cursorProblem.equals(error));
   }

@@ -396,7 +396,7 @@ class PushDeliveryTest {
       shared.sink.getTopic("hung-" + i).dropAppends();
     }
     shared.commitEvent("large", Origin.EXPIRY, 2 << 20);
-    shared.scheduler.runFor(Duration.ofSeconds(10));
+    shared.scheduler.runFor(Duration.ofMillis(200));
 
     for (int eventCount = 1; eventCount <= 10; eventCount++) {
       shared.commitWrites(1);
