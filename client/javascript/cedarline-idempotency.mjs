@@ -3,6 +3,10 @@
 import { randomUUID } from 'node:crypto';
 
 const KEY_HEADER = 'idempotency-key';
+const OUTCOME_UNKNOWN = {
+  type: 'outcome_unknown_exception',
+  reason: 'a resend got status 429, but an earlier attempt may have been applied',
+};
 
 /** Returns a UUIDv7: the time and version replace the start of a random UUID. */
 export function generateKey() {
@@ -28,11 +32,17 @@ function markUnknownOutcomes({ body, meta }) {
   for (const item of body.items.flatMap(Object.values)) {
     if (item.status === 429) {
       item.status = 504;
-      item.error = {
-        type: 'outcome_unknown_exception',
-        reason: 'a resend got status 429, but an earlier attempt may have been applied',
-      };
+      item.error = { ...OUTCOME_UNKNOWN };
     }
+  }
+}
+
+/** The same holds for a caller that retries after status 429 for the whole request. */
+function markUnknownRequest(error, result) {
+  if (error && result.statusCode === 429 && result.meta.attempts > 0) {
+    result.statusCode = 504;
+    result.body = { error: { ...OUTCOME_UNKNOWN }, status: 504 };
+    error.message = `${OUTCOME_UNKNOWN.type}: ${OUTCOME_UNKNOWN.reason}`;
   }
 }
 
@@ -44,6 +54,7 @@ export function createIdempotentTransport(Transport) {
       const emit = (event, error, result) => {
         if (event === 'response') {
           markUnknownOutcomes(result);
+          markUnknownRequest(error, result);
         }
         return options.emit(event, error, result);
       };

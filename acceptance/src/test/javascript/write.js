@@ -25,6 +25,10 @@ if (operation === 'BULK') {
   await client.index({ index, body }, { headers: { 'Idempotency-Key': 'own' } });
 } else if (operation === 'INDEX_WITH_CLIENT_KEY') {
   await client.child({ headers: { 'Idempotency-Key': 'own' } }).index({ index, body });
+} else if (operation === 'FAILING_INDEX') {
+  await client
+    .index({ index, body })
+    .catch(({ statusCode }) => process.stdout.write(`failed ${statusCode}\n`));
 } else {
   await client.index({ index, body });
 }

@@ -26,11 +26,15 @@ def main() -> str | None:
             '{"index":{"_id":"L3"}}',
             '{"title":"Sofa"}',
         ]
-        response = send_checked(url, "POST", "/listings/_bulk", "\n".join([*lines, ""]).encode())
-        statuses = [result["status"] for item in response["items"] for result in item.values()]
+        body = "\n".join([*lines, ""]).encode()
+        bulk_status, response = send_request(url, "POST", "/listings/_bulk", body)
+        items = response.get("items", [])
+        statuses = [result["status"] for item in items for result in item.values()]
         source = send_checked(url, "GET", "/listings/_source/L1")
         get_status = send_request(url, "GET", "/listings/_doc/L2")[0]
         events = [(event["id"], event["op"]) for event in read_feed(url, "audit")]
+        if bulk_status == 400 and not CONTROL:
+            return f"a refused bulk made the events {events}" if events else None
         if statuses == [400, 200, 201] and source == SOURCE and get_status == 404:
             return None
         return (

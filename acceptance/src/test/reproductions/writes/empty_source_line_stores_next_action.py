@@ -1,4 +1,4 @@
-"""W9: a bulk item with an empty source line must fail alone.
+"""W9: a bulk item with an empty source line must fail alone, or its whole request with no write.
 
 The parser skips the empty line, and stores the next action line as the document. --control sends
 the invalid source null instead.
@@ -14,11 +14,12 @@ def main() -> str | None:
             send_checked(url, "PUT", f"/listings/_doc/{document_id}", {"price": 1})
         source_line = b"null" if CONTROL else b""
         body = b'{"index":{"_id":"L1"}}\n%s\n{"delete":{"_id":"L2"}}\n' % source_line
-        response = send_checked(url, "POST", "/listings/_bulk", body)
+        bulk_status, response = send_request(url, "POST", "/listings/_bulk", body)
         source = send_checked(url, "GET", "/listings/_source/L1")
         status = send_request(url, "GET", "/listings/_doc/L2")[0]
-        if source != {"price": 1} or status != 404:
-            return f"errors is {response['errors']}, L1 is {source}, and a get of L2 has {status}"
+        if source != {"price": 1} or (bulk_status, status) not in ((200, 404), (400, 200)):
+            has_errors = response.get("errors")
+            return f"errors is {has_errors}, L1 is {source}, and a get of L2 has {status}"
         return None
 
 

@@ -89,6 +89,7 @@ public final class CedarlineClient {
 
   /** Reads the latest saved version of a document. A missing index is an error. */
   public Optional<Document> getDocument(String index, String id) throws IOException {
+    JsonLines.checkSurrogates("the id", id);
     String path =
         "/%s/_doc/%s?timeout=%s"
             .formatted(

@@ -29,4 +29,13 @@ final class JsonLines {
       throw new IllegalArgumentException("the document is not valid JSON: " + e.getMessage(), e);
     }
   }
+
+  /** UTF-8 cannot encode an unpaired surrogate, which would be sent as a question mark. */
+  static void checkSurrogates(String subject, String text) {
+    if (text.codePoints()
+        .anyMatch(codePoint -> Character.getType(codePoint) == Character.SURROGATE)) {
+      throw new IllegalArgumentException(
+          subject + " has an unpaired surrogate, which is half of a character");
+    }
+  }
 }

@@ -87,7 +87,8 @@ final class PendingWrite {
         item.path("_id").asText(),
         item.path("_version").asLong(),
         item.path("_seq_no").asLong(),
-        item.path("_event_id").asText());
+        item.path("_event_id").asText(),
+        item.path("refresh_timed_out").asBoolean());
   }
 
   private static String describeError(JsonNode error) {

@@ -17,6 +17,8 @@ public final class Write {
   private final @Nullable String body;
 
   private Write(String action, ObjectNode metadata, @Nullable String body) {
+    JsonLines.checkSurrogates("the index, id or key", metadata.toString());
+    JsonLines.checkSurrogates("the document", Objects.toString(body, ""));
     this.action = action;
     this.metadata = metadata;
     this.body = body;

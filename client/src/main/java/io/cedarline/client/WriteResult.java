@@ -9,9 +9,19 @@ public sealed interface WriteResult {
   /** A write that the cluster has carried out. */
   sealed interface Success extends WriteResult {}
 
-  /** A majority has the write on disk, and it is one event in every feed. */
-  record Saved(Write write, String id, long version, long seqNo, String eventId)
-      implements Success {}
+  /**
+   * A majority has the write on disk, and it is one event in every feed.
+   *
+   * @param refreshTimedOut whether searches may still miss it, although its {@link Refresh} asked
+   *     to wait
+   */
+  record Saved(
+      Write write, String id, long version, long seqNo, String eventId, boolean refreshTimedOut)
+      implements Success {
+    public Saved(Write write, String id, long version, long seqNo, String eventId) {
+      this(write, id, version, seqNo, eventId, false);
+    }
+  }
 
   /** There was nothing to do, as for the delete of a missing document. There is no event. */
   record Unchanged(Write write) implements Success {}

@@ -129,4 +129,13 @@ class WriteRetryTest {
       assertThat(healthy.authorizations).containsOnly("Basic cHJpY2luZzpww6Rzc3dvcmQ=");
     }
   }
+
+  @Test
+  void reportsARefreshThatTimedOut() throws IOException {
+    try (ScriptedNode node =
+        new ScriptedNode(createBulkResponse(SAVED + ",\"refresh_timed_out\":true"))) {
+      assertThat(CedarlineClient.create(List.of(node.getUrl())).write(WRITE, Refresh.WAIT_FOR))
+          .isEqualTo(new WriteResult.Saved(WRITE, "L1", 2, 7, "e7", true));
+    }
+  }
 }

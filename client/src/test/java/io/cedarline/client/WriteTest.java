@@ -41,4 +41,15 @@ class WriteTest {
     assertThat(UUID.fromString(key).version()).isEqualTo(7);
     assertThat(key).isNotEqualTo(Write.delete("listings", "L1").getKey());
   }
+
+  @Test
+  void refusesUnpairedSurrogates() {
+    String whole = "lamp💡";
+    String truncated = whole.substring(0, 5);
+    Write write = Write.index("listings", whole, "{\"title\":\"" + whole + "\"}");
+    assertThatIllegalArgumentException().isThrownBy(() -> write.withKey(truncated));
+    assertThatIllegalArgumentException().isThrownBy(() -> Write.delete("listings", truncated));
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> Write.create("listings", "{\"title\":\"" + truncated + "\"}"));
+  }
 }

@@ -107,9 +107,13 @@ final class CommitRecovery implements AutoCloseable {
     return visibleRanges;
   }
 
-  /** {@code ranges} are those of one transaction. */
+  /**
+   * {@code ranges} are those of one transaction. Only a visible record proves its commit: a deposed
+   * leader reports an older transaction as open. Open ranges come last, because they can block.
+   */
   private boolean isCommitted(List<Range> ranges) {
-    return ranges.stream().anyMatch(this::isOpen) || !findVisibleRanges(ranges).isEmpty();
+    return !findVisibleRanges(ranges.stream().filter(range -> !isOpen(range)).toList()).isEmpty()
+        || !findVisibleRanges(ranges.stream().filter(this::isOpen).toList()).isEmpty();
   }
 
   private void copyEvents(Range range, List<ProducerRecord<byte[], byte[]>> events) {

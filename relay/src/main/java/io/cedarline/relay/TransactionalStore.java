@@ -56,7 +56,11 @@ final class TransactionalStore implements FeedStore<IOException> {
   void claimCursor(CommitRecovery.State state) {
     cursorOffset = state.cursorOffset();
     unstableRanges.setRanges(state.openRanges());
-    commitTransaction(state.discardedEvents(), start);
+    // The cursor of a restored consumer's predecessor stays valid if the restore is repeated.
+    CursorRecord issuer = state.cursor() == null || start.cursor() == null ? start : state.cursor();
+    commitTransaction(
+        state.discardedEvents(),
+        CursorRecord.of(issuer.consumerUuid(), start.relayId(), start.cursor()));
   }
 
   @Override

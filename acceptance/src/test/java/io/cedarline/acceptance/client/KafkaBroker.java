@@ -29,7 +29,7 @@ import org.junit.jupiter.api.extension.BeforeAllCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 
 /** A Kafka broker in a process of its own, shared by the tests of one class. */
-final class KafkaBroker implements BeforeAllCallback, AfterAllCallback {
+public final class KafkaBroker implements BeforeAllCallback, AfterAllCallback {
 
   private static final int CONTROLLER_ID = 1;
 
@@ -154,7 +154,7 @@ final class KafkaBroker implements BeforeAllCallback, AfterAllCallback {
     process.kill();
   }
 
-  String getAddress() {
+  public String getAddress() {
     return "127.0.0.1:" + ports.getBasePort();
   }
 
@@ -186,7 +186,7 @@ final class KafkaBroker implements BeforeAllCallback, AfterAllCallback {
     return leader != null && !leader.isEmpty();
   }
 
-  Admin getAdmin() {
+  public Admin getAdmin() {
     return admin;
   }
 

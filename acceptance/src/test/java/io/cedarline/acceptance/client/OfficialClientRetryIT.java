@@ -5,6 +5,7 @@ import static io.cedarline.acceptance.client.LossyProxy.Fault.NONE;
 import static io.cedarline.acceptance.client.LossyProxy.Fault.REJECT_ITEMS;
 import static io.cedarline.acceptance.client.LossyProxy.Fault.REJECT_REQUEST;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.cedarline.acceptance.client.LossyProxy.Fault;
@@ -32,6 +33,7 @@ import org.opensearch.client.json.jackson.JacksonJsonpMapper;
 import org.opensearch.client.opensearch.OpenSearchClient;
 import org.opensearch.client.opensearch._helpers.bulk.BulkIngester;
 import org.opensearch.client.opensearch._helpers.bulk.BulkListener;
+import org.opensearch.client.opensearch._types.OpenSearchException;
 import org.opensearch.client.opensearch.core.BulkRequest;
 import org.opensearch.client.opensearch.core.BulkResponse;
 import org.opensearch.client.transport.BackoffPolicy;
@@ -60,6 +62,8 @@ class OfficialClientRetryIT {
   enum Operation {
     /** One document without an id. */
     INDEX,
+    /** The same, reporting the status of its failure. */
+    FAILING_INDEX,
     /** The same, with the caller's key {@code own}. */
     INDEX_WITH_KEY,
     /** The same, with that key among the default headers of the client. */
@@ -139,6 +143,15 @@ class OfficialClientRetryIT {
   @EnumSource
   void itemsThatAResendRejectedHaveAnUnknownOutcome(Language language) throws Exception {
     assertRejectedResendIsNotRetried(language, REJECT_ITEMS);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"JAVA", "JAVASCRIPT"})
+  void aRejectedResendOfOneWriteHasAnUnknownOutcome(Language language) throws Exception {
+    Outcome outcome =
+        runClient(language, Operation.FAILING_INDEX, true, LOSE_RESPONSE, REJECT_REQUEST);
+    assertThat(outcome.eventCount()).isEqualTo(1);
+    assertThat(outcome.failures()).containsExactly("failed 504");
   }
 
   /** Only Python's helper retries after status 429 for a whole request. */
@@ -227,6 +240,13 @@ class OfficialClientRetryIT {
               operation == Operation.INDEX_WITH_KEY
                   ? TransportOptions.builder().addHeader("idempotency-key", "own").build()
                   : null);
+      if (operation == Operation.FAILING_INDEX) {
+        OpenSearchException failure =
+            catchThrowableOfType(
+                OpenSearchException.class,
+                () -> client.index(request -> request.index(INDEX).document(document)));
+        return List.of("failed " + failure.status());
+      }
       if (operation != Operation.BULK) {
         client.index(request -> request.index(INDEX).document(document));
         return List.of();

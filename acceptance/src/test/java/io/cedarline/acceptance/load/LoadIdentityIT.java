@@ -24,6 +24,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.commons.codec.digest.DigestUtils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -97,7 +98,10 @@ class LoadIdentityIT {
     assertExit(loads.runLoad(file, index, "--restart"), 0, "0 written, 2 unchanged");
     assertExit(loadText("title\nsofa\ndesk\n", "--restart"), 0, "1 written, 1 unchanged");
     file = directory.resolve("items.csv");
-    assertExit(loadText("title\nlamp\nsofa\n", "--restart"), 0, "1 written, 1 unchanged");
+    assertExit(
+        loadText("title\nlamp\nsofa\n", "--restart", "--uncertain-rows=resend"),
+        0,
+        "1 written, 1 unchanged");
     file = directory.resolve("copy.csv");
     assertExit(loadText("title\ndesk\n", "--restart"), 1, "have changed separately");
   }
@@ -234,5 +238,71 @@ class LoadIdentityIT {
     Files.delete(link);
     Files.createSymbolicLink(link, file);
     assertExit(loads.runLoad(link, index, DATE_OPTION, "--restart"), 0, "1 written, 1 unchanged");
+  }
+
+  @Test
+  void aLegacyRowThatGainsNaIsANewRow() throws IOException {
+    loads.sendRequest(
+        "PUT", "/" + index + "/_mapping", "{'properties': {'country': {'type': 'keyword'}}}");
+    writeLegacyLoad("size,country\n7,\n", "{'size':7}", null, true);
+    assertExit(loadText("size,country\n7,NA\n7,\n", "--restart"), 0, "1 written, 1 unchanged");
+    assertThat(readValues("country")).containsExactly("", "NA");
+  }
+
+  @Test
+  void aRunThatSendsNothingKeepsTheOrderOfLegacyLoads() throws IOException {
+    writeLegacyLoad("_id,size\na,7\n", "{'size':7}", "a", true);
+    try (Stream<Path> paths = Files.walk(loads.getStateDirectory())) {
+      assertThat(paths).allMatch(path -> path.toFile().setLastModified(1000));
+    }
+    writeLegacyLoad("_id,size\nb,8\n", "{'size':8}", "b", false);
+    Path archive = Files.writeString(directory.resolve("archive.csv"), "_id,size\na,7\n");
+    assertExit(loads.runLoad(archive, index, DATE_OPTION), 0, "nothing is sent");
+    assertExit(loadText("_id,size\nb,8\n", DATE_OPTION, "--restart"), 0, "Resuming");
+    assertThat(readValues("size")).containsExactly("7", "8");
+  }
+
+  @Test
+  void rotatedAndArchivedFilesKeepTheirIds() throws IOException {
+    Path yesterday = Files.writeString(directory.resolve("yesterday.csv"), "title\nlamp\n");
+    assertExit(loads.runLoad(yesterday, index), 0, "1 written");
+    assertExit(loadText("title\nsofa\n"), 0, "1 written");
+    Path archive = Files.move(yesterday, directory.resolve("archive.csv"));
+    Files.move(file, yesterday);
+    assertExit(loads.runLoad(yesterday, index), 0, "nothing is sent");
+    assertExit(loadText("title\ndesk\n", "--restart"), 0, "1 written");
+    assertExit(loads.runLoad(yesterday, index, "--restart"), 1, "was moved here");
+    assertExit(
+        loads.runLoad(yesterday, index, "--restart", "--uncertain-rows=skip"), 0, "1 unchanged");
+    assertExit(loads.runLoad(archive, index, "--restart"), 0, "1 unchanged");
+    assertExit(loadText("title\ndesk\nrug\n", "--restart"), 0, "1 written");
+    assertThat(readValues("title")).containsExactly("lamp", "sofa", "desk", "rug");
+  }
+
+  @Test
+  void aRespelledRowKeepsItsIdInACopyOfItsIndex() throws IOException {
+    assertExit(loadText("price\n12.50\n"), 0, "1 written");
+    assertExit(loadText("price\n12.5\n", "--restart"), 0, "1 unchanged");
+    String copy = createName();
+    loads.createIndex(copy, "{}");
+    String id = feed.readAvailableEvents().getFirst().get("id").asText();
+    loads.sendRequest("PUT", "/" + copy + "/_doc/" + id, "{'price':12.5}");
+    assertExit(loads.runLoad(file, copy), 0, "0 written, 1 unchanged");
+  }
+
+  @Test
+  void aCorrectionOfAMisreadDateIsANewRow() throws IOException {
+    assertExit(loadText("day\n03/02/2024\n12/25/2024\n"), 0, "2 written");
+    assertExit(loadText("day\n03/02/2024\n25/12/2024\n", "--restart"), 0, "0 written");
+    assertExit(loadText("day\n2024-02-03\n2024-12-25\n", "--restart"), 0, "1 written");
+  }
+
+  @Test
+  void findsLegacyRowsThatDifferedOnlyInANullMarker() throws IOException {
+    String content = "size,note\n7,NULL\n7,\n";
+    writeLegacyLoad(content, "{'size':7}", null, true);
+    String id = feed.readAvailableEvents().getFirst().get("id").asText().replaceFirst("1$", "2");
+    loads.sendRequest("PUT", "/" + index + "/_doc/" + id, "{'size':7}");
+    assertExit(loadText(content + "8,used\n", "--restart"), 0, "1 written, 2 unchanged");
   }
 }

@@ -46,8 +46,13 @@ public final class CsvRow {
     return identity.toString();
   }
 
-  /** Returns the documents that release 0.2.0 may have made of this row, the likeliest first. */
-  public List<String> formatLegacyBodies() {
-    return legacyConverter.convertRow(values);
+  /**
+   * Returns the documents that release 0.2.0 may have made of this row, the likeliest first.
+   *
+   * @param omitsMappedMarkers adds those without the null markers of columns that are mapped now,
+   *     which are also the documents of a row whose cells were empty
+   */
+  public List<String> formatLegacyBodies(boolean omitsMappedMarkers) {
+    return legacyConverter.convertRow(values, omitsMappedMarkers);
   }
 }

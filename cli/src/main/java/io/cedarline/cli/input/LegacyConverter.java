@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class LegacyConverter {
   private final List<Map<Integer, Column>> conversions;
   private final Set<String> unmappedFields = new HashSet<>();
+  private final Set<String> fieldsWithoutValues = new HashSet<>();
 
   /** The keys of {@code fields}, and {@code idColumn}, are indices into {@code profiles}. */
   LegacyConverter(
@@ -41,6 +42,10 @@ final class LegacyConverter {
               mappedType == null || mappedType.equals(inferredType)
                   ? inferred
                   : createColumn(field, mappedType, profile);
+          if (inferredType.equals(Column.NULL_TYPE)) {
+            fieldsWithoutValues.add(field.name());
+            inferred = mapped;
+          }
           withMappings.put(index, mapped);
           beforeTemplates.put(
               index, mappings.acceptsNewField(field.name(), inferredType) ? mapped : inferred);
@@ -67,7 +72,7 @@ final class LegacyConverter {
     }
   }
 
-  List<String> convertRow(List<String> values) {
+  List<String> convertRow(List<String> values, boolean omitsMappedMarkers) {
     List<ObjectNode> documents =
         conversions.stream()
             .map(columns -> convertCells(columns, values))
@@ -81,7 +86,11 @@ final class LegacyConverter {
       if (!markerFields.isEmpty()) {
         document.remove(markerFields.stream().filter(unmappedFields::contains).toList());
         bodies.add(document.toString());
-        bodies.add(document.remove(markerFields).toString());
+        if (omitsMappedMarkers) {
+          document.remove(markerFields.stream().filter(fieldsWithoutValues::contains).toList());
+          bodies.add(document.toString());
+          bodies.add(document.remove(markerFields).toString());
+        }
       }
     }
     return List.copyOf(bodies);

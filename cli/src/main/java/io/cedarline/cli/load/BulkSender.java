@@ -124,7 +124,7 @@ final class BulkSender {
       for (int i = 0; i < items.size(); i++) {
         CsvRow row = items.get(i).write().csvRow();
         if (row != null && hasErrorType(results.get(i), "idempotency_key_reused_exception")) {
-          List<String> bodies = row.formatLegacyBodies();
+          List<String> bodies = row.formatLegacyBodies(true);
           if (bodyIndex < bodies.size()) {
             writes.put(i, items.get(i).toWrite(description, batch, bodies.get(bodyIndex)));
           }

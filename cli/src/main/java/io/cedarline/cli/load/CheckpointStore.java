@@ -11,6 +11,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.apache.commons.codec.digest.DigestUtils;
 
 /**
@@ -23,6 +25,7 @@ import org.apache.commons.codec.digest.DigestUtils;
 final class CheckpointStore implements AutoCloseable {
   private static final int OLDEST_FORMAT_VERSION = 1;
   private static final int FORMAT_VERSION = 2;
+  private static final int MAX_OTHER_LOG_COUNT = 3;
   private static final String SUFFIX = ".checkpoint";
 
   private final Disk disk = new FileSystemDisk();
@@ -50,22 +53,42 @@ final class CheckpointStore implements AutoCloseable {
     }
     return new LoadHistory(
         paths.stream()
-            .sorted(Comparator.comparingLong(path -> path.toFile().lastModified()))
             .map(this::readLoad)
             .sorted(Comparator.comparingLong(load -> load.getState().sequence()))
             .toList());
   }
 
   private LoadHistory.Load readLoad(Path path) {
-    return new LoadHistory.Load(
-        createFile(path).read(), path.toFile().getName().startsWith(contentHash));
+    Checkpoint checkpoint = createFile(path).read();
+    if (checkpoint.state() == null) {
+      long sequence = path.toFile().lastModified() - Long.MAX_VALUE;
+      checkpoint = checkpoint.withState(checkpoint.resolveState().withSequence(sequence));
+    }
+    return new LoadHistory.Load(checkpoint, path.toFile().getName().startsWith(contentHash));
   }
 
   /** Returns the path of a file's {@link IdLog}, which stays locked until this store closes. */
   Path lockIdLog(String idPath) {
-    String name = DigestUtils.sha256Hex(idPath) + ".ids";
+    String name = formatIdLogName(idPath);
     locks.add(disk.lock(directory.resolve(name + ".lock")));
     return directory.resolve(name);
+  }
+
+  /** Returns the file's latest {@link IdLog}s for other indices. A restore changes the UUID. */
+  List<Path> findOtherIdLogs(String idPath) throws IOException {
+    try (Stream<Path> directories = Files.list(Objects.requireNonNull(directory.getParent()))) {
+      return directories
+          .filter(other -> !other.equals(directory))
+          .map(other -> other.resolve(formatIdLogName(idPath)))
+          .filter(Files::exists)
+          .sorted(Comparator.comparingLong(path -> -path.toFile().lastModified()))
+          .limit(MAX_OTHER_LOG_COUNT)
+          .toList();
+    }
+  }
+
+  private static String formatIdLogName(String idPath) {
+    return DigestUtils.sha256Hex(idPath) + ".ids";
   }
 
   /** Replaces the checkpoint of the same file and content. It is durable when this returns. */

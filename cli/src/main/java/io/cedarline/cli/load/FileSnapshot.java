@@ -44,6 +44,17 @@ record FileSnapshot(
     return false;
   }
 
+  boolean hasCopyAt(Path other) {
+    try {
+      return Files.isRegularFile(other)
+          && Files.size(other) == size
+          && capture(other).contentHash.equals(contentHash)
+          && !Files.isSameFile(other, path);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   void checkUnchanged() {
     try {
       if (Files.size(path) != size || !Files.getLastModifiedTime(path).equals(modifiedTime)) {

@@ -41,6 +41,10 @@ final class IdLog {
   private static final Pattern ENTRY = Pattern.compile("([\\w-]+),(\\p{XDigit}{16}),([\\w-]+)?;");
 
   private record Entry(String derivedId, String bodyHash, String documentId) {
+    long hashAssignment() {
+      return hashText(derivedId + "," + documentId);
+    }
+
     String formatLine() {
       return derivedId
           + ","
@@ -54,7 +58,7 @@ final class IdLog {
   private final Path path;
 
   // The long keys are results of hashText.
-  private final LongHashSet recordedLines = new LongHashSet();
+  private final LongHashSet recordedAssignments = new LongHashSet();
   private final LongHashSet assignedRows = new LongHashSet();
   private final LongHashSet assignedDocumentIds = new LongHashSet();
   private final LongObjectHashMap<String> inheritedIdsByRow = new LongObjectHashMap<>();
@@ -81,7 +85,7 @@ final class IdLog {
     readEntries(
         entry -> {
           if (currentRows.contains(hashText(entry.derivedId))) {
-            recordedLines.add(hashText(entry.formatLine()));
+            recordedAssignments.add(entry.hashAssignment());
             tryAssignId(entry.derivedId, entry.documentId);
           }
         });
@@ -129,17 +133,27 @@ final class IdLog {
     return true;
   }
 
-  /** Returns the row's document id, which the next {@link #flushEntries} records. */
-  String resolveDocumentId(String derivedId, String body) {
-    String bodyHash = HexFormat.of().toHexDigits(hashText(body));
+  /** Returns the row's document id, without recording it. */
+  String findDocumentId(String derivedId, String body) {
+    return selectDocumentId(derivedId, hashBody(body));
+  }
+
+  private String selectDocumentId(String derivedId, String bodyHash) {
     Queue<String> candidates = unassignedIdsByBodyHash.get(bodyHash);
     while (candidates != null && !candidates.isEmpty() && !hasDocumentId(derivedId)) {
       tryAssignId(derivedId, candidates.remove());
     }
-    String documentId = inheritedIdsByRow.getOrDefault(hashText(derivedId), derivedId);
-    String line = new Entry(derivedId, bodyHash, documentId).formatLine();
-    if (!recordedLines.contains(hashText(line))) {
-      pendingLines.append('\n').append(line);
+    return inheritedIdsByRow.getOrDefault(hashText(derivedId), derivedId);
+  }
+
+  /** Returns the row's document id, which the next {@link #flushEntries} records. */
+  String resolveDocumentId(String derivedId, String body) {
+    String bodyHash = hashBody(body);
+    String documentId = selectDocumentId(derivedId, bodyHash);
+    Entry entry = new Entry(derivedId, bodyHash, documentId);
+    // The document keeps the body of its first entry, however the row is converted later.
+    if (!recordedAssignments.contains(entry.hashAssignment())) {
+      pendingLines.append('\n').append(entry.formatLine());
     }
     if (pendingLines.length() > MAX_PENDING_LENGTH) {
       flushEntries();
@@ -158,6 +172,10 @@ final class IdLog {
       throw new UncheckedIOException(e);
     }
     pendingLines.setLength(0);
+  }
+
+  private static String hashBody(String body) {
+    return HexFormat.of().toHexDigits(hashText(body));
   }
 
   private static long hashText(String text) {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -15,7 +16,8 @@ import java.util.function.Function;
 
 /**
  * Gives each CSV row that release 0.2.0 has loaded the id of its document. The index is asked, so
- * this needs no checkpoint of that release. One thread owns an instance.
+ * this needs no checkpoint of that release. It also tries the ids that the row has in other
+ * indices, of which this one may be a restored copy. One thread owns an instance.
  */
 final class LegacyIdLookup {
   private static final int IDS_PER_REQUEST = 5000;
@@ -25,9 +27,14 @@ final class LegacyIdLookup {
 
   private final Checkpoint start;
   private final IdLog idLog;
+  private final List<IdLog> otherLogs;
   private final Function<List<String>, Set<String>> existingIdFinder;
   private final DerivedIds derivedIds;
   private final DerivedIds legacyIds;
+
+  /** Counts each form by itself, for rows that were identical only in that form. */
+  private final DerivedIds legacyIdsByForm;
+
   private final List<PendingRow> pendingRows = new ArrayList<>();
   private final List<String> pendingIds = new ArrayList<>();
 
@@ -40,12 +47,17 @@ final class LegacyIdLookup {
 
   /** {@code existingIdFinder} returns those of the given ids that have a document. */
   LegacyIdLookup(
-      Checkpoint start, IdLog idLog, Function<List<String>, Set<String>> existingIdFinder) {
+      Checkpoint start,
+      IdLog idLog,
+      List<IdLog> otherLogs,
+      Function<List<String>, Set<String>> existingIdFinder) {
     this.start = start;
     this.idLog = idLog;
+    this.otherLogs = otherLogs;
     this.existingIdFinder = existingIdFinder;
     derivedIds = new DerivedIds(start.path());
     legacyIds = new DerivedIds(start.path());
+    legacyIdsByForm = new DerivedIds(start.path());
   }
 
   /** Returns false if no row has an id of release 0.2.0. */
@@ -65,14 +77,24 @@ final class LegacyIdLookup {
   private void addRow(Row.Write write) {
     CsvRow row = Objects.requireNonNull(write.csvRow());
     String derivedId = derivedIds.deriveId(write.formatIdentity());
-    List<String> bodies = row.formatLegacyBodies();
-    List<String> ids = bodies.isEmpty() ? List.of() : legacyIds.deriveIds(bodies);
+    // A restart needs no guess about null markers: it has the id log, or checkMissingRows.
+    List<String> bodies = row.formatLegacyBodies(!start.resolveState().isRestart());
+    Set<String> ids =
+        new LinkedHashSet<>(bodies.isEmpty() ? List.of() : legacyIds.deriveIds(bodies));
+    bodies.forEach(body -> ids.add(legacyIdsByForm.deriveId(body)));
+    for (IdLog otherLog : otherLogs) {
+      ids.add(otherLog.findDocumentId(derivedId, Objects.requireNonNull(write.body())));
+    }
     if (!idLog.hasDocumentId(derivedId)) {
       pendingIds.addAll(ids);
     }
     pendingRows.add(
         new PendingRow(
-            rowCount, write.line(), Set.copyOf(row.getCells().keySet()), derivedId, ids));
+            rowCount,
+            write.line(),
+            Set.copyOf(row.getCells().keySet()),
+            derivedId,
+            List.copyOf(ids)));
     if (Math.max(pendingIds.size(), pendingRows.size()) >= IDS_PER_REQUEST) {
       lookUpPendingRows();
     }

@@ -12,6 +12,8 @@ import io.cedarline.client.http.RetryPolicy;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -103,7 +105,7 @@ public final class LoadCommand implements Callable<Integer> {
                 ? new IdLog(store.lockIdLog(checkpoint.path()), checkpoint.path(), source)
                 : null;
         boolean hasLegacyIds =
-            idLog != null && assignLegacyIds(source, checkpoint, idLog, index, description);
+            idLog != null && assignLegacyIds(source, store, checkpoint, idLog, index, description);
         mapNewFields(index, newFields);
         checkpoint =
             checkpoint.withState(state.beginWriting(source.getColumnTypes(), hasLegacyIds));
@@ -142,6 +144,7 @@ public final class LoadCommand implements Callable<Integer> {
   /** Returns whether a resumption of this load must repeat the lookup. */
   private boolean assignLegacyIds(
       RowSource source,
+      CheckpointStore store,
       Checkpoint start,
       IdLog idLog,
       TargetIndex index,
@@ -150,8 +153,14 @@ public final class LoadCommand implements Callable<Integer> {
     if (description.isNew() || !start.resolveState().needsLegacyLookup()) {
       return false;
     }
+    List<IdLog> otherLogs = new ArrayList<>();
+    if (!start.resolveState().isRestart()) {
+      for (Path path : store.findOtherIdLogs(start.path())) {
+        otherLogs.add(new IdLog(path, start.path(), source));
+      }
+    }
     LegacyIdLookup lookup =
-        new LegacyIdLookup(start, idLog, ids -> index.findExistingIds(description, ids));
+        new LegacyIdLookup(start, idLog, otherLogs, ids -> index.findExistingIds(description, ids));
     boolean hasLegacyIds;
     try (ProgressBar progress = new ProgressBar(getErrorOutput(), "Looking up rows", rowCount)) {
       hasLegacyIds = lookup.assignIds(source, () -> progress.advance(1));

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * Decides from the earlier loads into an index which load a command continues or begins. Immutable.
  *
  * <p>A file is identified by its path, as given or with links resolved. Known content at a new path
- * is a moved file if its old paths are gone. A load is one content of one file, read with one set
- * of options, and only the latest load under a path can be continued.
+ * keeps its ids unless an old path still has it. A load is one content of one file, read with one
+ * set of options, and only the latest load under a path can be continued.
  */
 final class LoadHistory {
   private static final String RESTART_ADVICE =
@@ -69,17 +69,17 @@ final class LoadHistory {
    */
   Checkpoint findStart(Request request, Consumer<String> warnings) {
     Load previous = findPreviousLoad(request);
-    Load sameContent = request.rowCount == 0 ? null : findLatest(Load::hasSameContent);
-    if (previous == null && sameContent != null) {
-      if (isMoved(sameContent)) {
-        previous = sameContent;
-      } else if (!request.restarts || !request.isFinishedBy(sameContent)) {
-        return continueFromCopy(request, sameContent, warnings);
+    Load original = findOriginal(request);
+    if (original != null) {
+      if (previous == null && isRenamed(original)) {
+        previous = original;
+      } else if (!isSeparateFile(request, original, previous)) {
+        return continueOriginal(request, original, warnings);
       }
     }
     if (previous == null) {
       checkFormerLinkTargets(request);
-      return beginLoad(request, null);
+      return beginLoad(request, null, request.file.getPaths());
     }
     if (previous.hasSameContent
         && previous.checkpoint.options().equals(request.options)
@@ -87,7 +87,7 @@ final class LoadHistory {
       return previous.checkpoint.withState(previous.getState().addPaths(request.file.getPaths()));
     }
     checkRestart(request, previous);
-    return beginLoad(request, previous);
+    return beginLoad(request, previous, request.file.getPaths());
   }
 
   private @Nullable Load findLatest(Predicate<Load> filter) {
@@ -107,30 +107,70 @@ final class LoadHistory {
         load -> load.hasAnyPath(paths) && (ofTarget == null || load.sharesIds(ofTarget)));
   }
 
-  private boolean isMoved(Load load) {
-    return load.equals(findLatest(load::sharesIds))
+  /** Returns the load of the same rows without ids, if that was only under other paths. */
+  private @Nullable Load findOriginal(Request request) {
+    Load own = findLatest(load -> load.hasSameContent && load.hasAnyPath(request.file.getPaths()));
+    return request.needsIds && request.rowCount > 0 && own == null
+        ? findLatest(Load::hasSameContent)
+        : null;
+  }
+
+  /** A load without paths repeats an earlier version from elsewhere. */
+  private @Nullable Load findLatestVersion(Load version) {
+    return findLatest(load -> load.sharesIds(version) && !load.getState().paths().isEmpty());
+  }
+
+  private boolean isRenamed(Load load) {
+    return load.equals(findLatestVersion(load))
         && load.getState().paths().stream().map(Path::of).noneMatch(Files::exists);
   }
 
-  /** The copy's path is not recorded, so that its later contents get their own ids. */
-  private static Checkpoint continueFromCopy(
-      Request request, Load original, Consumer<String> warnings) {
-    String subject =
-        "[%s] has no ids, and the content that was loaded from [%s]"
-            .formatted(request.file.givenPath(), original.checkpoint.path());
-    if (request.restarts) {
+  /** Returns whether the command asks for further documents with the rows of {@code original}. */
+  private static boolean isSeparateFile(Request request, Load original, @Nullable Load previous) {
+    if (!request.restarts) {
+      return false;
+    }
+    boolean isCopy =
+        original.getState().paths().stream().map(Path::of).anyMatch(request.file::hasCopyAt);
+    if (isCopy && !request.isFinishedBy(original)) {
       throw new IllegalArgumentException(
-          subject
+          describeOriginal(request, original)
               + ", whose load is unfinished. Omit --restart to finish it. If this is another file,"
               + " --restart then loads its rows as further documents.");
     }
-    String advice = "if this is another file, --restart loads its rows as further documents";
-    if (!original.checkpoint.options().equals(request.options)) {
+    if (!isCopy && previous != null && !previous.sharesIds(original)) {
+      if (request.uncertainRows == UncertainRows.STOP) {
+        throw new IllegalArgumentException(
+            describeOriginal(request, original)
+                + ". If that file was moved here, pass --uncertain-rows skip. To load its rows as"
+                + " further documents, pass --uncertain-rows resend.");
+      }
+      return request.uncertainRows == UncertainRows.RESEND;
+    }
+    return isCopy
+        || (request.isFinishedBy(original) && request.uncertainRows == UncertainRows.RESEND);
+  }
+
+  /** The command's path is not recorded, so that its other contents get their own ids. */
+  private Checkpoint continueOriginal(Request request, Load original, Consumer<String> warnings) {
+    String subject = describeOriginal(request, original);
+    String advice =
+        "if this is another file, --restart --uncertain-rows resend loads its rows as further"
+            + " documents";
+    boolean hasSameOptions = original.checkpoint.options().equals(request.options);
+    if (!hasSameOptions && !request.restarts) {
       throw new IllegalArgumentException(
           subject + " with other options. Repeat them to resume; " + advice);
     }
-    warnings.accept(subject + ", so this continues that load; " + advice);
-    return original.checkpoint;
+    warnings.accept(subject + ", so it counts as that file; " + advice);
+    return request.restarts && (!hasSameOptions || request.isFinishedBy(original))
+        ? beginLoad(request, original, Set.of())
+        : original.checkpoint;
+  }
+
+  private static String describeOriginal(Request request, Load original) {
+    return "[%s] has no ids, and the content that was loaded from [%s]"
+        .formatted(request.file.givenPath(), original.checkpoint.path());
   }
 
   /** Format version 1 records only the target of a symbolic link, which may have moved since. */
@@ -138,7 +178,7 @@ final class LoadHistory {
     Load candidate =
         findLatest(
             load ->
-                load.getState().sequence() == 0
+                load.getState().sequence() < 0
                     && load.getState().paths().size() == 1
                     && load.checkpoint.options().equals(request.options)
                     && request.file.mayHaveResolvedTo(Path.of(load.checkpoint.path())));
@@ -164,7 +204,7 @@ final class LoadHistory {
               + " them in a new file. "
               + RESTART_ADVICE);
     }
-    Load latest = findLatest(previous::sharesIds);
+    Load latest = findLatestVersion(previous);
     if (request.needsIds
         && !previous.hasSameContent
         && latest != null
@@ -179,9 +219,9 @@ final class LoadHistory {
     }
   }
 
-  private Checkpoint beginLoad(Request request, @Nullable Load previous) {
+  private Checkpoint beginLoad(Request request, @Nullable Load previous, Set<String> newPaths) {
     String idPath = previous == null ? request.file.path().toString() : previous.checkpoint.path();
-    Set<String> paths = new TreeSet<>(request.file.getPaths());
+    Set<String> paths = new TreeSet<>(newPaths);
     Load replaced =
         findLatest(load -> load.hasSameContent && load.checkpoint.path().equals(idPath));
     if (replaced != null) {

@@ -7,7 +7,7 @@ import java.util.TreeSet;
 /**
  * The part of a {@link Checkpoint} that batches do not change. Format version 1 lacks it.
  *
- * @param sequence orders the loads into one index; 0 if the load began with format version 1
+ * @param sequence orders the loads into one index; negative if the load began with format version 1
  * @param paths each path under which the file was named, as given and with links resolved
  * @param isRestart whether it follows another load of the file
  * @param needsRefresh true until the final refresh has succeeded
@@ -28,6 +28,17 @@ record LoadState(
     return new LoadState(
         sequence,
         allPaths,
+        columnTypes,
+        isRestart,
+        needsRefresh,
+        needsLegacyLookup,
+        legacyRowCount);
+  }
+
+  LoadState withSequence(long newSequence) {
+    return new LoadState(
+        newSequence,
+        paths,
         columnTypes,
         isRestart,
         needsRefresh,

@@ -5,8 +5,12 @@ import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.opensearch.client.json.JsonpMapper;
+import org.opensearch.client.opensearch._types.ErrorCause;
+import org.opensearch.client.opensearch._types.ErrorResponse;
+import org.opensearch.client.opensearch._types.OpenSearchException;
 import org.opensearch.client.opensearch.core.BulkResponse;
 import org.opensearch.client.opensearch.core.bulk.BulkResponseItem;
 import org.opensearch.client.transport.Endpoint;
@@ -15,6 +19,7 @@ import org.opensearch.client.transport.TransportOptions;
 import org.opensearch.client.transport.httpclient5.ApacheHttpClient5Options;
 import org.opensearch.client.transport.httpclient5.ApacheHttpClient5Transport;
 import org.opensearch.client.transport.httpclient5.HttpAsyncResponseConsumerFactory;
+import org.opensearch.client.transport.httpclient5.ResponseException;
 
 /**
  * Gives each request without an {@code Idempotency-Key} its own dated key, which {@code delegate}
@@ -23,14 +28,26 @@ import org.opensearch.client.transport.httpclient5.HttpAsyncResponseConsumerFact
 public record IdempotentTransport(ApacheHttpClient5Transport delegate)
     implements OpenSearchTransport {
   private static final String KEY_HEADER = "Idempotency-Key";
+  private static final ErrorCause OUTCOME_UNKNOWN =
+      ErrorCause.of(
+          error ->
+              error
+                  .type("outcome_unknown_exception")
+                  .reason("a resend got status 429, but an earlier attempt may have been applied"));
 
   @Override
   public <Q, R, E> R performRequest(
       Q request, Endpoint<Q, R, E> endpoint, @Nullable TransportOptions options)
       throws IOException {
     AtomicInteger attemptCount = new AtomicInteger();
-    R response = delegate.performRequest(request, endpoint, prepareOptions(options, attemptCount));
-    return markUnknownOutcomes(response, attemptCount.get());
+    try {
+      R response =
+          delegate.performRequest(request, endpoint, prepareOptions(options, attemptCount));
+      return markUnknownOutcomes(response, attemptCount.get());
+    } catch (IOException | OpenSearchException e) {
+      checkRejectedResend(e, attemptCount.get());
+      throw e;
+    }
   }
 
   @Override
@@ -39,7 +56,30 @@ public record IdempotentTransport(ApacheHttpClient5Transport delegate)
     AtomicInteger attemptCount = new AtomicInteger();
     return delegate
         .performRequestAsync(request, endpoint, prepareOptions(options, attemptCount))
-        .thenApply(response -> markUnknownOutcomes(response, attemptCount.get()));
+        .thenApply(response -> markUnknownOutcomes(response, attemptCount.get()))
+        .exceptionallyCompose(
+            failure -> {
+              checkRejectedResend(failure, attemptCount.get());
+              return CompletableFuture.failedFuture(failure);
+            });
+  }
+
+  private boolean mayBeResent(int attemptCount) {
+    return attemptCount > 1 || AutomaticRetries.mayBeEnabled(delegate);
+  }
+
+  /** Throws a 504 in place of the 429 for a whole resent request. */
+  private void checkRejectedResend(Throwable failure, int attemptCount) {
+    boolean isRejected =
+        Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+            .anyMatch(
+                cause ->
+                    (cause instanceof ResponseException raw && raw.status() == 429)
+                        || (cause instanceof OpenSearchException parsed && parsed.status() == 429));
+    if (isRejected && mayBeResent(attemptCount)) {
+      throw new OpenSearchException(
+          ErrorResponse.of(response -> response.status(504).error(OUTCOME_UNKNOWN)));
+    }
   }
 
   private TransportOptions prepareOptions(
@@ -77,9 +117,7 @@ public record IdempotentTransport(ApacheHttpClient5Transport delegate)
    */
   @SuppressWarnings("unchecked")
   private <R> R markUnknownOutcomes(R response, int attemptCount) {
-    if (!(response instanceof BulkResponse bulk)
-        || !bulk.errors()
-        || (attemptCount == 1 && !AutomaticRetries.mayBeEnabled(delegate))) {
+    if (!(response instanceof BulkResponse bulk) || !bulk.errors() || !mayBeResent(attemptCount)) {
       return response;
     }
     return (R)
@@ -94,13 +132,12 @@ public record IdempotentTransport(ApacheHttpClient5Transport delegate)
     if (item.status() != 429) {
       return item;
     }
-    String reason = "a resend got status 429, but an earlier attempt may have been applied";
     return new BulkResponseItem.Builder()
         .operationType(item.operationType())
         .index(item.index())
         .id(item.id())
         .status(504)
-        .error(error -> error.type("outcome_unknown_exception").reason(reason))
+        .error(OUTCOME_UNKNOWN)
         .build();
   }
 

@@ -1,5 +1,7 @@
 package io.cedarline.server.document;
 
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.common.error.CedarlineException;
@@ -9,6 +11,7 @@ import io.cedarline.common.json.Json;
 import io.cedarline.common.runtime.MemoryReservation;
 import io.cedarline.search.fetch.SourceFilter;
 import io.cedarline.search.parse.JsonOptions;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -110,7 +113,7 @@ final class BulkParser {
     boolean creates =
         namedType == WriteAction.Type.INDEX && metadata.path("op_type").asText().equals("create");
     WriteAction.Type type = creates ? WriteAction.Type.CREATE : namedType;
-    byte[] source = type == WriteAction.Type.DELETE ? new byte[0] : readLine();
+    byte[] source = type == WriteAction.Type.DELETE ? new byte[0] : readSource(subject);
     try {
       if (source == null) {
         throw WriteAction.createValidationError(subject + " is not followed by a document");
@@ -119,6 +122,31 @@ final class BulkParser {
     } catch (CedarlineException e) {
       String index = metadata.path("_index").asText(Objects.requireNonNullElse(defaultIndex, ""));
       return new Invalid(type, index, metadata.path("_id").asText(null), e);
+    }
+  }
+
+  /** After a blank line, an action line may be the next item, or a document of that shape. */
+  private byte @Nullable [] readSource(String subject) {
+    int actionLineNumber = lineNumber;
+    byte[] source = readLine();
+    if (source != null && lineNumber > actionLineNumber + 1 && isActionLine(source)) {
+      throw new CedarlineException(
+          ErrorType.ILLEGAL_ARGUMENT,
+          "%s is followed by an empty line and action line [%d], expected a document"
+              .formatted(subject, lineNumber));
+    }
+    return source;
+  }
+
+  private static boolean isActionLine(byte[] line) {
+    try (JsonParser parser = Json.MAPPER.createParser(line)) {
+      String name = parser.nextToken() == JsonToken.START_OBJECT ? parser.nextFieldName() : null;
+      return Arrays.stream(WriteAction.Type.values()).anyMatch(type -> type.apiName.equals(name))
+          && parser.nextToken() == JsonToken.START_OBJECT
+          && parser.skipChildren().nextToken() == JsonToken.END_OBJECT;
+    } catch (IOException _) {
+      // Invalid JSON fails its item as a document.
+      return false;
     }
   }
 

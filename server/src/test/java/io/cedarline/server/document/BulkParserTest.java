@@ -90,6 +90,17 @@ class BulkParserTest {
     assertThatThrownBy(() -> parseItems(deletes.getBytes(UTF_8))).hasMessageContaining("at most");
   }
 
+  @Test
+  void refusesAnActionLineAfterAnEmptyDocumentButAcceptsOtherBlankLines() {
+    byte[] body = "{\"index\":{}}\r\n\r\n{\"delete\":{\"_id\":1}}\r\n".getBytes(UTF_8);
+    assertThatThrownBy(() -> parseItems(body))
+        .hasMessageContaining("empty line and action line [3]");
+    String spacedBody = (BODY + "{\"index\":{}}\n{\"index\":{},\"a\":1}").replace("\n", "\n\n");
+    assertThat(parseItems(spacedBody.getBytes(UTF_8)))
+        .hasSize(4)
+        .hasOnlyElementsOfType(BulkParser.Valid.class);
+  }
+
   @Property(seed = "1", tries = 20_000)
   void damagedBodiesRaiseOnlyClientErrors(@ForAll @Size(min = 1, max = 3) List<Integer> edits) {
     byte[] body = BODY.getBytes(UTF_8);
