@@ -7,4 +7,4 @@ Found by a model tester of the loader, the relay and restores, at d76fd6aa. **Fi
 - Observed: `100 lamp events, expected 200`, exit code 0.
 - Cause: `findStart` treats the second as a moved file, although the first still exists. The journal of clients-22 says "Not changed", but the README no longer lists it.
 - Release: does not have it. Script: `load_skips_rows_of_file_that_began_as_copy.py`.
-- Fix: A file counts as moved only if its old paths are gone, and a path with loads of its own never continues another file's; [the design](load-identity.md) has the cost. Test: `LoadIdentityIT.aCopyHasItsOwnIdsAndAMovedFileKeepsThem`.
+- Fix: A path takes over a file's ids for later contents only if the old paths are gone; [the design](load-identity.md) has the cost. Test: `LoadIdentityIT.aCopyHasItsOwnIdsAndAMovedFileKeepsThem`.

@@ -7,7 +7,7 @@ patches kept that hash stable with recorded "id types" and exceptions for codes,
 | Thing | Identity |
 |---|---|
 | Row | The file, its text as written, and its occurrence among identical rows (`CsvRow`, `DerivedIds`). NDJSON ids are those of 0.2.0. |
-| File | Its path, as given or resolved. Known content at a new path is a move only if the old paths are gone (`LoadHistory`). |
+| File | Its path, as given or resolved. Known content at a new path keeps its ids unless an old path still has it (`LoadHistory`). |
 | Load | One content of one file with one set of options, in one index. Its column types are fixed, because a repeated key needs the same bytes. |
 
 | Option for rows | Outcome |
@@ -40,9 +40,15 @@ Rejected on paper: all combinations of types (exponential in the columns); a sca
 ## Limits
 
 - Without its checkpoint, or within its first batch, a load by 0.2.0 whose conversion is none of the above is not noticed.
-- Without its checkpoint, a moved file or a link's new target is a new file.
+- Without its checkpoint, a moved file or a link's new target is a new file, and a respelled row or an added `--date-format` or
+  `--decimal-separator` makes new rows.
+- A row whose text is unchanged is not loaded again if other rows now prove another reading of it. Naming the format loads it.
+
+A model tester then found clients-40 to 44, 46 and 47 in this design; each has its file.
 
 ## Tests
 
 `LoadSequenceIT` checks seeded sequences of edits, interruptions, lost checkpoints, alias moves and rollovers against a model.
 `LoadIdentityIT` has respellings, copies, keyed rows and loads by 0.2.0.
+58 variants of a small CSV were each loaded over the original with `--restart`. No respelling of a number, date, boolean, header or
+delimiter added a document. The run was cut off before 12 further variants, and those of NDJSON.

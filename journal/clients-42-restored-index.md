@@ -1,0 +1,7 @@
+# clients-42: respelled rows were doubled in a restored index
+
+- **Found by** a model tester of the [loader's new ids](load-identity.md), which caused it. 100 rows made 199 documents.
+- **Cause.** The id log is kept by index UUID, which a restore changes.
+- **Fix.** A file's first load into an existing index also looks up the ids in its three latest logs for other indices.
+- **Test.** `LoadIdentityIT.aRespelledRowKeepsItsIdInACopyOfItsIndex`.
+- **Cost.** One pass and its heap for each such log.
