@@ -373,4 +373,20 @@ class CopyTest extends ListClusterFixture {
 
     assertThat(n2.getLogStore().getGroups()).isEmpty();
   }
+
+  @Test
+  void followerKeepsItsOutdatedLogIfTheCopyWouldNotFitWithoutIt() {
+    n0.getFactory().setExportPaddingBytes(2 * MEBIBYTE);
+    cluster.getNetwork().isolate(n2.getId());
+    appendValues(SHARD, 20);
+    cluster.runFor(Duration.ofSeconds(2));
+    trimLog(SHARD);
+    limitUsableSpace(n2, MEBIBYTE);
+
+    cluster.getNetwork().heal();
+    cluster.runFor(Duration.ofSeconds(30));
+
+    assertThat(n2.getFactory().getInstallCount()).isZero();
+    assertThat(getStatus(n2, SHARD).state()).isEqualTo(ReplicaState.FOLLOWER);
+  }
 }

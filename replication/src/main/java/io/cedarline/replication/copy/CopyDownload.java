@@ -110,7 +110,8 @@ final class CopyDownload {
       throw new CopyTooLargeException(
           "the copy of [%s] needs %d bytes, but %d are usable, of which writes need %d"
               .formatted(shardId, manifest.getTotalByteCount(), usableBytes, reservedBytes),
-          manifest.lastPosition());
+          manifest.lastPosition(),
+          manifest.getTotalByteCount() + reservedBytes - usableBytes);
     }
   }
 

@@ -149,7 +149,9 @@ final class CopyInstaller {
         .exceptionallyComposeAsync(
             failure ->
                 // Only a copy can replace the outdated data, so it must not take the copy's space.
+                // If the copy would still not fit, the data stays, because a vacancy cannot vote.
                 Futures.unwrap(failure) instanceof CopyTooLargeException refusal
+                        && getLogBytes(shardId) > refusal.getMissingBytes()
                     ? replaceOwner(shardId, member, refusal.getLastPosition(), null)
                         .thenCompose(_ -> CompletableFuture.failedFuture(refusal))
                     : CompletableFuture.failedFuture(failure),
@@ -209,6 +211,13 @@ final class CopyInstaller {
                 installCopy(
                     slot.shardId, shardId, slot.replicaId, vacancies.getLast().hardState(), copy))
         .thenComposeAsync(_ -> registry.replaceVacancies(shardId, List.of()), controlLoop);
+  }
+
+  private long getLogBytes(ShardId shardId) {
+    ReplicaSlot slot = table.findOwner(shardId);
+    return slot == null || slot.replica == null
+        ? 0
+        : slot.replica.getGroupLog().getByteCount(slot.replica.getGroupLog().getFirstIndex());
   }
 
   private Optional<Vacancy> findVacancy(ShardId shardId) {
