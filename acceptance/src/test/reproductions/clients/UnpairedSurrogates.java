@@ -9,8 +9,12 @@ public class UnpairedSurrogates {
     CedarlineClient client = CedarlineClient.create(List.of(URI.create(arguments[0])));
     for (String title : List.of("lamp\ud83d\udca1", "lamp\ud83e\ude94")) {
       String id = title.substring(0, Integer.parseInt(arguments[1]));
-      Write write = Write.index("listings", id, "{\"title\":\"" + id + "\"}");
-      System.out.println(client.writeBulk(List.of(write)).get(0).getClass().getSimpleName());
+      try {
+        Write write = Write.index("listings", id, "{\"title\":\"" + id + "\"}");
+        System.out.println(client.writeBulk(List.of(write)).get(0).getClass().getSimpleName());
+      } catch (IllegalArgumentException e) {
+        System.out.println("Refused");
+      }
     }
   }
 }

@@ -18,7 +18,7 @@ def main() -> str | None:
         send_checked(url, "PUT", "/listings/_doc/L0?refresh=true", {"price": 1})
         output = run_java_source("WriteThenSearch.java", url, "15" if CONTROL else "3")
         result, hit_count = output.splitlines()
-        if hit_count == "1" or "refresh" in result.lower():
+        if hit_count == "1" or "refreshTimedOut=true" in result:
             return None
         return f"a search has {hit_count} hits after a write with WAIT_FOR returned {result}"
 

@@ -34,6 +34,10 @@ final class LoadHistory {
       return !Collections.disjoint(getState().paths(), paths);
     }
 
+    boolean hasExistingPath() {
+      return getState().paths().stream().map(Path::of).anyMatch(Files::exists);
+    }
+
     boolean sharesIds(Load other) {
       return checkpoint.path().equals(other.checkpoint.path());
     }
@@ -121,8 +125,7 @@ final class LoadHistory {
   }
 
   private boolean isRenamed(Load load) {
-    return load.equals(findLatestVersion(load))
-        && load.getState().paths().stream().map(Path::of).noneMatch(Files::exists);
+    return load.equals(findLatestVersion(load)) && !load.hasExistingPath();
   }
 
   /** Returns whether the command asks for further documents with the rows of {@code original}. */
@@ -138,7 +141,10 @@ final class LoadHistory {
               + ", whose load is unfinished. Omit --restart to finish it. If this is another file,"
               + " --restart then loads its rows as further documents.");
     }
-    if (!isCopy && previous != null && !previous.sharesIds(original)) {
+    if (!isCopy
+        && original.hasExistingPath()
+        && previous != null
+        && !previous.sharesIds(original)) {
       if (request.uncertainRows == UncertainRows.STOP) {
         throw new IllegalArgumentException(
             describeOriginal(request, original)
