@@ -13,21 +13,21 @@ Fences are checked by shards, and these answers reached none. No fence covered a
 
 ## Fix
 
-- Responses that list fields or aliases need the metadata lease, like other listings.
+- An index that gains an alias is fenced.
 - A node without the lease confirms its state with the leader or a shard before it refuses a keyless write, or answers a search with 400.
 - A requested change of mappings raises a fence, so that this confirmation sees it.
 
 ## Failed attempts and rejected options
 
-- A fence for each new alias and dynamic field was rejected: adding an alias would wait for every shard, and each dynamic field would cost a
-  log entry in all of them.
+- At first, listings of fields and aliases needed the metadata lease. That caused [metadata-6](metadata-6-listings-need-metadata-leader.md).
+- A fence for each dynamic field was rejected: it would cost a log entry in every shard.
 - The first version missed the result window, whose check throws before any future exists. Its test showed that.
 
 ## Test
 
 `StaleNodeTest`: `refusesNoKeylessWriteByASettingThatHasChanged`, `refusesNoSearchByAResultWindowThatWasRaised`,
-`refusesNoSortByAFieldThatWasAdded`. The listings have only `history/stale_node_contradicts_acknowledged_change.py`.
+`refusesNoSortByAFieldThatWasAdded`. The routes are covered by `history/stale_node_contradicts_acknowledged_change.py`.
 
 ## Cost and limits
 
-Without a metadata leader, reads of mappings and aliases get 503 unless they have `local=true`, and such a 400 takes a round trip.
+Without a metadata leader, such a 400 takes a round trip.

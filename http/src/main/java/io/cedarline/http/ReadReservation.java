@@ -4,14 +4,18 @@ import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.json.JsonMemory;
 import io.cedarline.common.runtime.MemoryReservation;
+import java.util.function.LongSupplier;
 
 /** A read's share of its server's memory. It ends with the request at the latest. Thread-safe. */
 public final class ReadReservation implements MemoryReservation {
   private final ByteBudget budget;
+  private final LongSupplier bodyBytes;
   private long reservedBytes;
   private boolean released;
 
-  ReadReservation(ByteBudget budget) {
+  /** The request holds its {@code bodyBytes} at every attempt, so they count towards a 413. */
+  ReadReservation(ByteBudget budget, LongSupplier bodyBytes) {
+    this.bodyBytes = bodyBytes;
     this.budget = budget;
   }
 
@@ -20,7 +24,8 @@ public final class ReadReservation implements MemoryReservation {
     if (released) {
       throw new CedarlineException(ErrorType.REJECTED, "the request has already been answered");
     }
-    budget.reserve(byteCount, reservedBytes, ByteBudget.Priority.READ_RESULT);
+    budget.reserve(
+        byteCount, reservedBytes + bodyBytes.getAsLong(), ByteBudget.Priority.READ_RESULT);
     reservedBytes += byteCount;
   }
 

@@ -10,14 +10,17 @@ final class RequestMemory {
 
   private final ByteBudget budget;
   private final List<ReadReservation> reads = new ArrayList<>(1);
-  private long bodyBytes;
+
+  /** Volatile, because a reservation reads it while holding its own lock. */
+  private volatile long bodyBytes;
+
   private boolean released;
 
   RequestMemory(ByteBudget budget) {
     this.budget = budget;
   }
 
-  synchronized long getBodyBytes() {
+  long getBodyBytes() {
     return bodyBytes;
   }
 
@@ -36,7 +39,7 @@ final class RequestMemory {
   }
 
   synchronized ReadReservation openReadReservation() {
-    ReadReservation reservation = new ReadReservation(budget);
+    ReadReservation reservation = new ReadReservation(budget, this::getBodyBytes);
     reads.add(reservation);
     if (released) {
       reservation.release();

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.security.Role;
 import io.cedarline.http.RawClient.Reply;
 import java.io.ByteArrayInputStream;
@@ -410,5 +411,15 @@ class HttpServerTest {
     Thread.sleep(1100);
 
     assertThat(firstByteCount + client.input.readNBytes(12 << 20).length).isEqualTo(16 << 20);
+  }
+
+  @Test
+  void resultsThatNeverFitBesideTheirOwnBodyAreTooLarge() {
+    RequestMemory memory = new RequestMemory(new ByteBudget(2000));
+    memory.reserveForBody(600);
+
+    assertThatThrownBy(() -> memory.openReadReservation().reserve(600))
+        .isInstanceOfSatisfying(
+            CedarlineException.class, error -> assertThat(error.getType().status()).isEqualTo(413));
   }
 }

@@ -126,6 +126,7 @@ final class PendingWrite implements ShardBatches.Part<ClientMutation, WriteOutco
   void completeFromFormerIndex(
       WriteOutcome response, String formerIndexName, ClientMutation formerMutation) {
     mutation = formerMutation;
+    hash = RoutingHash.compute(formerMutation.documentId());
     indexName = formerIndexName;
     complete(response, false);
   }

@@ -93,7 +93,9 @@ public final class FenceController {
     boolean affectsSearches =
         fence.changes().stream()
             .anyMatch(
-                change -> change.affectsName() || change.type() == PendingFence.Type.CREDENTIAL);
+                change ->
+                    change.type() != PendingFence.Type.CONSUMER
+                        && change.type() != PendingFence.Type.DEFINITION);
     return affectsSearches
         ? logged.thenCompose(_ -> refresher.apply(index, Deadline.after(clock, TIMEOUT)))
         : logged;

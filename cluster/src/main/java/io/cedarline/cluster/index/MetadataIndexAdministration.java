@@ -298,7 +298,8 @@ public final class MetadataIndexAdministration implements IndexAdministration {
   private static boolean isChangeOf(AliasAction action, PendingFence.Change change) {
     return action.type() == AliasAction.Type.REMOVE_INDEX
         ? isDeletionOf(action.indices(), change)
-        : change.affectsName() && IndexNames.matches(action.alias(), change.name());
+        : (change.affectsName() || change.type() == PendingFence.Type.DEFINITION)
+            && IndexNames.matches(action.alias(), change.name());
   }
 
   @Override

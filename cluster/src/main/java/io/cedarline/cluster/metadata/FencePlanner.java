@@ -7,8 +7,10 @@ import io.cedarline.cluster.state.Credential;
 import io.cedarline.cluster.state.IndexMetadata;
 import io.cedarline.cluster.state.PendingFence;
 import io.cedarline.cluster.state.PendingFence.Change;
+import io.cedarline.common.index.IndexSettings;
 import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.feed.ConsumerConfig;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +53,7 @@ final class FencePlanner {
     FencePlanner planner = new FencePlanner(before, after);
     before.indices().values().forEach(index -> planner.compareIndex(index, isRequested));
     before.aliases().values().forEach(planner::compareAlias);
+    after.aliases().values().forEach(planner::fenceNewMembers);
     before.consumers().values().forEach(planner::compareConsumer);
     after.consumers().values().forEach(planner::compareConsumer);
     before.credentials().values().forEach(planner::compareCredential);
@@ -68,13 +71,40 @@ final class FencePlanner {
       addChange(index.name(), PendingFence.Type.INDEX_DELETION, index.name());
       return;
     }
-    boolean isRequestedChange = isRequested && !next.definition().equals(index.definition());
-    if (isRequestedChange && before.featureLevel() >= FeatureLevel.SECOND) {
-      addChange(index.name(), PendingFence.Type.DEFINITION, index.name());
-    } else if (isRequestedChange
-        || !next.definition().settingsJson().equals(index.definition().settingsJson())) {
+    if (isRequested && !next.definition().equals(index.definition())) {
+      addChangeFromSecondLevel(index.name(), PendingFence.Type.DEFINITION, index.name());
+    }
+    if (!next.definition().settingsJson().equals(index.definition().settingsJson())) {
       // Coordinators enforce some settings. A request logs this fence with the new definition.
       changesByIndex.putIfAbsent(index.name(), new ArrayList<>());
+      if (isRequested && !getMaxStaleness(next).equals(getMaxStaleness(index))) {
+        addChangeFromSecondLevel(index.name(), PendingFence.Type.MAX_STALENESS, index.name());
+      }
+    }
+  }
+
+  private static Duration getMaxStaleness(IndexMetadata index) {
+    return IndexSettings.fromJson(index.definition().settingsJson()).getMaxStaleness();
+  }
+
+  /**
+   * A node that lists the aliases of an index may confirm its state with only that index's shards.
+   */
+  private void fenceNewMembers(Alias alias) {
+    Alias previous = before.aliases().get(alias.name());
+    for (String indexName : alias.getIndexNames()) {
+      if (before.indices().containsKey(indexName)
+          && (previous == null || !previous.getIndexNames().contains(indexName))) {
+        addChangeFromSecondLevel(indexName, PendingFence.Type.DEFINITION, alias.name());
+      }
+    }
+  }
+
+  /** Below that feature level, it only raises the fence. */
+  private void addChangeFromSecondLevel(String indexName, PendingFence.Type type, String name) {
+    changesByIndex.putIfAbsent(indexName, new ArrayList<>());
+    if (before.featureLevel() >= FeatureLevel.SECOND) {
+      addChange(indexName, type, name);
     }
   }
 

@@ -22,8 +22,10 @@ public record PendingFence(
     ALIAS,
     CONSUMER,
     CREDENTIAL,
-    /** A request changed the mappings or settings. Stored only from feature level 2. */
-    DEFINITION;
+    /** A request changed the mappings or settings, or added an alias. From feature level 2. */
+    DEFINITION,
+    /** A request changed the duration of search leases. From feature level 2. */
+    MAX_STALENESS;
 
     public String getApiName() {
       return name().toLowerCase(Locale.ROOT);

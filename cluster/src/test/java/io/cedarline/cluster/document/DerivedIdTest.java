@@ -12,6 +12,7 @@ import io.cedarline.cluster.metadata.RaiseFeatureLevel;
 import io.cedarline.cluster.simulation.SimulatedCluster;
 import io.cedarline.cluster.simulation.SimulatedNode;
 import io.cedarline.cluster.simulation.TestDocuments;
+import io.cedarline.cluster.simulation.TestSearches;
 import io.cedarline.common.runtime.LevelRange;
 import io.cedarline.shard.mutation.IdempotencyKey;
 import java.time.Duration;
@@ -166,5 +167,31 @@ class DerivedIdTest {
     assertThat(cluster.getState().indices().get("second").legacyIds()).isNull();
 
     assertThat(awaitBulk(dated)).map(TestDocuments::getStatus).containsExactly(422);
+  }
+
+  @Test
+  void retryRefreshesTheShardOfItsOutcomeFromLevelOne() {
+    cluster.await(
+        cluster
+            .getProcess(0)
+            .getIndices()
+            .updateSettings(
+                "first", SimulatedCluster.parseJson("{\"refresh_interval\": -1}"), TIMEOUT));
+    cluster.runFor(Duration.ofSeconds(5));
+    WriteItem[] items = {createItem("a"), createItem("b"), createItem("c"), createItem("d")};
+    List<WriteResult> originals = awaitBulk(items);
+    cluster.await(startRaise());
+
+    for (int i = 0; i < items.length; i++) {
+      cluster.await(
+          cluster
+              .getProcess(0)
+              .getDocuments()
+              .write(
+                  items[i], RefreshPolicy.IMMEDIATE, TIMEOUT, TestDocuments.NO_CREDENTIAL_CHECK));
+      String query = "{\"ids\": {\"values\": [\"" + originals.get(i).documentId() + "\"]}}";
+      assertThat(cluster.await(TestSearches.countMatches(cluster.getProcess(0), "first", query)))
+          .isEqualTo(1);
+    }
   }
 }

@@ -201,4 +201,27 @@ class ClockErrorTest {
 
     assertThat(getDocument("a0")).isNull();
   }
+
+  @Test
+  void overruledClockStaysOverruledWhileNoPeerAnswers() {
+    cluster = SimulatedCluster.start(1, 3);
+    SimulatedNode fastNode = cluster.getNodes().getLast();
+    fastNode.getRuntime().shiftWallClock(CLOCK_ERROR);
+    createIndex("'number_of_shards': 3, 'number_of_replicas': 0");
+    var topic = fixture.createConsumer("audit", Origin.CLIENT);
+    cluster.runFor(SETTLE_DURATION);
+    cluster.getNetwork().isolate(fastNode.getId());
+    cluster.runFor(SETTLE_DURATION);
+
+    for (int i = 0; i < 20; i++) {
+      GuaranteeFixture.startWrite(fastNode.getProcess(), "d" + i, "k" + i, "{}");
+    }
+    cluster.runFor(Duration.ofSeconds(1));
+    cluster.getNetwork().heal();
+    cluster.runFor(SETTLE_DURATION);
+
+    assertThat(fixture.readField(topic, "timestamp"))
+        .hasSize(20)
+        .allSatisfy(time -> assertThat(Long.parseLong(time)).isLessThanOrEqualTo(getEpochMillis()));
+  }
 }

@@ -445,4 +445,39 @@ class StaleNodeTest {
         .extracting(TestDocuments::getStatus)
         .containsOnly(200, 503);
   }
+
+  @Test
+  void describesAnIndexOnlyWhileItHasMissedNoNewAlias() {
+    dropMetadataMessages(false);
+    cluster.runFor(Duration.ofSeconds(5));
+    cluster.await(stale.getFences().resolveIndex(state -> state.indices().get(INDEX)));
+
+    assertAcknowledged(
+        current
+            .getIndices()
+            .updateAliases(
+                List.of(new AliasAction(AliasAction.Type.ADD, INDEX, "added", null, false)),
+                TIMEOUT));
+
+    assertUnavailable(stale.getFences().resolveIndex(state -> state.indices().get(INDEX)));
+  }
+
+  @Test
+  void aLoweredStalenessBoundIsPendingWhileAnIsolatedReplicaHoldsItsLease() {
+    updateSettings("{\"search.max_staleness\": \"60s\"}");
+    cluster.runFor(Duration.ofSeconds(5));
+    cluster.getNetwork().isolate(stale.getInfo().id());
+    current
+        .getIndices()
+        .updateSettings(
+            INDEX,
+            SimulatedCluster.parseJson("{\"search.max_staleness\": \"5s\"}"),
+            Duration.ofSeconds(5));
+
+    cluster.runFor(Duration.ofSeconds(8));
+
+    assertThat(current.getMetadata().getState().pendingFences()).containsKey(fixture.indexUuid);
+    cluster.runFor(Duration.ofSeconds(100));
+    assertThat(current.getMetadata().getState().pendingFences()).isEmpty();
+  }
 }

@@ -106,7 +106,7 @@ public record AliasRoutes(IndexAdministration indices, MetadataReader metadata) 
     String names = request.findPathParameter("name");
     List<String> patterns = names == null ? List.of() : splitNames(names);
     return metadata
-        .resolveForListing(request)
+        .resolveIndices(request)
         .thenApplyAsync(
             resolved -> renderAliases(resolved.state(), resolved.value(), patterns),
             request.getExecutor())

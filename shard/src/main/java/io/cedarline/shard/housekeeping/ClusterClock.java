@@ -232,10 +232,14 @@ public final class ClusterClock implements Clock {
           > (peers.size() + 1) / 2;
     }
 
-    /** The time from before a step stays in effect for as long as some peer has it. */
+    /**
+     * The time from before a step stays in effect for as long as some peer has it. An agreed
+     * correction also stays while no peer answers.
+     */
     private long breakTie() {
       long origin = origins.getEffectiveOrigin();
-      return peerOrigins.stream().anyMatch(other -> isWithinTolerance(origin, other))
+      return (isOverruled && peerOrigins.isEmpty())
+              || peerOrigins.stream().anyMatch(other -> isWithinTolerance(origin, other))
           ? origin
           : origins.wallOrigin;
     }

@@ -71,14 +71,14 @@ public final class DocumentStores implements AutoCloseable {
    */
   public DocumentStore open(ShardId shard) {
     setHosted(shard, true);
-    StoreDirectory source = findSource(shard).map(directories::get).orElse(null);
+    Optional<ShardId> sourceShard = findSource(shard);
+    StoreDirectory source = sourceShard.map(directories::get).orElse(null);
+    if (source != null) {
+      source.closeIfFailed(() -> allocatePath(sourceShard.orElseThrow()));
+    }
     StoreDirectory directory = directories.get(shard);
     if (directory == null) {
       directory = create(shard, source == null ? disk::createDirectories : source::exportTo);
-    } else if (directory.needsReopening()) {
-      // As in a crash, the writes since the last flush are lost, and the log provides them again.
-      directory = directory.moveTo(allocatePath(shard));
-      directories.put(shard, directory);
     }
     return directory.open();
   }

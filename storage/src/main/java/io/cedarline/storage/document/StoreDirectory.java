@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +41,7 @@ final class StoreDirectory {
   private static final String TEMPORARY_SUFFIX = ".tmp";
 
   private final Disk disk;
-  private final Path path;
+  private Path path;
   private final Path temporaryPath;
   private final Function<Path, DocumentStore> opener;
   private volatile @Nullable DocumentStore store;
@@ -92,18 +93,19 @@ final class StoreDirectory {
     return opened != null && opened.isOverloaded();
   }
 
-  boolean needsReopening() {
-    DocumentStore opened = store;
-    return opened != null && opened.needsReopening();
-  }
-
   /**
-   * Closes the store, whose snapshots stay readable, and returns its directory at {@code target}.
+   * Closes a store that {@link DocumentStore#needsReopening}, and gives it a new path. Its
+   * snapshots stay readable. As in a crash, the writes since the last flush are lost; the log still
+   * has them.
    */
-  synchronized StoreDirectory moveTo(Path target) {
-    disk.rename(path, target);
-    close();
-    return new StoreDirectory(disk, target, opener);
+  synchronized void closeIfFailed(Supplier<Path> pathAllocator) {
+    DocumentStore opened = store;
+    if (opened != null && opened.needsReopening()) {
+      Path target = pathAllocator.get();
+      disk.rename(path, target);
+      path = target;
+      close();
+    }
   }
 
   /** Can be repeated after a failure or a crash. */

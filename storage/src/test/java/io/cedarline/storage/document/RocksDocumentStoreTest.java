@@ -14,6 +14,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class RocksDocumentStoreTest extends DocumentStoreContract {
   private static RocksEngine engine;
@@ -116,8 +118,9 @@ final class RocksDocumentStoreTest extends DocumentStoreContract {
     assertThat(listTableFiles()).doesNotContain(partitionFile);
   }
 
-  @Test
-  void storeIsWritableAgainWhenItIsOpenedAfterAFailedFlush() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void storeIsWritableAgainWhenItIsOpenedAfterAFailedFlush(boolean splits) {
     Path root = directory.resolve("stores");
     ShardId shard = new ShardId(new UUID(1, 1), HashRange.ALL);
     try (DocumentStores stores = new DocumentStores(DISK, root, this::openStore)) {
@@ -129,7 +132,7 @@ final class RocksDocumentStoreTest extends DocumentStoreContract {
         assertThatThrownBy(failed::flush).isInstanceOf(UncheckedIOException.class);
         DISK.rename(directory.resolve("absent"), root);
 
-        DocumentStore reopened = stores.open(shard);
+        DocumentStore reopened = stores.open(splits ? shard.getChildren().getFirst() : shard);
 
         assertThat(reopened.get(Table.DOCUMENTS, createKey(1, "a"))).hasSize(100);
         writeTableFile(reopened);
