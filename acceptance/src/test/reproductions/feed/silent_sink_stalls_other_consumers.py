@@ -1,6 +1,6 @@
 """K2: consumers of a silent sink hold the node's request budget, and stop all other consumers.
 
-The queue of 32 consumers freezes while they deliver a backlog. A consumer of another index has its
+The queue of 64 consumers freezes while they deliver a backlog. A consumer of another index has its
 own healthy sink. In the control, the queue keeps running. With `--previous`, PREVIOUS_CEDARLINE
 runs the same steps. With `--hung-appends`, the sink answers queries, but no append with events.
 """
@@ -17,7 +17,7 @@ from cluster import BASE_PORT, CONTROL, run_reproduction, wait_until
 
 EXECUTABLE = os.environ["PREVIOUS_CEDARLINE"] if "--previous" in sys.argv else CURRENT_EXECUTABLE
 HAS_HUNG_APPENDS = "--hung-appends" in sys.argv
-CONSUMER_COUNT = 32
+CONSUMER_COUNT = 32 if HAS_HUNG_APPENDS else 64
 
 
 def create_consumer(url: str, name: str, index_name: str, sink_url: str) -> None:

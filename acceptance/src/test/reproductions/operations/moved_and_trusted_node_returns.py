@@ -23,7 +23,7 @@ from operations_support import (
 from cluster import CONTROL, run_reproduction
 
 
-def main():
+def main(overrides_refusal=False):
     with Deployment() as deployment:
         nodes = first, second, third = deployment.form_cluster(3)
         call_checked(first.url, "PUT", "/listings/_doc/initial", {"price": 0})
@@ -41,6 +41,8 @@ def main():
         if CONTROL:
             wait_for_green([first, second, moved])
             second.kill()
+        if overrides_refusal:
+            (moved.data_directory / "log" / "copied").unlink(missing_ok=True)
         if call_api(moved.url, "POST", "/_nodes/n2/_trust_disk")[0] == 409:
             status = call_api(first.url, "PUT", "/listings/_doc/L0?timeout=10s", {"price": 1})[0]
             return f"the refused copy acknowledged a write with {status}" if status < 300 else None
@@ -80,4 +82,5 @@ def main():
             )
 
 
-run_reproduction(main)
+if __name__ == "__main__":
+    run_reproduction(main)

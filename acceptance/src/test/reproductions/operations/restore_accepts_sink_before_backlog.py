@@ -55,7 +55,11 @@ def main() -> str | None:
         queue.start().wait_for_port()
         run_checked("restore", backup_directory, "--url", url)
         call_checked(url, "POST", "/_feed/pricing/_resume")
-        state = wait_for_delivery(url)
+        try:
+            state = wait_for_delivery(url)
+        except TimeoutError:
+            state = call_checked(url, "GET", "/_feed/pricing")["state"]
+            return f"after 30 s, the consumer is {state}, expected failed"
         event_count = call_checked(queue.url, "GET", "/topics/pricing")["next_offset"]
         if state != "failed" and event_count != 300:
             return f"the consumer is {state} with a lag of 0, and {event_count} of 300 events"
