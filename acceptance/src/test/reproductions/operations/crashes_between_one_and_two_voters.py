@@ -61,7 +61,7 @@ def main() -> str | None:
                 cluster.restart(node)
             try:
                 wait_until(
-                    lambda: (
+                    lambda replica_count=replica_count: (
                         get_health(url)[0] == "green"
                         and len(try_request(url, "GET", "/_cat/shards?format=json")[1])
                         == SHARD_COUNT * (replica_count + 1)
