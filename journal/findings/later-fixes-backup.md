@@ -46,3 +46,36 @@ The scripts are in `operations/` and `feed/`.
 - Effect: 201, an index without consumers, and a failed restore.
 - Cause: nothing in `WriteTargetResolver` reads `WriteHistory.hadConsumers` at 27c36e70. The fixer's checkout has that line.
 - Script: the existing `writer_blocks_replacement_by_restore.py`, "restore exited with 1", once; also once in a separate run, which passed without the write.
+
+## Retest at 134bc884, after d374d51e (one run each)
+- **feed-18 is open, and worse**: with the frozen queue and 64 consumers, the healthy sink waits 60.1 s instead of 20.2 s. By the code, the fast budget is now half
+  as large, and a consumer leaves it only after its own timeout, so the waiters time out in successive groups. `--hung-appends` was not repeated.
+- backup-9 is fixed: the pull cursor gets 410, and the sink gets no event. Its state is `retrying` with the right `last_error`, where K4 says `failed`;
+  `restore_accepts_sink_before_backlog.py` therefore times out.
+- feed-19 is fixed.
+- backup-11 is fixed: 404, the restore succeeds, and the feed has L1 and L2. But `writer_blocks_replacement_by_restore.py` reports a false violation:
+  it expects a lag of 1, and the restored event of L1 makes it 2.
+- backup-10 was not repeated; d374d51e does not address it.
+
+## Changed tests
+- `BackupIT` and `RestoreIT.consumersKeepTheirStart...` are as strict for the new behaviour. `BackupIT` no longer checks the 400 of an old cursor; the journal places that in `RestoreIT`.
+- `backup_records_consumers_at_its_start.py` follows the new message, and is as strict.
+- `writer_blocks_replacement_by_restore.py` is stricter, with the wrong count above.
+- The parts that I read of `FeedServiceTest`, `ConsumerStartTest` and `RestoreTest` only add cases. Test changes of d374d51e were not read.
+
+## Covered without a find
+- `restore_history_check.py`, twice (44,323 and 37,591 kept writes): three nodes; pull, sliced and push consumers with backlogs; two successive backups and
+  restores with other shard counts, reshards, kills and pauses.
+- Restored events of 4 MiB with `before`, deep documents, deletes and snapshot copies; `earliest` and a start time after a restore.
+- Tokens through old and new nodes and queues, the raise, a reshard, a kill and a restored queue. A backup of 0.2.0 nodes by this build, restored by both commands.
+
+## Not covered
+Partitions, disk faults, the relay. Only read, not run: clients-30, clients-31, backup-4, backup-5, operations-23, operations-25, feed-9, feed-11, feed-12,
+feed-16, feed-17, core-14, core-18, J23. J13 and J20 were not examined.
+
+## Leads (read in the code)
+- For 30 s after a late answer, a shard has no straggler timeout: a second outage holds reads and their slots for the RPC's 5 s.
+- Former cursors are checked for neither epoch nor token: one that was refused after a start from old disks can skip restored events.
+- `IndexMetadata.supersedes` is not transitive: operations-23 remains when an alias returns to a restore from two generations earlier.
+- Each consumer's backlog is logged separately, always with `before`: a restore can need many times the source's disk space.
+- `hadConsumers` marks of names that are never reused stay in the cluster state.

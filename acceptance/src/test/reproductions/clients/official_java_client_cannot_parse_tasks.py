@@ -11,6 +11,24 @@ from clients_support import find_java, read_classpath
 from cluster import CONTROL, Cluster, run_reproduction, send_checked
 
 
+def check_responses(url, task_id):
+    output = subprocess.check_output(
+        [
+            find_java(),
+            "-Xmx512m",
+            "-cp",
+            f"{read_classpath()}:{os.environ['OPENSEARCH_JAVA_CLASSPATH']}",
+            Path(__file__).with_name("TypedResponses.java"),
+            url,
+            task_id,
+            str(CONTROL),
+        ],
+        text=True,
+        timeout=120,
+    )
+    return "; ".join(output.splitlines()) or None
+
+
 def main():
     with Cluster(1, memory="1500mb", cores=2) as cluster:
         url = cluster.urls[0]
@@ -18,21 +36,8 @@ def main():
             url, "PUT", "/listings", {"settings": {"number_of_shards": 1, "number_of_replicas": 0}}
         )
         task_id = send_checked(url, "POST", "/listings/_reshard", {"number_of_shards": 2})["task"]
-        output = subprocess.check_output(
-            [
-                find_java(),
-                "-Xmx512m",
-                "-cp",
-                f"{read_classpath()}:{os.environ['OPENSEARCH_JAVA_CLASSPATH']}",
-                Path(__file__).with_name("TypedResponses.java"),
-                url,
-                task_id,
-                str(CONTROL),
-            ],
-            text=True,
-            timeout=120,
-        )
-        return "; ".join(output.splitlines()) or None
+        return check_responses(url, task_id)
 
 
-run_reproduction(main)
+if __name__ == "__main__":
+    run_reproduction(main)

@@ -50,11 +50,15 @@ def main() -> str | None:
             wait_until(has_recovered, TIMEOUT_SECONDS, "completed reshard")
             return None
         except TimeoutError as error:
-            return f"after one I/O error, {error}; a write gets {write_document()}; {get_health(url)}"
+            return (
+                f"after one I/O error, {error}; a write gets {write_document()}; {get_health(url)}"
+            )
         finally:
             log_progress(f"{injector.get_hit_count()} injected errors")
             lines = Path(cluster.log.name).read_text(errors="replace").splitlines()
-            for line in [each for each in lines if "ERROR" in each or "at io.cedarline" in each][:30]:
+            for line in [each for each in lines if "ERROR" in each or "at io.cedarline" in each][
+                :30
+            ]:
                 print(line[:260])
 
 

@@ -25,7 +25,7 @@ def create_consumer(url: str, name: str, index_name: str, sink_url: str) -> None
     call_checked(url, "PUT", f"/_feed/{name}", {"index": index_name, "sink": sink})
 
 
-def main() -> str | None:
+def main(order_length: int = 0) -> str | None:
     with Deployment() as deployment:
         (node,) = deployment.form_cluster(1, executable=EXECUTABLE)
         url, queue = node.url, deployment.start_queue(5, EXECUTABLE)
@@ -50,7 +50,8 @@ def main() -> str | None:
 
         delays, deadline = [], time.monotonic() + 25
         while time.monotonic() < deadline:
-            event_id = call_checked(url, "POST", "/orders/_doc", {})["_event_id"]
+            order = {"text": "x" * order_length} if order_length else {}
+            event_id = call_checked(url, "POST", "/orders/_doc", order)["_event_id"]
             start_time = time.monotonic()
             wait_until(lambda each=event_id: each in healthy_sink.event_ids, 90, "delivery")
             delays.append(time.monotonic() - start_time)
@@ -60,4 +61,5 @@ def main() -> str | None:
     return None
 
 
-run_reproduction(main)
+if __name__ == "__main__":
+    run_reproduction(main)
