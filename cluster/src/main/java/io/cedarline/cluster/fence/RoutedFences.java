@@ -8,14 +8,12 @@ import io.cedarline.cluster.routing.Failures;
 import io.cedarline.cluster.routing.ShardRouter;
 import io.cedarline.cluster.routing.ShardRpc;
 import io.cedarline.cluster.state.ClusterState;
-import io.cedarline.cluster.state.IndexMetadata;
 import io.cedarline.cluster.state.ShardRoute;
 import io.cedarline.common.codec.Codec;
 import io.cedarline.common.codec.Empty;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.HashRange;
-import io.cedarline.common.id.NodeId;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.runtime.Clock;
 import io.cedarline.common.runtime.Futures;
@@ -23,17 +21,18 @@ import io.cedarline.common.transport.Lane;
 import io.cedarline.shard.LocalShards;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Function;
 
 /** Compares this node's state with the fences of local and remote shards. Thread-safe. */
 public final class RoutedFences implements Fences {
   /** The metadata leader's own delta usually arrives sooner, and is smaller than a peer's state. */
   private static final Duration FETCH_INTERVAL = Duration.ofMillis(100);
+
+  private static final Duration FIRST_SHARD_TIMEOUT = Duration.ofMillis(100);
 
   private static final ShardRpc<Long, Empty> CHECK =
       new ShardRpc<>("fence.check", Lane.CONTROL, Codec.ofJson(Long.class), Empty.CODEC);
@@ -159,10 +158,17 @@ public final class RoutedFences implements Fences {
   /** A change of a credential fences every open index, so one shard of any of them suffices. */
   private CompletableFuture<Void> confirmByAnyIndex(Deadline deadline) {
     ClusterState state = metadata.getState();
-    List<ShardId> shards = selectShardPerNode(state);
+    List<ShardId> shards =
+        state.indices().values().stream()
+            .filter(index -> !index.restoring())
+            .flatMap(index -> state.getRoutes(index.uuid()).stream())
+            .map(ShardRoute::shardId)
+            .toList();
     List<CompletableFuture<Boolean>> attempts = new ArrayList<>();
     attempts.add(metadata.readLatestState(deadline.getRemaining()).thenApply(_ -> true));
-    shards.forEach(shard -> attempts.add(queryShard(shard, state.version(), deadline)));
+    if (!shards.isEmpty()) {
+      attempts.add(queryOneOrAllShards(shards, state.version(), deadline));
+    }
     return awaitFirstSuccess(attempts)
         .thenCompose(
             accepted ->
@@ -175,17 +181,22 @@ public final class RoutedFences implements Fences {
                         .thenCompose(_ -> confirmByAnyIndex(deadline)));
   }
 
-  private static List<ShardId> selectShardPerNode(ClusterState state) {
-    Set<NodeId> coveredNodes = new HashSet<>();
-    List<ShardId> shards = new ArrayList<>();
-    for (IndexMetadata index : state.indices().values()) {
-      for (ShardRoute route : state.getRoutes(index.uuid())) {
-        if (!index.restoring() && coveredNodes.addAll(route.getNodes())) {
-          shards.add(route.shardId());
-        }
-      }
-    }
-    return shards;
+  /**
+   * A cluster can have thousands of shards, so the others are asked only if the first is silent.
+   */
+  private CompletableFuture<Boolean> queryOneOrAllShards(
+      List<ShardId> shards, long stateVersion, Deadline deadline) {
+    CompletableFuture<Boolean> first = queryShard(shards.getFirst(), stateVersion, deadline);
+    return waiter
+        .waitUntil(first::isDone, Deadline.after(clock, FIRST_SHARD_TIMEOUT))
+        .thenCompose(
+            _ ->
+                first.state() == Future.State.SUCCESS
+                    ? first
+                    : awaitFirstSuccess(
+                        shards.stream()
+                            .map(shard -> queryShard(shard, stateVersion, deadline))
+                            .toList()));
   }
 
   /**

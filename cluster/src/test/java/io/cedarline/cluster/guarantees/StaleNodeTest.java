@@ -480,4 +480,15 @@ class StaleNodeTest {
     cluster.runFor(Duration.ofSeconds(100));
     assertThat(current.getMetadata().getState().pendingFences()).isEmpty();
   }
+
+  @Test
+  void confirmsItsCredentialsByTheOnlyShardThatItReaches() {
+    cluster.createIndex(
+        "unreplicated", "{\"settings\": {\"number_of_shards\": 10, \"number_of_replicas\": 0}}");
+    cluster.getNetwork().isolate(stale.getInfo().id());
+    cluster.runFor(Duration.ofSeconds(5));
+
+    assertThat(catchThrowable(() -> cluster.await(stale.getFences().confirmCredentials())))
+        .isNull();
+  }
 }
