@@ -34,11 +34,14 @@ The tables describe each bug when its test was written. Many have been fixed sin
 | writes-2 | Eight concurrent retries on a node of 2 GB passed. One retry of 6,000 items over 64 shards exhausts a node of 1 GB. |
 | limits-2 | Four documents of 3.5 million underscores passed with the default analyzer, and `max_token_length` 16,384 got a refusal. With 4,096, searches got 503 for 30 s. |
 | clients-8, identity-4, limits-13 | The first script showed each. |
-| J7, clients-1, clients-4 | No script was attempted. |
+| J6, J7, J9, J39, clients-21, clients-42, leads-3, operations-31 | The first script showed one remaining case of each. That of J7 deletes records in place of their expiry. |
+| metadata-2 | Concurrent changes of mappings, settings and aliases passed. Of 24 pauses and resumptions of one consumer, 12 got 503. |
+| feed-18 | Events of 100 KB were not delayed, and events of 3 MB were. |
+| clients-1, clients-4, clients-15, clients-31, clients-43, clients-46, operations-18, operations-23, operations-29 | No script was attempted. |
 
 ## Scripts that did not show their bug
 
-In one full run on bdf5a427, these `manual` scripts passed although nothing fixed their bugs, which stay listed.
+In one full run on bdf5a427, these `manual` scripts passed although nothing fixed their bugs, which stayed listed.
 
 | Id | Probable reason |
 |---|---|

@@ -7,4 +7,4 @@ from silent_sink_stalls_other_consumers import main
 
 from cluster import run_reproduction
 
-run_reproduction(lambda: main(order_length=100_000))
+run_reproduction(lambda: main(order_length=3_000_000))
