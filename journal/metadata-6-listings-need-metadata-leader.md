@@ -13,6 +13,7 @@ The first fix of [history-6](history-6-stale-node-answers.md) made those reads r
 ## Fix
 
 That part is undone. Instead, an index that gains an alias is fenced, so one of its shards can again confirm what a node lists.
+The script still failed after that: the fix of clients-8 had made `load` ask the metadata leader for the feature level. It now asks any node.
 
 ## Test
 

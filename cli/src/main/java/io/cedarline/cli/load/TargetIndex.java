@@ -101,9 +101,9 @@ final class TargetIndex {
         fetchFeatureLevel() >= FeatureLevel.SECOND);
   }
 
-  /** Release 0.1.0 lacks the endpoint. */
+  /** It needs no metadata leader. Releases with only the first level refuse the request. */
   private int fetchFeatureLevel() throws IOException {
-    ApiResponse response = sendRequest("GET", "/_cluster/feature_level", null);
+    ApiResponse response = sendRequest("GET", "/_cluster/feature_level?local=true", null);
     return response.isSuccessful()
         ? response.parseJson().path("level").asInt()
         : FeatureLevel.FIRST;

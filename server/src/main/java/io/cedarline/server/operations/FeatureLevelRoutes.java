@@ -36,15 +36,20 @@ public record FeatureLevelRoutes(MetadataClient metadata, Transport transport) {
         Route.of(Role.MONITOR, GET)
             .at(PATH)
             .withParameters(TIMEOUT_PARAMETERS)
-            .handledBy(
-                request ->
-                    metadata.readLatestState(parseTimeout(request)).thenApply(this::renderLevels)));
+            .withParameters("local")
+            .handledBy(this::getLevels));
     router.add(
         Route.of(Role.ADMIN, PUT)
             .at(PATH)
             .withParameters(TIMEOUT_PARAMETERS)
             .withParameters("level")
             .handledBy(this::raiseLevel));
+  }
+
+  private CompletableFuture<RestResponse> getLevels(RestRequest request) {
+    return request.getParameters().getBoolean("local", false)
+        ? renderLevels(metadata.getState()).toFuture()
+        : metadata.readLatestState(parseTimeout(request)).thenApply(this::renderLevels);
   }
 
   private CompletableFuture<RestResponse> raiseLevel(RestRequest request) {
