@@ -64,7 +64,9 @@ final class LoadHistory {
   /** {@code allLoads} has the oldest first. */
   LoadHistory(List<Load> allLoads) {
     loads = allLoads.reversed().stream().filter(load -> load.checkpoint.mayHaveWritten()).toList();
-    nextSequence = allLoads.isEmpty() ? 1 : allLoads.getLast().getState().sequence() + 1;
+    // The checkpoints of 0.2.0 have negative sequences.
+    nextSequence =
+        allLoads.isEmpty() ? 1 : Math.max(0, allLoads.getLast().getState().sequence()) + 1;
   }
 
   /**
