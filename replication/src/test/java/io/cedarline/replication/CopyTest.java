@@ -389,4 +389,21 @@ class CopyTest extends ListClusterFixture {
     assertThat(n2.getFactory().getInstallCount()).isZero();
     assertThat(getStatus(n2, SHARD).state()).isEqualTo(ReplicaState.FOLLOWER);
   }
+
+  @Test
+  void replicaOfADeletedIndexDoesNotReopenAfterAFailedDeletion() {
+    appendValues(SHARD, 200);
+    trimLog(SHARD);
+    cluster.runFor(Duration.ofSeconds(2));
+    n2.getDisk().setCapacity(1);
+    cluster.runFor(Duration.ofSeconds(2));
+
+    n2.getHost().deleteIndex(SHARD.indexUuid());
+    cluster.runFor(Duration.ofSeconds(2));
+
+    assertThat(getStatus(n2, SHARD).state()).isEqualTo(ReplicaState.OPENING);
+    n2.getDisk().removeCapacityLimit();
+    cluster.awaitResult(n2.getHost().deleteIndex(SHARD.indexUuid()));
+    assertThat(n2.getLogStore().getGroups()).isEmpty();
+  }
 }

@@ -166,7 +166,11 @@ final class ReplicaLifecycle implements ReplicaListener {
     List<ReplicaSlot> slots = new ArrayList<>(createVacantSlots(oldSlot.shardId::overlaps));
     for (GroupLog log : context.logStore().getGroups().values()) {
       if (log.getShardId().overlaps(oldSlot.shardId)) {
-        slots.add(createSlot(log, selectLoop(log.getShardId())));
+        // A failed deletion may have removed the state, so the replica only waits for the next one.
+        slots.add(
+            registry.isIndexDeleted(log.getShardId().indexUuid())
+                ? ReplicaSlot.ofInactive(log.getShardId(), log.getReplicaId(), ReplicaState.OPENING)
+                : createSlot(log, selectLoop(log.getShardId())));
       }
     }
     replaceSlot(oldSlot, slots, CompletableFuture.completedFuture(null));
