@@ -2,7 +2,8 @@
 
 n2 of the original is down, so only the disks of n0 and n1 are copied, and n2 of the copy starts
 empty. It fetches the copied cluster state from n0, and tries the stored address of n1, which starts
-5 s later. --control copies the disk of n2 too. --running-node leaves n2 of the original running.
+10 s later. --control copies the disk of n2 too. With --new-node, the whole original runs, and the
+empty node of the copy is a further seed, n3; its control does not start n3.
 """
 
 import os
@@ -21,6 +22,8 @@ from operations_support import (
 )
 
 from cluster import CONTROL, NETWORK_ERRORS, run_reproduction
+
+ADDS_NODE = "--new-node" in sys.argv
 
 
 def request_document(node: Server, method: str, document_id: str) -> int:
@@ -43,24 +46,28 @@ def main() -> str | None:
         call_checked(originals[0].url, "PUT", "/listings/_doc/L1", {"price": 1})
         wait_for_green(originals)
         seeds = {node.name: node.slot + 10 for node in originals}
+        if ADDS_NODE:
+            seeds["n3"] = 13
         copies = [
             deployment.add_node(name, slot, seeds, f"copy-{name}", executable=executable)
             for name, slot in seeds.items()
         ]
         for original in originals:
             original.stop()
-        for original, copy in zip(originals, copies, strict=True):
-            if CONTROL or original.name != "n2":
+        for original, copy in zip(originals, copies, strict=False):
+            if CONTROL or ADDS_NODE or original.name != "n2":
                 shutil.copytree(original.data_directory, copy.data_directory)
             copy.runtime_directory = f"{deployment.runtime_directory}/copy"
             original.start()
         wait_for_green(originals)
-        if "--running-node" not in sys.argv:
+        if not ADDS_NODE:
             originals[2].stop()
+        elif not CONTROL:
+            copies[3].start()
 
         for copy in (copies[0], copies[2]):
-            copy.start().wait_for_port()
-        time.sleep(5)
+            copy.start()
+        time.sleep(10)
         copies[1].start()
         test_ids, deadline = [], time.monotonic() + 15
         while time.monotonic() < deadline:
@@ -68,7 +75,7 @@ def main() -> str | None:
             if request_document(copies[2], "PUT", document_id) == 201:
                 test_ids.append(document_id)
             time.sleep(0.5)
-        print("exit codes:", [node.process.poll() for node in originals + copies])
+        print("exit codes:", [node.process.poll() for node in originals + copies if node.process])
         print(f"{len(test_ids)} writes to the copy")
         for copy in copies:
             copy.kill()
