@@ -44,7 +44,7 @@ The scripts are in `operations/` and `feed/`.
 - Promises: O6; docs/backup.md and CHANGELOG.md promise a 404, and no longer ask to stop the writers.
 - Trigger: plain use. A write arrives between the deletion and the restore.
 - Effect: 201, an index without consumers, and a failed restore.
-- Cause: nothing in `WriteTargetResolver` reads `WriteHistory.hadConsumers` at 27c36e70. The fixer's checkout has that line.
+- Cause: nothing in `WriteTargetResolver` reads `WriteHistory.hadConsumers` at 27c36e70.
 - Script: the existing `writer_blocks_replacement_by_restore.py`, "restore exited with 1", once; also once in a separate run, which passed without the write.
 
 ## Retest at 134bc884, after d374d51e (one run each)

@@ -46,7 +46,7 @@ All runs used 617d388b. Later commits of main (8efabcf7, 1c61942d) were not run.
 - core/right_log_returns.py: an older log/ acknowledges nothing, and the right one restores an early, a split and a later index.
 
 ## Changed tests
-- moved_and_trusted_node_returns.py is weaker: it ends at the 409, so the override followed by the original's return, which the fixer says still loses writes, is no longer run by it, and J9's row does not name it.
+- moved_and_trusted_node_returns.py is weaker: it ends at the 409, so the override followed by the original's return, which still loses writes, is no longer run by it, and J9's row does not name it.
 - As strict as before: replaced_process_revalidates_old_disk.py, j09 (its former case needs --file-copy), RestartMarkerTest, DrainTest, RouteMembershipCheckTest. Stricter: MembershipChangeLossTest, DiskFaultTest.
 - Not read: the replacement of DiscoveryTargetsTest by RejoinTest.
 
