@@ -49,3 +49,5 @@ In one full run on bdf5a427, these `manual` scripts passed although nothing fixe
 | limits-8 | The fix of limits-2 made its triggers linear. The check still has no time limit, which the script of leads-5 shows. |
 | core-2 | The log still grew to 608 MiB, but the usable space ended 3 MiB above the threshold. |
 | clients-15, clients-19 (the loader), J23 | Not traced. |
+
+In a run on 7911b7d7, feed-18's `silent_sink_stalls_large_events.py` passed too. That was not traced.

@@ -1,7 +1,7 @@
-"""K2: restored consumers query their former cursors while they hold a full reservation, so a few
+"""K2: restored consumers query their former cursors while they hold a full reservation, so those
 with a slow sink exhaust both request budgets of the node.
 
-Eight restored consumers of an index with four shards are resumed. Their queue answers after 5 s.
+32 restored consumers of an index with four shards are resumed. Their queue answers after 5 s.
 Another index has a healthy sink. --control omits the restore.
 """
 
@@ -13,7 +13,7 @@ from operations_support import Deployment, call_checked, run_checked, write_docu
 
 from cluster import BASE_PORT, CONTROL, run_reproduction, wait_until
 
-CONSUMER_NAMES = [f"consumer-{number}" for number in range(8)]
+CONSUMER_NAMES = [f"consumer-{number}" for number in range(32)]
 
 
 def create_consumer(url: str, name: str, index_name: str, sink_url: str) -> None:
@@ -47,7 +47,7 @@ def main() -> str | None:
         create_consumer(url, "billing", "orders", healthy_sink.url)
         for name in CONSUMER_NAMES:
             call_checked(url, "POST", f"/_feed/{name}/_resume")
-        max_delay, deadline = 0.0, time.monotonic() + 12
+        max_delay, deadline = 0.0, time.monotonic() + 15
         while time.monotonic() < deadline:
             event_id = call_checked(url, "POST", "/orders/_doc", {})["_event_id"]
             start_time = time.monotonic()
