@@ -22,13 +22,15 @@ import org.slf4j.LoggerFactory;
  *
  * @param sequence the last batch that the registry includes
  * @param evidence what this start, or an earlier one whose groups are still suspect, has found
+ * @param unreadableOffsets the sectors of the write-ahead log whose reads failed
  */
 record LogRecovery(
     GroupRegistry registry,
     long sequence,
     Incarnation incarnation,
     DiskStatus status,
-    Optional<Evidence> evidence) {
+    Optional<Evidence> evidence,
+    List<Long> unreadableOffsets) {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogRecovery.class);
 
   static LogRecovery recover(
@@ -52,7 +54,8 @@ record LogRecovery(
         0,
         new Incarnation(diskId, incarnationId, 1, incarnationId, null),
         DiskStatus.EMPTY,
-        Optional.empty());
+        Optional.empty(),
+        List.of());
   }
 
   private static UUID generateUuid(RandomGenerator random) {
@@ -74,6 +77,16 @@ record LogRecovery(
     Optional<Position> position = marker.read(previous.diskId());
     Optional<UUID> predecessorId =
         position.filter(each -> isCurrent(previous, replay, each)).map(Position::incarnation);
+    if (replay.interrupted() && predecessorId.isEmpty()) {
+      // The error may be transient, and a start would retire what may be the last copy of a write.
+      throw new CorruptDataException(
+          ("[%s] may hold acknowledged writes in an unreadable sector;"
+                  + " reads of %d sectors failed with an I/O error, the first at offset %d")
+              .formatted(
+                  directory.getWalPath(),
+                  replay.unreadableOffsets().size(),
+                  replay.unreadableOffsets().getFirst()));
+    }
     boolean lacksBatches =
         !replay.damaged() && position.map(Position::incarnation).equals(Optional.of(previous.id()));
     Set<Evidence> evidence = EnumSet.noneOf(Evidence.class);
@@ -108,7 +121,8 @@ record LogRecovery(
             incarnationId,
             predecessorId.orElse(null)),
         predecessorId.isPresent() ? DiskStatus.CURRENT : DiskStatus.SUSPECT,
-        evidence.stream().findFirst());
+        evidence.stream().findFirst(),
+        replay.unreadableOffsets());
   }
 
   private static boolean isCurrent(
@@ -153,6 +167,14 @@ record LogRecovery(
     directory.getFingerprint().renewFile();
     // The frames that released these segments may have been only in the page cache until now.
     releasedSegments.forEach(Segment::delete);
+    if (!unreadableOffsets.isEmpty()) {
+      LOGGER.warn(
+          "Overwriting {} unreadable, unused sectors of [{}], the first at offset {}",
+          unreadableOffsets.size(),
+          directory.getWalPath(),
+          unreadableOffsets.getFirst());
+      WriteAheadLog.overwriteSectors(directory, unreadableOffsets);
+    }
   }
 
   /** The next checkpoint syncs the directory. */

@@ -41,8 +41,11 @@ final class WriteAheadLog implements AutoCloseable {
    *
    * @param damaged whether the frame after {@code lastSequence} is unreadable although a later
    *     frame shows that it was durable
+   * @param unreadableOffsets the offsets of the sectors whose reads failed
+   * @param interrupted whether one of those sectors may hold the frame after {@code lastSequence}
    */
-  record Replay(long lastSequence, boolean damaged) {}
+  record Replay(
+      long lastSequence, boolean damaged, List<Long> unreadableOffsets, boolean interrupted) {}
 
   private record Body(long offset, int length) {}
 
@@ -78,31 +81,70 @@ final class WriteAheadLog implements AutoCloseable {
   static Replay replay(LogDirectory directory, Manifest manifest, Consumer<LogRecord> consumer) {
     long sequence = manifest.sequence();
     if (!directory.disk().exists(directory.getWalPath())) {
-      return new Replay(sequence, false);
+      return new Replay(sequence, false, List.of(), false);
     }
     try (DiskFile file = directory.disk().open(directory.getWalPath())) {
-      NavigableMap<Long, Body> bodies = findBodies(file, manifest.incarnation().id());
+      SectorReader reader = new SectorReader(file);
+      NavigableMap<Long, Body> bodies =
+          findBodies(reader, file.getSize(), manifest.incarnation().id());
       for (Body body = bodies.get(sequence + 1); body != null; body = bodies.get(sequence + 1)) {
         if (body.offset() + body.length() > file.getSize()) {
           break;
         }
-        byte[] bytes = file.read(body.offset(), body.length());
+        byte[] bytes = reader.readBytes(body.offset(), body.length());
         if (!Checksums.isValid(bytes, 0, bytes.length)) {
           break;
         }
         new BinaryReader(bytes).readList(LogRecord::read).forEach(consumer);
         sequence++;
       }
-      return new Replay(sequence, bodies.higherKey(sequence + 1) != null);
+      return new Replay(
+          sequence,
+          bodies.higherKey(sequence + 1) != null,
+          reader.listUnreadableOffsets(),
+          mayHaveUnreadableSuccessor(reader, bodies, sequence));
+    }
+  }
+
+  /** A frame starts in the sector after its predecessor or, like the first frame, at offset 0. */
+  private static boolean mayHaveUnreadableSuccessor(
+      SectorReader reader, NavigableMap<Long, Body> bodies, long sequence) {
+    Body next = bodies.get(sequence + 1);
+    if (next != null) {
+      return reader.hasUnreadableSector(next.offset(), next.length());
+    }
+    if (reader.hasUnreadableSector(0, HEADER_BYTES)) {
+      return true;
+    }
+    Body last = bodies.get(sequence);
+    if (last == null) {
+      return !bodies.isEmpty() && !reader.listUnreadableOffsets().isEmpty();
+    }
+    long nextOffset = Math.ceilDiv(last.offset() + last.length(), SECTOR_BYTES) * SECTOR_BYTES;
+    return reader.hasUnreadableSector(nextOffset, HEADER_BYTES);
+  }
+
+  /**
+   * Overwrites the sectors at {@code offsets}, so that the device remaps them. It writes whole
+   * aligned blocks, because the kernel reads a page before a partial write. No frame may be live.
+   */
+  static void overwriteSectors(LogDirectory directory, List<Long> offsets) {
+    try (DiskFile file = directory.disk().open(directory.getWalPath())) {
+      for (long start :
+          offsets.stream().map(offset -> offset - offset % SCAN_BUFFER_BYTES).distinct().toList()) {
+        file.write(
+            start, ByteBuffer.allocate((int) Math.min(SCAN_BUFFER_BYTES, file.getSize() - start)));
+      }
+      file.force();
     }
   }
 
   /** Examines every sector, so that it also finds the frames behind a damaged one. */
-  private static NavigableMap<Long, Body> findBodies(DiskFile file, UUID incarnationId) {
+  private static NavigableMap<Long, Body> findBodies(
+      SectorReader reader, long size, UUID incarnationId) {
     NavigableMap<Long, Body> bodies = new TreeMap<>();
-    long size = file.getSize();
     for (long start = 0; start < size; start += SCAN_BUFFER_BYTES) {
-      byte[] bytes = file.read(start, (int) Math.min(SCAN_BUFFER_BYTES, size - start));
+      byte[] bytes = reader.readBytes(start, (int) Math.min(SCAN_BUFFER_BYTES, size - start));
       for (int offset = 0; offset + HEADER_BYTES <= bytes.length; offset += SECTOR_BYTES) {
         BinaryReader header = new BinaryReader(bytes, offset, HEADER_BYTES);
         int version = header.readByte();

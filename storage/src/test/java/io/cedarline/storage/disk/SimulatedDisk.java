@@ -8,8 +8,10 @@ import java.nio.ByteBuffer;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 
@@ -25,6 +27,7 @@ public final class SimulatedDisk implements Disk {
   private final RandomGenerator random;
   private final SimulatedNamespace namespace = new SimulatedNamespace();
   private final Set<Path> lockedFiles = new HashSet<>();
+  private final Map<Path, Long> unreadableOffsets = new HashMap<>();
   private long capacity = UNLIMITED_BYTES;
   private long operationCount;
   private long readByteCount;
@@ -77,6 +80,11 @@ public final class SimulatedDisk implements Disk {
   /** Makes the next {@link DiskFile#force} fail, after which its data never becomes durable. */
   public synchronized void failNextForce() {
     nextForceFails = true;
+  }
+
+  /** Makes reads of the byte at {@code offset} of {@code file} fail, until it is overwritten. */
+  public synchronized void failReads(Path file, long offset) {
+    unreadableOffsets.put(file, offset);
   }
 
   /** Cancels a crash and a failure of fsync that have not occurred yet. */
@@ -264,6 +272,11 @@ public final class SimulatedDisk implements Disk {
       return file;
     }
 
+    private boolean coversUnreadableOffset(long position, int length) {
+      long offset = unreadableOffsets.getOrDefault(path, -1L);
+      return position <= offset && offset < position + length;
+    }
+
     @Override
     public long getSize() {
       synchronized (SimulatedDisk.this) {
@@ -276,6 +289,9 @@ public final class SimulatedDisk implements Disk {
       synchronized (SimulatedDisk.this) {
         if (position + length > getSize()) {
           throw new CorruptDataException("[" + path + "] ends before byte " + (position + length));
+        }
+        if (coversUnreadableOffset(position, length)) {
+          throw new UncheckedIOException(new IOException("Input/output error"));
         }
         readByteCount += length;
         return file.read((int) position, length);
@@ -293,6 +309,9 @@ public final class SimulatedDisk implements Disk {
             file.write((int) position, source.limit((int) (source.limit() - excess)));
           }
           throw new DiskFullException(path, new IOException("No space left on device"));
+        }
+        if (coversUnreadableOffset(position, source.remaining())) {
+          unreadableOffsets.remove(path);
         }
         file.write((int) position, source);
       }

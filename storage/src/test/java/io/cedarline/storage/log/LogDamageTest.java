@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.cedarline.common.codec.CorruptDataException;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.raft.HardState;
+import io.cedarline.storage.disk.DiskFile;
 import io.cedarline.storage.disk.SimulatedCrashError;
 import io.cedarline.storage.disk.SimulatedDisk;
 import java.nio.file.Path;
@@ -22,6 +23,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Empty, old and damaged disks. */
 final class LogDamageTest {
@@ -43,6 +46,40 @@ final class LogDamageTest {
   /** Frame 0 creates the group, and each small entry takes one more sector. */
   private void damageFrame(int frameIndex) {
     fixture.disk.flipBit(WAL, ((long) frameIndex * WriteAheadLog.SECTOR_BYTES + 60L) * Byte.SIZE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, false", "20, false", "20, true"})
+  void unreadableUnusedSectorIsOverwritten(long sectorIndex, boolean reboots) {
+    fixture.appendEntries(log, 3);
+    long offset = sectorIndex * WriteAheadLog.SECTOR_BYTES;
+    fixture.disk.failReads(WAL, offset);
+    fixture.bootId = reboots ? new UUID(0, 2) : fixture.bootId;
+
+    assertThat(restart()).isEqualTo(reboots ? DiskStatus.SUSPECT : DiskStatus.CURRENT);
+
+    assertThat(log.getLastIndex()).isEqualTo(3);
+    try (DiskFile file = fixture.disk.open(WAL)) {
+      assertThat(file.read(offset, 1)).containsExactly(0);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "2, false", "3, false", "3, true", "4, false", "4, true"})
+  void unreadableFramePreventsTheStart(long sectorIndex, boolean reboots) {
+    fixture.appendEntries(log, 2);
+    fixture.scheduler.awaitResult(LogFixture.submitEntry(log, WriteAheadLog.SECTOR_BYTES));
+    long offset = sectorIndex * WriteAheadLog.SECTOR_BYTES;
+    fixture.disk.failReads(WAL, offset);
+    fixture.bootId = reboots ? new UUID(0, 2) : fixture.bootId;
+
+    assertThatThrownBy(this::restart)
+        .isInstanceOf(CorruptDataException.class)
+        .hasMessageContainingAll(WAL.toString(), "offset " + offset);
+
+    fixture.disk = fixture.disk.copy();
+    restart();
+    assertThat(log.getLastIndex()).isEqualTo(3);
   }
 
   @Test
