@@ -177,6 +177,24 @@ class SearchOverloadTest {
     assertStallsShedNothing(6, 800, 5, 2);
   }
 
+  @Test
+  @KnownIssue(id = "J32", message = "successes around a slowdown")
+  void slowdownToFourFifthsOfTheLoadForThreeSecondsShedsNothing() {
+    varyQueries();
+    int rate = 5 * CAPACITY / 2;
+    setServiceTime(SERVICE_TIME.dividedBy(5));
+    List<CompletableFuture<SearchResponse>> searches = new ArrayList<>(offerLoad(rate, 2));
+    setServiceTime(SERVICE_TIME.dividedBy(2));
+    searches.addAll(offerLoad(rate, 3));
+    setServiceTime(SERVICE_TIME.dividedBy(5));
+    searches.addAll(offerLoad(rate, 3));
+    cluster.scheduler.runFor(Duration.ofSeconds(1));
+
+    assertThat(countSuccesses(searches))
+        .as("successes around a slowdown")
+        .isEqualTo(searches.size());
+  }
+
   private void assertStallsShedNothing(
       int stalledNodeCount, int stallMillis, int roundCount, int roundSeconds) {
     Duration serviceTime = SERVICE_TIME.dividedBy(5);
