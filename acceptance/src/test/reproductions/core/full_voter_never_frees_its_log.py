@@ -12,6 +12,7 @@ import time
 from pathlib import Path
 
 from core_support import (
+    MIN_USABLE_MIB,
     SmallDisks,
     enter_mount_namespace,
     generate_text,
@@ -89,7 +90,7 @@ def main():
                 return None
             time.sleep(2)
         status, response = try_request(url, "PUT", "/listings/_doc/probe", {})
-        if status < 300:
+        if status < 300 and get_usable_mib(node) >= MIN_USABLE_MIB:
             return None
         copy_errors = [
             line
@@ -98,7 +99,7 @@ def main():
         ]
         return (
             f"{RECOVERY_TIMEOUT_SECONDS} s after the restart, without any consumer, writes get "
-            f"{status}: {response['error']['reason']}; "
+            f"{status}: {response.get('error')}; "
             f"logs in MiB: {[measure_log(each) for each in cluster.nodes]}; usable: "
             f"{get_usable_mib(node)} MiB; "
             f"{len(copy_errors)} failed copies, the last: {copy_errors[-1:]}"

@@ -11,9 +11,11 @@ import time
 from pathlib import Path
 
 from core_support import (
+    MIN_USABLE_MIB,
     FaultInjector,
     SmallDisks,
     enter_mount_namespace,
+    get_usable_mib,
     log_progress,
     measure_directory,
     send_bulk,
@@ -38,7 +40,10 @@ def main():
         leader = cluster.find_leader()
         if leader is follower:
             raise RuntimeError("an election moved the leadership to the restarted follower")
-        disks.set_usable_space(leader, 700)
+        # A full leader hands over its leadership, so its successor gets no more space.
+        healthy_nodes = [node for node in cluster.nodes if node is not follower]
+        for node in healthy_nodes:
+            disks.set_usable_space(node, 700)
         if CONTROL:
             cluster.kill(follower)
         else:
@@ -65,12 +70,12 @@ def main():
         deadline = time.monotonic() + RECOVERY_TIMEOUT_SECONDS
         while time.monotonic() < deadline:
             status, response = try_request(url, "PUT", "/listings/_doc/probe", {})
-            if status in (200, 201):
+            if status in (200, 201) and min(map(get_usable_mib, healthy_nodes)) >= MIN_USABLE_MIB:
                 return None
             time.sleep(2)
         return (
-            f"writes still get {status} after {RECOVERY_TIMEOUT_SECONDS} s without load: "
-            f"{response['error']['reason']}; "
+            f"a disk is still full after {RECOVERY_TIMEOUT_SECONDS} s without load; "
+            f"writes get {status}: {response.get('error')}; "
             f"logs in MiB: {measure_logs()}"
         )
 

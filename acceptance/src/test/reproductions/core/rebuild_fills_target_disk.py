@@ -11,6 +11,7 @@ import os
 import time
 
 from core_support import (
+    MIN_USABLE_MIB,
     SmallDisks,
     enter_mount_namespace,
     generate_text,
@@ -72,6 +73,8 @@ def main():
                 f"listings fail, such as {errors[0]}; "
                 f"the target of the rebuild has {get_usable_mib(spare_node)} MiB of usable space"
             )
+        if (usable_mib := get_usable_mib(spare_node)) < MIN_USABLE_MIB:
+            return f"the rebuild has left its target only {usable_mib} MiB of usable space"
         return None
 
 

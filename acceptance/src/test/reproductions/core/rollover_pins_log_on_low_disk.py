@@ -12,6 +12,7 @@ import time
 from pathlib import Path
 
 from core_support import (
+    MIN_USABLE_MIB,
     SmallDisks,
     enter_mount_namespace,
     get_usable_mib,
@@ -94,13 +95,13 @@ def main():
         deadline = time.monotonic() + RECOVERY_TIMEOUT_SECONDS
         while time.monotonic() < deadline:
             status, response = try_request(url, "PUT", "/listings/_doc/probe", {})
-            if status in (200, 201):
+            if status in (200, 201) and get_usable_mib(node) >= MIN_USABLE_MIB:
                 log_progress(f"writes succeed: {describe_disk()}")
                 return None
             time.sleep(2)
         return (
-            f"writes still get {status} after {RECOVERY_TIMEOUT_SECONDS} s without load or "
-            f"consumer: {response['error']['reason']}; "
+            f"the disk is still full after {RECOVERY_TIMEOUT_SECONDS} s without load or "
+            f"consumer; writes get {status}: {response.get('error')}; "
             f"{describe_disk()}; task: "
             f"{task_path and send_checked(url, 'GET', task_path)['progress']}"
         )

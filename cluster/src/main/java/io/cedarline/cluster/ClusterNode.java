@@ -58,6 +58,7 @@ import io.cedarline.shard.ShardReplica;
 import io.cedarline.shard.host.ShardHost;
 import io.cedarline.shard.housekeeping.ClusterClock;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
@@ -221,7 +222,14 @@ public final class ClusterNode {
             config.maxInFlightWriteBytes());
     progress = new ProgressMonitor(controlLoop, metadata, replication, search.getOutcomes());
     health =
-        new PollingHealthService(clock, timers, transport, metadata, this::createReport, progress);
+        new PollingHealthService(
+            clock,
+            timers,
+            transport,
+            metadata,
+            this::createReport,
+            () -> listLocalProblems(config),
+            progress);
     feed =
         new FeedService(
             runtime,
@@ -299,6 +307,15 @@ public final class ClusterNode {
   private void handleReplicaChange() {
     reconciler.requestReconciliation();
     heartbeats.markReportChanged();
+  }
+
+  private List<String> listLocalProblems(ClusterConfig config) {
+    List<String> problems = new ArrayList<>();
+    long usableBytes = ports.logStore().getUsableBytes();
+    if (usableBytes < config.shards().minUsableDiskBytes()) {
+      problems.add("has a nearly full disk, with %d usable bytes".formatted(usableBytes));
+    }
+    return problems;
   }
 
   private NodeReport createReport() {

@@ -76,6 +76,12 @@ public interface ReplicatedGroup {
    */
   long getLowestUsableDiskBytes();
 
+  /**
+   * Returns the usable disk space that each voter of some reachable quorum has. A replica that does
+   * not lead returns its own. Any thread may call this.
+   */
+  long getQuorumUsableDiskBytes();
+
   /** Any thread. Returns the index of the first retained entry. */
   long getFirstIndex();
 

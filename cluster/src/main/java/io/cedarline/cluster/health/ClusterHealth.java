@@ -7,6 +7,7 @@ import io.cedarline.common.runtime.FeatureLevel;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,33 @@ public record ClusterHealth(
   ClusterHealth withIndexProblems(List<ShardHealth> degradedShards, List<String> problems) {
     return new ClusterHealth(
         state, reachableNodes, metadataLeader, metadataProblem, degradedShards, problems);
+  }
+
+  /** Makes each shard with a copy on one of {@code nodes} yellow, because of {@code problem}. */
+  ClusterHealth withNodeProblem(List<NodeId> nodes, String problem) {
+    Predicate<ShardHealth> isAffected =
+        shard ->
+            shard.copies().stream()
+                .anyMatch(copy -> copy.node() != null && nodes.contains(copy.node()));
+    if (shards.stream().noneMatch(isAffected)) {
+      return this;
+    }
+    return withIndexProblems(
+        shards.stream()
+            .map(shard -> isAffected.test(shard) ? shard.degradeTo(HealthStatus.YELLOW) : shard)
+            .toList(),
+        Stream.concat(indexProblems.stream(), Stream.of(problem)).toList());
+  }
+
+  ClusterHealth withReportedProblems(List<HealthReport> reports) {
+    ClusterHealth health = this;
+    for (HealthReport report : reports) {
+      NodeId node = report.status().node().id();
+      for (String problem : report.problems()) {
+        health = health.withNodeProblem(List.of(node), "node [" + node + "] " + problem);
+      }
+    }
+    return health;
   }
 
   ClusterHealth withPendingFences() {

@@ -13,6 +13,7 @@ import io.cedarline.cluster.state.IndexNames;
 import io.cedarline.cluster.state.NodeMetadata;
 import io.cedarline.common.runtime.Clock;
 import io.cedarline.common.runtime.EventLoop;
+import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.runtime.Futures;
 import io.cedarline.common.transport.Transport;
 import java.time.Duration;
@@ -39,6 +40,7 @@ public final class PollingHealthService implements HealthService {
       Transport transport,
       MetadataClient metadata,
       Supplier<NodeReport> reportSupplier,
+      Supplier<List<String>> problemSupplier,
       ProgressMonitor progress) {
     this.clock = clock;
     this.timers = timers;
@@ -46,7 +48,14 @@ public final class PollingHealthService implements HealthService {
     this.metadata = metadata;
     transport.register(
         HealthReport.RPC,
-        (_, _) -> completedFuture(new HealthReport(reportSupplier.get(), progress.getSummary())));
+        (_, _) ->
+            completedFuture(
+                new HealthReport(
+                    reportSupplier.get(),
+                    progress.getSummary(),
+                    metadata.getState().featureLevel() >= FeatureLevel.SECOND
+                        ? problemSupplier.get()
+                        : List.of())));
   }
 
   @Override
@@ -71,6 +80,7 @@ public final class PollingHealthService implements HealthService {
               return awaitRecovery(evaluator, health, Deadline.after(clock, recoveryTimeout))
                   .thenApply(new SearchHealth(reports)::applyTo)
                   .thenApply(WarmUpHealth.of(reports)::applyTo)
+                  .thenApply(current -> current.withReportedProblems(reports))
                   .thenApply(ClusterHealth::withSettingProblems)
                   .thenApply(ClusterHealth::withPendingFences);
             });

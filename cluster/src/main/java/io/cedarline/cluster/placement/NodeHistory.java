@@ -10,6 +10,7 @@ import io.cedarline.common.id.ReplicaId;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.runtime.Clock;
 import io.cedarline.replication.DiskIncarnation;
+import io.cedarline.shard.ShardStatus;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -68,9 +69,15 @@ final class NodeHistory {
               report == null ? silentCondition : observeRun(report),
               node.draining(),
               copyBackoffs.containsKey(node.id()),
+              report != null && isDiskLow(report),
               report == null ? List.of() : report.replicas()));
     }
     return nodes;
+  }
+
+  /** A leader also reports the low disks of its followers, so one shard's status is no proof. */
+  private static boolean isDiskLow(NodeReport report) {
+    return !report.shards().isEmpty() && report.shards().stream().allMatch(ShardStatus::diskLow);
   }
 
   private Condition observeRun(NodeReport report) {

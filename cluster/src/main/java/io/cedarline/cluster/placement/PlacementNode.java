@@ -11,6 +11,7 @@ import java.util.List;
  * What the planner knows about one node.
  *
  * @param copyFailed whether it recently joined a group without completing the copy
+ * @param diskLow whether all its shards report low disk space, so that it may refuse a leadership
  * @param replicas the node's latest report; empty unless it is live
  */
 record PlacementNode(
@@ -19,6 +20,7 @@ record PlacementNode(
     Condition condition,
     boolean draining,
     boolean copyFailed,
+    boolean diskLow,
     List<ReplicaStatus> replicas) {
 
   /** The most entries that a replica may have left to apply when it gets more responsibility. */
@@ -44,6 +46,7 @@ record PlacementNode(
   /** If all nodes have started together, their leaders must be balanced before they are warm. */
   boolean canRelieve(PlacementNode leader) {
     return !draining
+        && (!diskLow || leader.diskLow)
         && (isStable() || (condition == Condition.COLD && leader.condition == Condition.COLD));
   }
 

@@ -72,7 +72,9 @@ final class PlacementPlan {
   PlacementNode getNode(NodeId id) {
     return Objects.requireNonNullElseGet(
         nodes.get(id),
-        () -> new PlacementNode(id, -1, PlacementNode.Condition.DEAD, false, false, List.of()));
+        () ->
+            new PlacementNode(
+                id, -1, PlacementNode.Condition.DEAD, false, false, false, List.of()));
   }
 
   /** Returns the nodes that could take another replica of {@code group}. */
@@ -109,6 +111,7 @@ final class PlacementPlan {
         .filter(voter -> !voter.node().equals(group.getLeaderNode()))
         .sorted(
             Comparator.comparing((ReplicaId voter) -> getNode(voter.node()).draining())
+                .thenComparing(voter -> getNode(voter.node()).diskLow())
                 .thenComparing(ReplicaId::node, leaderLoads.createOrder(group.getShardId())));
   }
 }

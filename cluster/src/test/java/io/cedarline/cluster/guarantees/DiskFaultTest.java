@@ -7,7 +7,9 @@ import static io.cedarline.cluster.simulation.TestDocuments.getStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarline.cluster.document.WriteResult;
+import io.cedarline.cluster.health.ClusterHealth;
 import io.cedarline.cluster.health.HealthStatus;
+import io.cedarline.cluster.health.ShardHealth;
 import io.cedarline.cluster.simulation.EditWorkload;
 import io.cedarline.cluster.simulation.SimulatedCluster;
 import io.cedarline.cluster.simulation.SimulatedNode;
@@ -17,7 +19,6 @@ import io.cedarline.cluster.task.TaskService;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.runtime.WorkerPool;
 import io.cedarline.feed.simulation.SimulatedSink.Topic;
-import io.cedarline.shard.ShardOptions;
 import io.cedarline.shard.event.Origin;
 import io.cedarline.shard.mutation.WriteOutcome;
 import io.cedarline.storage.disk.SimulatedDisk;
@@ -26,6 +27,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -41,17 +44,8 @@ class DiskFaultTest {
   private final ShardId shard = fixture.getShards().getFirst();
 
   private static SimulatedCluster startCluster() {
-    SimulatedCluster.Options defaults = SimulatedCluster.Options.createDefault(3);
-    ShardOptions shards = defaults.shards();
     return SimulatedCluster.start(
-        1,
-        3,
-        new SimulatedCluster.Options(
-            defaults.seedCount(),
-            defaults.replication(),
-            new ShardOptions(shards.checkpointInterval(), shards.sweepInterval(), MIN_USABLE_BYTES),
-            defaults.deadNodeTimeout(),
-            defaults.maxInFlightWriteBytes()));
+        1, 3, SimulatedCluster.Options.createDefault(3).withMinUsableDiskBytes(MIN_USABLE_BYTES));
   }
 
   private SimulatedNode selectNode(boolean isLeader) {
@@ -60,6 +54,63 @@ class DiskFaultTest {
         .filter(node -> node.equals(leader) == isLeader)
         .findFirst()
         .orElseThrow();
+  }
+
+  private List<SimulatedNode> selectMajority(boolean includesLeader) {
+    SimulatedNode excluded = selectNode(!includesLeader);
+    return cluster.getNodes().stream().filter(node -> !node.equals(excluded)).toList();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+  void oneFullDiskStopsNoWrite(boolean isLeader, boolean restartsNodes) {
+    Topic audit = fixture.createConsumer("audit", Origin.CLIENT);
+    SimulatedNode node = selectNode(isLeader);
+    limitUsableSpace(node, MIN_USABLE_BYTES / 2);
+    node.getDisk().setCapacity(node.getDisk().getUsedBytes());
+    List<String> keys = IntStream.range(0, 300).mapToObj(number -> "k" + number).toList();
+    for (String key : keys) {
+      assertThat(getStatus(fixture.write("hot", key, SOURCE))).as(key).isEqualTo(200);
+      // The consumer acknowledges each event, because 4 KiB of log count as a backlog at this
+      // scale.
+      cluster.runFor(Duration.ofSeconds(2));
+    }
+    if (restartsNodes) {
+      cluster.getNodes().forEach(SimulatedNode::kill);
+      cluster.getNodes().forEach(SimulatedNode::start);
+    }
+
+    node.getDisk().removeCapacityLimit();
+    cluster.runFor(Duration.ofMinutes(1));
+
+    assertThat(fixture.readField(audit, "idempotency_key")).isEqualTo(keys);
+    cluster.awaitStatus(HealthStatus.GREEN);
+  }
+
+  @Test
+  void healthNamesAFullDiskThatStopsNoWrite() {
+    SimulatedNode node = selectNode(false);
+    limitUsableSpace(node, MIN_USABLE_BYTES / 2);
+
+    ClusterHealth health = cluster.await(fixture.getProcess().getHealth().getHealth(INDEX));
+
+    assertThat(health.getStatus()).isEqualTo(HealthStatus.YELLOW);
+    assertThat(health.listProblems())
+        .singleElement()
+        .asString()
+        .contains("node [" + node.getId() + "] has a nearly full disk");
+  }
+
+  @Test
+  void fullVoterThatTheMajorityNeedsRefusesWrites() {
+    List<SimulatedNode> followers = selectMajority(false);
+    limitUsableSpace(followers.getFirst(), MIN_USABLE_BYTES / 2);
+    assertThat(getStatus(fixture.write("hot", "saved", SOURCE))).isEqualTo(200);
+
+    followers.getLast().kill();
+    cluster.runFor(SETTLE_DURATION);
+
+    assertThat(getStatus(fixture.write("hot", "refused", SOURCE))).isEqualTo(429);
   }
 
   @ParameterizedTest
@@ -81,7 +132,14 @@ class DiskFaultTest {
 
     cluster.getNodes().forEach(SimulatedNode::kill);
     cluster.getNodes().forEach(SimulatedNode::start);
-    cluster.awaitStatus(HealthStatus.GREEN);
+    Predicate<ClusterHealth> hasStarted =
+        health ->
+            health.metadataProblem() == null && health.countCopies(ShardHealth.State.STARTED) == 3;
+    assertThat(
+            cluster.await(fixture.getProcess().getHealth().awaitHealth(INDEX, hasStarted, TIMEOUT)))
+        .matches(hasStarted)
+        .extracting(ClusterHealth::getStatus)
+        .isEqualTo(HealthStatus.YELLOW);
     cluster.runFor(SETTLE_DURATION);
     assertRefusalNamesTheConsumer(fixture.write("hot", "refused", SOURCE));
     if (deletesConsumer) {
@@ -109,7 +167,7 @@ class DiskFaultTest {
   void fullDiskErrorOmitsAConsumerThatHoldsASmallLog() {
     fixture.createConsumer("audit", Origin.CLIENT).setReachable(false);
     fixture.saveDocuments("d", 1, "{}");
-    limitUsableSpace(selectNode(false), MIN_USABLE_BYTES / 2);
+    selectMajority(false).forEach(node -> limitUsableSpace(node, MIN_USABLE_BYTES / 2));
 
     WriteResult result = fixture.write("hot", "refused", SOURCE);
 

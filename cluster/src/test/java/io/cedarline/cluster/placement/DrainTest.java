@@ -69,6 +69,24 @@ class DrainTest {
         .containsExactly(problem);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"n0", "n1", "n2"})
+  void drainCompletesWhileTheDiskOfOneVoterIsFull(String fullNodeName) {
+    SimulatedCluster.Options options =
+        SimulatedCluster.Options.createDefault(3).withMinUsableDiskBytes(256 << 10);
+    PlacementFixture fixture = new PlacementFixture(SimulatedCluster.start(1, 3, options), 4, 2);
+    SimulatedNode spare = startDrainAndStopSpare(fixture);
+    SimulatedNode full = fixture.cluster.getNode(new NodeId(fullNodeName));
+    full.getDisk().setCapacity(full.getDisk().getUsedBytes());
+    fixture.cluster.runFor(Duration.ofSeconds(5));
+    assertThat(full.getLogStore().getUsableBytes()).isZero();
+
+    spare.start();
+    fixture.cluster.runFor(Duration.ofMinutes(3));
+
+    assertThat(getDrainStatus(fixture).isCompleted()).isTrue();
+  }
+
   @Test
   void drainReportsATargetThatLacksSpace() {
     PlacementFixture fixture = new PlacementFixture(1, 3, 2, 1);

@@ -39,7 +39,11 @@ final class PlacementFixture {
   }
 
   PlacementFixture(long seed, int nodeCount, int shardCount, int replicaCount) {
-    cluster = SimulatedCluster.start(seed, nodeCount);
+    this(SimulatedCluster.start(seed, nodeCount), shardCount, replicaCount);
+  }
+
+  PlacementFixture(SimulatedCluster cluster, int shardCount, int replicaCount) {
+    this.cluster = cluster;
     indexUuid =
         cluster
             .createIndex(

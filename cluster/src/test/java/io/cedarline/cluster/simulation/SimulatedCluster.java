@@ -56,6 +56,15 @@ public final class SimulatedCluster {
           DEAD_NODE_TIMEOUT,
           1 << 20);
     }
+
+    public Options withMinUsableDiskBytes(long byteCount) {
+      return new Options(
+          seedCount,
+          replication,
+          new ShardOptions(shards.checkpointInterval(), shards.sweepInterval(), byteCount),
+          deadNodeTimeout,
+          maxInFlightWriteBytes);
+    }
   }
 
   private final SimulatedScheduler scheduler;

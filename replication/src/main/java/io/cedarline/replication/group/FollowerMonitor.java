@@ -3,6 +3,7 @@ package io.cedarline.replication.group;
 import io.cedarline.common.id.ReplicaId;
 import io.cedarline.raft.RaftNode;
 import io.cedarline.replication.FollowerStatus;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -15,6 +16,7 @@ final class FollowerMonitor {
   private final Replica replica;
   private final RaftNode raft;
   private final ReplicaListener listener;
+  private final NodeContext context;
   private long tickCount;
   private long commitIndexAtIntervalStart;
   private long requiredIndex;
@@ -22,7 +24,11 @@ final class FollowerMonitor {
   /** Status reports read it on other threads. */
   private volatile long lowestUsableDiskBytes = Long.MAX_VALUE;
 
-  FollowerMonitor(Replica replica, RaftNode raft, ReplicaListener listener) {
+  private volatile long quorumUsableDiskBytes;
+
+  FollowerMonitor(NodeContext context, Replica replica, RaftNode raft, ReplicaListener listener) {
+    this.context = context;
+    quorumUsableDiskBytes = context.logStore().getUsableBytes();
     this.replica = replica;
     this.raft = raft;
     this.listener = listener;
@@ -34,17 +40,29 @@ final class FollowerMonitor {
       requiredIndex = commitIndexAtIntervalStart;
       commitIndexAtIntervalStart = raft.getCommitIndex();
     }
-    long lowestBytes = Long.MAX_VALUE;
+    List<Long> usableBytes = new ArrayList<>();
+    usableBytes.add(context.logStore().getUsableBytes());
     for (var follower : raft.getFollowerStatuses()) {
       if (follower.active() && replica.getGroup().getMembership().isVoter(follower.replica())) {
-        long usableBytes = listener.getUsableDiskBytes(follower.replica().node());
-        lowestBytes = Math.min(lowestBytes, usableBytes);
+        usableBytes.add(listener.getUsableDiskBytes(follower.replica().node()));
       }
       if (isIntervalStart && follower.active() && follower.needsCopy()) {
         listener.offerCopy(replica, follower.replica());
       }
     }
-    lowestUsableDiskBytes = lowestBytes;
+    usableBytes.sort(Comparator.reverseOrder());
+    int quorumSize = replica.getGroup().getMembership().getQuorumSize();
+    lowestUsableDiskBytes = usableBytes.getLast();
+    quorumUsableDiskBytes = usableBytes.get(Math.min(quorumSize, usableBytes.size()) - 1);
+  }
+
+  long getQuorumUsableDiskBytes() {
+    return quorumUsableDiskBytes;
+  }
+
+  private boolean hasDiskSpace(FollowerStatus follower) {
+    return listener.getUsableDiskBytes(follower.replicaId().node())
+        >= context.settings().minUsableDiskBytes();
   }
 
   long getLowestUsableDiskBytes() {
@@ -78,7 +96,7 @@ final class FollowerMonitor {
         .filter(
             status ->
                 status.current() && replica.getGroup().getMembership().isVoter(status.replicaId()))
-        .max(Comparator.comparingLong(FollowerStatus::matchIndex))
+        .max(Comparator.comparing(this::hasDiskSpace).thenComparingLong(FollowerStatus::matchIndex))
         .map(FollowerStatus::replicaId);
   }
 }

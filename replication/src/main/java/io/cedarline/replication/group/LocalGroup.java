@@ -141,6 +141,11 @@ final class LocalGroup implements ReplicatedGroup {
   }
 
   @Override
+  public long getQuorumUsableDiskBytes() {
+    return followers.getQuorumUsableDiskBytes();
+  }
+
+  @Override
   public long getFirstIndex() {
     return replica.getGroupLog().getFirstIndex();
   }

@@ -42,7 +42,7 @@ final class MembershipChanger {
     require(
         current.getMembers().stream().noneMatch(member -> member.node().equals(node)),
         "node [" + node + "] is already a member");
-    require(replica.getGroup().getLowestUsableDiskBytes() > 0, "the disk of a voter is full");
+    require(followers.getQuorumUsableDiskBytes() > 0, "no majority of its voters has disk space");
     ReplicaId learner = new ReplicaId(node, log.getLastIndex() + 1);
     return proposeChange(current.withLearner(learner)).thenApply(_ -> learner);
   }

@@ -90,7 +90,7 @@ public final class Replica {
     membershipAge = new MembershipAge(context.runtime().getClock(), log.getMembershipIndex());
     readHistory = new ReadIndexHistory(raft, context.runtime().getClock());
     retention = new LogRetention(context, raft, log);
-    followers = new FollowerMonitor(this, raft, listener);
+    followers = new FollowerMonitor(context, this, raft, listener);
     membershipChanger = new MembershipChanger(this, raft, log, followers);
     handle =
         new ReplicaHandle(
@@ -285,7 +285,10 @@ public final class Replica {
   void tick() {
     runGuarded(
         () -> {
-          raft.setApplyBlocked(runner == null || runner.isBlocked());
+          // Writes continue while a quorum has space, so this disk may soon accept no entry.
+          boolean isDiskFull =
+              context.logStore().getUsableBytes() < context.settings().minUsableDiskBytes();
+          raft.setApplyBlocked(runner == null || runner.isBlocked() || isDiskFull);
           // A replica whose state machine is still opening must not seek the leadership.
           if (runner != null || raft.getRole() != RoleType.FOLLOWER) {
             raft.tick();

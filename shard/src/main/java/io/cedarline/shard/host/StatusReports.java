@@ -8,6 +8,7 @@ import io.cedarline.shard.state.RepairRound;
 import io.cedarline.shard.state.ShardState;
 import io.cedarline.shard.task.ReplicaContext;
 import io.cedarline.shard.view.ReplicaViews;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Describes a replica's state to the rest of the cluster. */
@@ -77,12 +78,15 @@ final class StatusReports {
         repair.unresolvedCount());
   }
 
-  /** Says why writes are refused, and names the slowest consumer if it holds a large log. */
-  static String describeFullDisk(ReplicaContext context) {
+  /**
+   * Says why a full voter stops writes, or returns null if it does not. A consumer's backlog must
+   * not fill even one disk completely, because that replica may then be unable to release it.
+   */
+  static @Nullable String describeFullDisk(ReplicaContext context) {
     ShardState state = context.getState();
     long logBytes = context.group().getRetainedByteCount(state.history().floor().index());
     boolean isLogLarge = logBytes >= SIGNIFICANT_LOG_SHARE * context.options().minUsableDiskBytes();
-    String cause =
+    Optional<String> backlog =
         state
             .history()
             .findSlowestConsumer()
@@ -94,11 +98,15 @@ final class StatusReports {
                         .formatted(
                             consumer.registration().name(),
                             state.nextSequence() - consumer.getLowestAcknowledged(),
-                            logBytes))
-            .orElse(
-                "no consumer holds a large log of this shard, so check the other files on that"
-                    + " disk");
+                            logBytes));
+    if (backlog.isEmpty() && !context.isQuorumDiskFull()) {
+      return null;
+    }
     return "shard [%s] refuses writes, because the disk of one of its replicas is nearly full; %s"
-        .formatted(state.shardId(), cause);
+        .formatted(
+            state.shardId(),
+            backlog.orElse(
+                "no consumer holds a large log of this shard, so check the other files on that"
+                    + " disk"));
   }
 }

@@ -72,7 +72,7 @@ public final class Expirer implements Job {
     scanDue |= context.getNanoTime() - lastScanNanos >= settings.getExpiryInterval().toNanos() / 2;
     // A restore creates its consumers last, and they must not miss a deletion.
     boolean importing = context.getState().importPhase() == ImportPhase.OPEN;
-    if (field.isEmpty() || !scanDue || importing || context.isDiskFull()) {
+    if (field.isEmpty() || !scanDue || importing || context.isQuorumDiskFull()) {
       return Job.skipStep();
     }
     lastScanNanos = context.getNanoTime();

@@ -67,7 +67,7 @@ public final class Repairer implements Job {
           copyComparison::recordSlice);
     }
     ShardId remainder = state.findRemainder(state.repair().nextHash());
-    if (remainder == null || leadership.context().isDiskFull()) {
+    if (remainder == null || leadership.context().isQuorumDiskFull()) {
       return Job.skipStep();
     }
     long round = state.repair().round();

@@ -2,6 +2,7 @@ package io.cedarline.shard.task;
 
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.runtime.Clock;
+import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.runtime.NodeRuntime;
 import io.cedarline.replication.ReplicatedGroup;
 import io.cedarline.shard.ShardOptions;
@@ -44,7 +45,18 @@ public record ReplicaContext(
     return new TaskScope(runtime, group);
   }
 
-  /** Returns whether a voter has too little disk space for client writes. */
+  /**
+   * Returns whether no reachable majority of the voters has the disk space for writes. Below
+   * feature level 2 each voter needs it, because health cannot report a full disk that stops no
+   * write.
+   */
+  public boolean isQuorumDiskFull() {
+    return runtime.getFeatureLevel().getCommitted() < FeatureLevel.SECOND
+        ? isDiskFull()
+        : group.getQuorumUsableDiskBytes() < options.minUsableDiskBytes();
+  }
+
+  /** Returns whether any voter has less than {@code minUsableDiskBytes}. */
   public boolean isDiskFull() {
     return group.getLowestUsableDiskBytes() < options.minUsableDiskBytes();
   }

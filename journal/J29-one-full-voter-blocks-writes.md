@@ -1,0 +1,28 @@
+# J29: One voter's full disk stops its shards' writes and a drain
+
+The [runbook drills](runbook-drills.md) found it. It is partly fixed.
+
+**Cause.** Writes, expiry, repair and the addition of a learner depended on the lowest usable space of all reachable voters.
+
+**Fix.** They depend on the space of a reachable majority. A replica below the threshold reports itself as blocked, so it hands over
+its leadership and gets none. Placement prefers other successors.
+
+A review of the first version found health green while a disk filled. The node now reports it in `HealthReport.problems`. That field
+needs feature level 2, so the majority rule for writes does too.
+
+**Failed attempt.** The majority rule first applied to a consumer's backlog too. In the simulator, 2,000 writes succeeded and reached
+the feed, but the backlog filled the small disk completely. Three minutes after the consumer returned, that node still had no usable
+space, in four of four cases. The cause was not traced. That outlasts its fault, so one full voter still stops the writes of a shard
+with a backlog (`DiskFaultTest.fullDiskRefusesWritesUntilTheConsumerCatchesUpOrIsDeleted`). The attempt's test became one without a backlog.
+
+**Tests.** `DiskFaultTest.oneFullDiskStopsNoWrite` and `fullVoterThatTheMajorityNeedsRefusesWrites`,
+`DrainTest.drainCompletesWhileTheDiskOfOneVoterIsFull`, and `core/j29_one_full_voter_blocks_writes.py`.
+`fullDiskErrorOmitsAConsumerThatHoldsASmallLog` required the bug; it now fills two disks, with the same assertions.
+`fullDiskRefusesWritesUntilTheConsumerCatchesUpOrIsDeleted` awaited green after a restart on a full disk, which held only until the leader
+learned of that disk. It now awaits three started replicas and requires yellow. The scripts `hung_follower_*`, `rollover_pins_*`,
+`rebuild_fills_*` and `full_voter_*` took a successful write as proof of 512 MiB on every voter, and now also measure that space.
+
+**Cost.** New documents can now fill the one disk completely, and its replicas then lag until space is freed. If the leaders have trimmed their logs
+by then, each replica needs room for a copy.
+
+**Also open.** A start without a reserve exits, and a replica that failed an fsync waits for a restart.
