@@ -11,4 +11,4 @@
 **Cost.** After a change of the index, each query of the point in time parses both mappings. After a rollover, only the fields of the opening
 are known; 0.2.0 then knew those of the views.
 
-**Side effect.** This fix brought back [search-16](search-16-scroll-ends-early-after-new-field.md), which is open.
+**Side effect.** This fix brought back [search-16](search-16-scroll-ends-early-after-new-field.md).

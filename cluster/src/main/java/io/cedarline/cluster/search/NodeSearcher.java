@@ -90,15 +90,11 @@ final class NodeSearcher {
       long cacheLifetimeNanos = measureCacheLifetime(views);
       long startCpuNanos = clock.getThreadCpuNanos(Thread.currentThread());
       QueryResult result =
-          ShardView.readGuarded(
+          readWithSchema(
+              request.search(),
               views,
-              () ->
-                  executor.execute(
-                      createLocalSearch(request),
-                      chooseSchema(request.search(), views),
-                      targets,
-                      timeout,
-                      memory));
+              schema ->
+                  executor.execute(createLocalSearch(request), schema, targets, timeout, memory));
       long cpuNanos = clock.getThreadCpuNanos(Thread.currentThread()) - startCpuNanos;
       counters.add(NodeCounter.SEARCH_QUERIES, 1);
       long intendedNanos = request.isBatched() ? SearchQueue.BATCH_THREAD_DELAY.toNanos() : 0;
@@ -170,12 +166,17 @@ final class NodeSearcher {
         id -> requireDocument(view, id).source());
   }
 
-  private IndexSchema chooseSchema(SearchRequest search, List<ShardView> views) {
+  private <T> T readWithSchema(
+      SearchRequest search, List<ShardView> views, Function<IndexSchema, T> reader) {
     PointInTimeReference pointInTime = search.pointInTime();
-    return pointInTime == null
-        ? schemas.findLatestSchema(views)
-        : schemas.addLaterFields(
-            pinnedViews.getSchema(pointInTime, views.getFirst().getShardId().indexUuid()));
+    return ShardView.readGuarded(
+        views,
+        () ->
+            pointInTime == null
+                ? reader.apply(schemas.findLatestSchema(views))
+                : schemas.callWithPinnedSchema(
+                    pinnedViews.getSchema(pointInTime, views.getFirst().getShardId().indexUuid()),
+                    reader));
   }
 
   /** The id of a point in time names its indices, so it needs no flag from the coordinator. */
@@ -214,11 +215,13 @@ final class NodeSearcher {
     if (search.details() == null) {
       return readDocuments(views, items, search.source(), maxBytes);
     }
-    return ShardView.readGuarded(views, () -> renderHits(search, views, items, maxBytes, memory));
+    return readWithSchema(
+        search, views, schema -> renderHits(search, schema, views, items, maxBytes, memory));
   }
 
   private List<DocumentRead> renderHits(
       SearchRequest search,
+      IndexSchema schema,
       List<ShardView> views,
       List<FetchItem> items,
       long maxBytes,
@@ -228,7 +231,7 @@ final class NodeSearcher {
             views, item -> requireDocument(views.get(item.viewIndex()), item.id()));
     return executor.callWithRenderer(
         search,
-        chooseSchema(search, views),
+        schema,
         views.stream().map(view -> view.getReader().getLuceneReader()).toList(),
         memory,
         renderer ->

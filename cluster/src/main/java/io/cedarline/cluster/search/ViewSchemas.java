@@ -1,6 +1,7 @@
 package io.cedarline.cluster.search;
 
 import io.cedarline.cluster.metadata.MetadataClient;
+import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.shard.ShardView;
@@ -8,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Function;
 
 /** Chooses the schema by which the views of one index are searched. */
 record ViewSchemas(MetadataClient metadata) {
@@ -24,9 +26,20 @@ record ViewSchemas(MetadataClient metadata) {
     return findLaterSchema(latest).orElse(latest);
   }
 
-  /** Adds the fields that were mapped since, which no pinned document has, to {@code pinned}. */
-  IndexSchema addLaterFields(IndexSchema pinned) {
-    return findLaterSchema(pinned).map(later -> later.keepFieldsOf(pinned)).orElse(pinned);
+  /**
+   * Calls {@code reader} with {@code pinned}, so that no later mapping changes a search's answer.
+   * Only a search that is invalid under it gets the fields that were mapped since, which no pinned
+   * document has.
+   */
+  <T> T callWithPinnedSchema(IndexSchema pinned, Function<IndexSchema, T> reader) {
+    try {
+      return reader.apply(pinned);
+    } catch (CedarlineException e) {
+      if (e.getType().status() != 400) {
+        throw e;
+      }
+      return reader.apply(findLaterSchema(pinned).orElseThrow(() -> e).keepFieldsOf(pinned));
+    }
   }
 
   private Optional<IndexSchema> findLaterSchema(IndexSchema schema) {

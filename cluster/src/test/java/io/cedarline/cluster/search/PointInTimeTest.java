@@ -22,6 +22,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Opens and searches points in time on a simulated network, in virtual time. */
 class PointInTimeTest {
@@ -85,11 +87,7 @@ class PointInTimeTest {
 
   @Test
   void keepsTheSearchAnalyzerOfItsOpening(@TempDir Path directory) {
-    cluster.close();
-    cluster =
-        new SearchCluster(
-            1, 2, directory, new SearchCluster.Contents(4, 20, (_, _) -> "{\"tag\":\"oak\"}"));
-    service = cluster.nodes.getFirst().service.getPointsInTime();
+    startTagCluster(directory);
     String mappings =
         "{'properties':{'tag':{'type':'text','analyzer':'keyword','search_analyzer':'%s'}}}";
     cluster.publishMappings(2, mappings.formatted("standard"));
@@ -120,9 +118,40 @@ class PointInTimeTest {
     assertThat(response.matchCount()).isEqualTo(SearchCluster.DOCUMENT_COUNT);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'query':{'simple_query_string':{'query':'+the +oak'}}",
+        "'query':{'multi_match':{'query':'oak','fields':['t*']}}",
+        "'query':{'bool':{'must_not':{'term':{'total':'oak'}}}}"
+      })
+  void laterFieldsDoNotChangeAnAnswer(String query, @TempDir Path directory) {
+    startTagCluster(directory);
+    String mappings = "{'properties':{'tag':{'type':'text','analyzer':'english'}%s}}";
+    cluster.publishMappings(2, mappings.formatted(""));
+    String body = "{%s,'pit':{'id':'%s'}}".formatted(query, open().encode());
+    assertThat(countMatches(body)).isEqualTo(20);
+
+    cluster.publishMappings(
+        3, mappings.formatted(",'note':{'type':'text'},'total':{'type':'long'}"));
+
+    assertThat(countMatches(body)).isEqualTo(20);
+  }
+
+  private void startTagCluster(Path directory) {
+    cluster.close();
+    cluster =
+        new SearchCluster(
+            1, 2, directory, new SearchCluster.Contents(4, 20, (_, _) -> "{\"tag\":\"oak\"}"));
+    service = cluster.nodes.getFirst().service.getPointsInTime();
+  }
+
   private long countUppercaseMatches(PointInTimeId id) {
-    String body =
-        "{'size':0,'query':{'match':{'tag':'OAK'}},'pit':{'id':'%s'}}".formatted(id.encode());
+    return countMatches(
+        "{'size':0,'query':{'match':{'tag':'OAK'}},'pit':{'id':'%s'}}".formatted(id.encode()));
+  }
+
+  private long countMatches(String body) {
     return cluster
         .scheduler
         .awaitResult(cluster.startSearch(cluster.nodes.getLast(), body, SearchOptions.DEFAULT))
