@@ -7,9 +7,11 @@ import io.cedarline.cluster.state.NodeMetadata;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.runtime.FeatureLevel;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -46,12 +48,20 @@ final class IdentityAdmission implements PeerAdmission {
   private final RunRegistry registry;
   private final Prober prober;
 
+  private final Set<HostAndPort> addressesAdmittedBeforeJoin = new HashSet<>();
+  private boolean needsInheritedMarks;
+
   /** Reads the registry, so it blocks. */
   IdentityAdmission(NodeId localName, LocalNode local, Prober prober) {
     this.localName = localName;
     this.local = local;
     this.prober = prober;
     registry = new RunRegistry(local.runtime(), local.disk(), local.registryFile());
+    List<Holder> ownHolders = listHolders(localName);
+    needsInheritedMarks =
+        registry.getClusterUuid() == null
+            || (!ownHolders.isEmpty()
+                && !ownHolders.getFirst().address().equals(local.run().address()));
     markInheritedAddresses();
     List<Holder> predecessors =
         Stream.ofNullable(registry.findRun(localName)).map(Holder::of).toList();
@@ -59,16 +69,19 @@ final class IdentityAdmission implements PeerAdmission {
   }
 
   /**
-   * A data directory that runs at a new address may be part of a copy of the whole cluster. The
-   * addresses that it has stored are then those of the original, and must not override its seeds.
+   * A node that has moved, or whose registry names no cluster yet, may be part of a copy of the
+   * whole cluster. The addresses in its first cluster state are then those of the original, and
+   * must not override its seeds. The registry stores the marks no later than the cluster's UUID.
    */
-  private void markInheritedAddresses() {
-    List<Holder> ownHolders = listHolders(localName);
-    if (!ownHolders.isEmpty() && !ownHolders.getFirst().address().equals(local.run().address())) {
+  private synchronized void markInheritedAddresses() {
+    ClusterState state = local.stateSupplier().get();
+    if (needsInheritedMarks && state.isFormed()) {
+      needsInheritedMarks = false;
       registry.markInherited(
-          local.stateSupplier().get().nodes().keySet().stream()
+          state.nodes().keySet().stream()
               .flatMap(node -> listHolders(node).stream())
               .map(Holder::address)
+              .filter(address -> !addressesAdmittedBeforeJoin.contains(address))
               .toList());
     }
   }
@@ -126,8 +139,10 @@ final class IdentityAdmission implements PeerAdmission {
     NodeRun run = identity.run();
     if (getClusterUuid() == null) {
       // Until this node joins, equal names may belong to different clusters.
+      addressesAdmittedBeforeJoin.add(run.address());
       return registry.recordRun(null, peer, run, List.of()).thenApply(_ -> Optional.empty());
     }
+    markInheritedAddresses();
     if (isSuperseded(peer, run)) {
       return refusePeer(Refusal.Kind.SUPERSEDED, describeSupersession(peer, run));
     }
@@ -220,12 +235,14 @@ final class IdentityAdmission implements PeerAdmission {
   /** Empty until this node joins, because a node of another cluster may have the name of a seed. */
   @Override
   public List<HostAndPort> listPublishedAddresses(NodeId peer) {
-    return getClusterUuid() == null
-        ? List.of()
-        : listHolders(peer).stream()
-            .map(Holder::address)
-            .filter(address -> !registry.isInherited(address))
-            .toList();
+    if (getClusterUuid() == null) {
+      return List.of();
+    }
+    markInheritedAddresses();
+    return listHolders(peer).stream()
+        .map(Holder::address)
+        .filter(address -> !registry.isInherited(address))
+        .toList();
   }
 
   /** A refused process that kept running would take the name at the holder's next restart. */

@@ -302,6 +302,34 @@ class IdentityAdmissionTest {
     copy.registerNode(startProcess("n1", 3, 1));
     copy.registerNode(original);
     copy.presentRun(copy.run);
+
+    assertSeedIsNotReplaced(copy, original);
+  }
+
+  @Test
+  void emptyNodeOfACopyIgnoresTheAddressesInItsFirstState() throws Exception {
+    TestProcess original = startProcess("n2", 1, 1);
+    TestProcess copy = new TestProcess("n1", 4, 1);
+    copy.state = ClusterState.EMPTY;
+    copy.presentRun(copy.run);
+    copy.state = CLUSTER;
+    copy.registerNode(original);
+
+    assertSeedIsNotReplaced(copy, original);
+  }
+
+  @Test
+  void copyWithoutARegistryIgnoresTheStoredAddressesOfItsSeeds() throws Exception {
+    TestProcess original = startProcess("n2", 1, 1);
+    TestProcess copy = new TestProcess("n1", 4, 2);
+    copy.registerNode(copy);
+    copy.registerNode(original);
+    copy.presentRun(copy.run);
+
+    assertSeedIsNotReplaced(copy, original);
+  }
+
+  private void assertSeedIsNotReplaced(TestProcess copy, TestProcess original) throws IOException {
     NodeId seed = original.transport.getLocalNode();
     copy.transport.setAddress(seed, witness.run.address().toString());
 
