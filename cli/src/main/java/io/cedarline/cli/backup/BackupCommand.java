@@ -2,6 +2,7 @@ package io.cedarline.cli.backup;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.cluster.state.IndexNames;
+import io.cedarline.common.runtime.FeatureLevel;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -51,6 +52,7 @@ public final class BackupCommand implements Callable<Integer> {
       consumersByIndex.put(index.getKey(), transfer.listConsumers(index.getKey()));
     }
     BackupDirectory directory = BackupDirectory.create(outputDirectory);
+    int formatVersion = Manifest.OLDEST_FORMAT_VERSION;
     List<Manifest.Index> indices = new ArrayList<>();
     for (Map.Entry<String, JsonNode> index : aliasesByIndex.properties()) {
       if (IndexNames.isPattern(indexExpression)
@@ -63,7 +65,7 @@ public final class BackupCommand implements Callable<Integer> {
                 "Index [%s] is omitted, because its restore has not finished.%n", index.getKey());
         continue;
       }
-      indices.add(
+      IndexBackup.Result result =
           IndexBackup.writeIndex(
               transfer,
               index.getKey(),
@@ -71,12 +73,12 @@ public final class BackupCommand implements Callable<Integer> {
               Objects.requireNonNull(consumersByIndex.get(index.getKey())),
               directory,
               indices.size(),
-              command.commandLine().getErr()));
+              command.commandLine().getErr());
+      indices.add(result.entry());
+      if (result.featureLevel() >= FeatureLevel.SECOND) {
+        formatVersion = Manifest.FORMAT_VERSION;
+      }
     }
-    int formatVersion =
-        indices.stream().allMatch(index -> index.mappingHistory() == null)
-            ? Manifest.OLDEST_FORMAT_VERSION
-            : Manifest.FORMAT_VERSION;
     directory.complete(
         new Manifest(formatVersion, startTime.toString(), Instant.now().toString(), indices),
         aliases.allMembers());

@@ -60,10 +60,6 @@ record ConsumerRestore(Transfer transfer, Manifest.Index index, List<JsonNode> c
     }
   }
 
-  boolean hasEvents() {
-    return consumers.stream().anyMatch(consumer -> index.countEvents(consumer) > 0);
-  }
-
   /** Sends one page at a time, because a shard recognizes a repeated page by its number. */
   void importEvents(BackupDirectory directory, int indexNumber, String indexUuid)
       throws IOException {

@@ -28,6 +28,9 @@ final class IndexBackup {
   /** A consumer that does not lag acknowledges an event within this time. */
   private static final Duration ACKNOWLEDGEMENT_DELAY = Duration.ofSeconds(3);
 
+  /** {@code featureLevel} is that of the cluster after the last page, so it covers every row. */
+  record Result(Manifest.Index entry, int featureLevel) {}
+
   private final Transfer transfer;
   private final String name;
   private final ProgressBar progress;
@@ -46,7 +49,7 @@ final class IndexBackup {
     this.progress = progress;
   }
 
-  static Manifest.Index writeIndex(
+  static Result writeIndex(
       Transfer transfer,
       String name,
       JsonNode aliases,
@@ -100,7 +103,7 @@ final class IndexBackup {
     return hashCount * FULL_PERCENT / HashRange.HASH_COUNT;
   }
 
-  private synchronized Manifest.Index createEntry(
+  private synchronized Result createEntry(
       JsonNode firstDescription,
       JsonNode aliases,
       List<JsonNode> consumers,
@@ -115,19 +118,21 @@ final class IndexBackup {
         includesHistories ? writeBacklogs(consumers, directory, indexNumber, partCount) : null;
     JsonNode description = awaitFinalDescription(uuid, includesHistories);
     String indexName = description.path("name").asText();
-    return new Manifest.Index(
-        indexName,
-        uuid,
-        description.withObjectProperty("definition").set("aliases", aliases),
-        description.get("mapping_history"),
-        description.get("write_histories"),
-        backlogs == null ? null : joinFeeds(backlogs, description.withObjectProperty("feeds")),
-        updateStatuses(consumers, indexName),
-        documentCount,
-        partCount,
-        pageCount,
-        nextSequence,
-        keyWatermark);
+    Manifest.Index entry =
+        new Manifest.Index(
+            indexName,
+            uuid,
+            description.withObjectProperty("definition").set("aliases", aliases),
+            description.get("mapping_history"),
+            description.get("write_histories"),
+            backlogs == null ? null : joinFeeds(backlogs, description.withObjectProperty("feeds")),
+            updateStatuses(consumers, indexName),
+            documentCount,
+            partCount,
+            pageCount,
+            nextSequence,
+            keyWatermark);
+    return new Result(entry, description.path("feature_level").asInt());
   }
 
   /** Writes one part for each consumer, and returns their descriptions by its UUID. */

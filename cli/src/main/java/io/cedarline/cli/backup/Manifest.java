@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 @JsonNaming(SnakeCaseStrategy.class)
 record Manifest(int formatVersion, String startTime, String endTime, List<Index> indices) {
-  /** Has no histories. A backup of a cluster at feature level 1 has this version. */
+  /** Has no histories. A backup that ends at feature level 1 has this version. */
   static final int OLDEST_FORMAT_VERSION = 1;
 
   static final int FORMAT_VERSION = 2;
@@ -108,11 +107,6 @@ record Manifest(int formatVersion, String startTime, String endTime, List<Index>
 
     long countEvents(JsonNode consumer) {
       return findFeed(consumer).path("event_count").asLong();
-    }
-
-    boolean hasHistory() {
-      return Stream.of(mappingHistory, writeHistories)
-          .anyMatch(history -> history != null && !history.isEmpty());
     }
   }
 }

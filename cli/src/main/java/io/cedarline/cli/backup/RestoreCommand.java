@@ -12,7 +12,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -144,7 +143,7 @@ public final class RestoreCommand implements Callable<Integer> {
       SortedMap<Integer, Manifest.Index> indices)
       throws IOException {
 
-    boolean supportsHistories = checkFeatureLevel(manifest, indices.values());
+    boolean supportsHistories = checkFeatureLevel(manifest);
     List<String> consumerNames = new ArrayList<>();
     for (Manifest.Index index : indices.values()) {
       ConsumerRestore consumers = planConsumers(manifest, index);
@@ -199,15 +198,15 @@ public final class RestoreCommand implements Callable<Integer> {
     }
   }
 
-  /** Returns whether the cluster can restore histories, and fails if it must but cannot. */
-  private boolean checkFeatureLevel(Manifest manifest, Collection<Manifest.Index> indices)
-      throws IOException {
+  /**
+   * Returns whether the cluster can restore histories. Fails for a backup from a later feature
+   * level, whose outcomes lie under ids that this cluster does not derive for a retry.
+   */
+  private boolean checkFeatureLevel(Manifest manifest) throws IOException {
     int level = transfer.sendRequest("GET", "/_cluster/feature_level", null).path("level").asInt();
-    if (level < FeatureLevel.SECOND
-        && indices.stream()
-            .anyMatch(index -> index.hasHistory() || planConsumers(manifest, index).hasEvents())) {
+    if (level < FeatureLevel.SECOND && manifest.formatVersion() > Manifest.OLDEST_FORMAT_VERSION) {
       throw new IOException(
-          "the backup has undelivered events, or mapping or alias histories, which need feature level %d, but the cluster is at level %d"
+          "the backup needs feature level %d, but the cluster is at level %d; raise it with [cedarline cluster feature-level]"
               .formatted(FeatureLevel.SECOND, level));
     }
     return level >= FeatureLevel.SECOND;
