@@ -20,13 +20,15 @@ final class Rescorer {
       Comparator.comparing(Entry::hit, Hit.createComparator(SortClause.BY_RELEVANCE));
 
   private final Evaluator evaluator;
+  private final int sortedHitCount;
   private final List<Entry> entries = new ArrayList<>();
 
   /** {@code document} is the number of the hit in the reader of all targets. */
   private record Entry(Hit hit, int document) {}
 
   /** {@code hits} and {@code documents} correspond by index, and are best first. */
-  Rescorer(Evaluator evaluator, List<Hit> hits, ScoreDoc[] documents) {
+  Rescorer(Evaluator evaluator, List<Hit> hits, ScoreDoc[] documents, int sortedHitCount) {
+    this.sortedHitCount = Math.min(sortedHitCount, documents.length);
     this.evaluator = evaluator;
     for (int i = 0; i < documents.length; i++) {
       entries.add(new Entry(hits.get(i), documents[i].doc));
@@ -48,7 +50,7 @@ final class Rescorer {
       }
       entries.set(i, new Entry(entry.hit().withScore(score), entry.document()));
     }
-    entries.sort(BEST_FIRST);
+    entries.subList(0, sortedHitCount).sort(BEST_FIRST);
   }
 
   List<Hit> getHits(int maxCount) {

@@ -107,7 +107,9 @@ final class SearchExecution {
       matchCount = knownCount != null ? knownCount : top.totalHits.value();
       hits = createHits(top.scoreDocs, sort, hitQuery);
       if (rescore != null) {
-        hits = rescoreHits(rescore, new Rescorer(evaluator, hits, top.scoreDocs));
+        hits =
+            rescoreHits(
+                rescore, new Rescorer(evaluator, hits, top.scoreDocs, rescore.sortedHitCount()));
       }
     }
     float maxScore = findMaxScore(hits, hitQuery);
@@ -220,6 +222,9 @@ final class SearchExecution {
       memory.reserve(LuceneMemory.estimateScorerBytes(searcher, query));
       ScoreDoc[] best = searcher.search(query, new TopScoreDocCollectorManager(1, 1)).scoreDocs;
       return best.length == 0 ? Float.NaN : best[0].score;
+    }
+    if (request.rescore() != null) {
+      return hits.stream().map(Hit::score).max(Float::compare).orElse(Float.NaN);
     }
     boolean bestFirst = request.sort().getFirst().equals(new SortClause.Score(true));
     return bestFirst && !hits.isEmpty() ? hits.getFirst().score() : Float.NaN;

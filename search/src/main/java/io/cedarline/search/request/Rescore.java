@@ -14,8 +14,10 @@ import org.jspecify.annotations.Nullable;
  * Queries that change the scores of a node's best hits, one after another.
  *
  * @param hitCount how many hits the node ranks: the largest window, or the end of the page
+ * @param sortedHitCount how many of them a stage reorders: the largest window, or the page size. It
+ *     does not depend on {@code from}, so all pages are parts of one order.
  */
-public record Rescore(List<Stage> stages, int hitCount) {
+public record Rescore(List<Stage> stages, int hitCount, int sortedHitCount) {
   private static final int DEFAULT_WINDOW_SIZE = 10;
   private static final int MAX_WINDOW_SIZE = 10_000;
   private static final int MAX_STAGE_COUNT = 10;
@@ -50,16 +52,16 @@ public record Rescore(List<Stage> stages, int hitCount) {
     }
   }
 
-  /** Returns null if {@code search} has no stage. {@code pageEnd} is its {@code from + size}. */
-  static @Nullable Rescore parse(JsonOptions search, int pageEnd) {
+  /** Returns null if {@code search} has no stage. */
+  static @Nullable Rescore parse(JsonOptions search, int from, int size) {
     List<JsonNode> bodies = search.getList("rescore");
     if (bodies.isEmpty()) {
       return null;
     }
     QueryLimits.checkLimit("the number of [rescore] stages", bodies.size(), MAX_STAGE_COUNT);
     List<Stage> stages = bodies.stream().map(Rescore::parseStage).toList();
-    return new Rescore(
-        stages, stages.stream().mapToInt(Stage::windowSize).reduce(pageEnd, Math::max));
+    int sortedHitCount = stages.stream().mapToInt(Stage::windowSize).reduce(size, Math::max);
+    return new Rescore(stages, Math.max(sortedHitCount, from + size), sortedHitCount);
   }
 
   private static Stage parseStage(JsonNode body) {

@@ -72,7 +72,7 @@ final class SearchRequestParser {
             options.getBoolean("version", false),
             options.getBoolean("seq_no_primary_term", false),
             parseTimeout(options),
-            Rescore.parse(options, from + size),
+            Rescore.parse(options, from, size),
             collapse,
             details.isSourceOnly() && (collapse == null || collapse.innerHits().isEmpty())
                 ? null

@@ -11,7 +11,9 @@ import io.cedarline.search.mapping.TestSchemas;
 import io.cedarline.search.request.SearchRequest;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.apache.lucene.document.FeatureField;
@@ -176,6 +178,26 @@ class RankingTest {
                 .collect(Collectors.joining(" ")))
         .isEqualTo(expected);
     assertThat(result.maxScore()).isEqualTo(result.hits().getFirst().score());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, 5", "3, 5", "7, 4", "1, 1"})
+  void pagesOfARescoreThatLowersScoresHaveEachHitOnce(int windowSize, int size) {
+    List<String> ids = new ArrayList<>();
+    for (int from = 0; from < 20; from += size) {
+      QueryResult result =
+          shards.search(
+              """
+              {'from': %d, 'size': %d,
+               'query': {'function_score': {'field_value_factor': {'field': 'price'}}},
+               'rescore': {'window_size': %d, 'query': {'rescore_query': {'match_all': {}},
+                 'rescore_query_weight': 0.1, 'score_mode': 'multiply'}}}
+              """
+                  .formatted(from, size, windowSize));
+      result.hits().stream().skip(from).map(Hit::id).forEach(ids::add);
+    }
+
+    assertThat(ids).hasSize(20).doesNotHaveDuplicates();
   }
 
   @Test
