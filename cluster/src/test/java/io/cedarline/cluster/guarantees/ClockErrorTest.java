@@ -143,6 +143,37 @@ class ClockErrorTest {
     assertWritesApplyInOrder(cluster.getNode(0));
   }
 
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void soleNodeAcceptsNewDatedKeysAfterItsClockIsCorrected(boolean isAheadAtCreation) {
+    cluster = SimulatedCluster.start(1, 1);
+    SimulatedNode node = cluster.getNode(0);
+    WriteItem earlierItem =
+        createIndexItem(INDEX, "a", "{}", IdempotencyKey.generate(getEpochMillis(), random).text());
+    if (isAheadAtCreation) {
+      node.getRuntime().shiftWallClock(CLOCK_ERROR);
+    }
+    createIndex("'idempotency.retention': '10s'");
+    cluster.await(TestDocuments.write(fixture.getProcess(), earlierItem));
+    if (!isAheadAtCreation) {
+      node.getRuntime().shiftWallClock(CLOCK_ERROR);
+    }
+    cluster.runFor(Duration.ofMinutes(5));
+
+    node.getRuntime().shiftWallClock(CLOCK_ERROR.negated());
+    node.kill();
+    node.start();
+    cluster.awaitAllNodes();
+    cluster.runFor(SETTLE_DURATION);
+
+    for (int i = 0; i < 3; i++) {
+      assertThat(writeWithNewDatedKey(INDEX)).isEqualTo(200);
+      cluster.runFor(Duration.ofSeconds(20));
+    }
+    assertThat(getStatus(cluster.await(TestDocuments.write(fixture.getProcess(), earlierItem))))
+        .isEqualTo(422);
+  }
+
   @Test
   void coordinatorThatIsBehindAppliesKeylessWrites() {
     cluster = SimulatedCluster.start(1, 2);

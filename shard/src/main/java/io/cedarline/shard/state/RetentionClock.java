@@ -18,13 +18,19 @@ import java.time.Duration;
  * @param ageMillis the sum of the monotonic time that leaders have logged; it ignores clock jumps
  * @param firstWallMillis the wall clock at the first step, which caps each watermark's first value
  * @param outcomeAgeFloor outcomes of client keys that were logged below this age are old enough
+ * @param clockWatermark the watermark of client keys by the wall clock alone
+ * @param keyTimeBound above the time of every logged client key, or {@link #UNBOUNDED} before the
+ *     first entry of feature level 2. A watermark above it would retire no further outcome, and
+ *     would refuse new keys after the correction of a fast clock.
  */
 public record RetentionClock(
     long ageMillis,
     long firstWallMillis,
     long outcomeAgeFloor,
     long clientKeyWatermark,
-    long generatedKeyWatermark) {
+    long generatedKeyWatermark,
+    long clockWatermark,
+    long keyTimeBound) {
 
   /** The most that one record adds to the age, so that a pause of the leader does not count. */
   public static final Duration MAX_STEP = Duration.ofSeconds(10);
@@ -32,33 +38,51 @@ public record RetentionClock(
   public static final Duration GENERATED_KEY_RETENTION = Duration.ofMinutes(10);
   public static final Duration TOMBSTONE_RETENTION = Duration.ofHours(24);
 
-  static final RetentionClock INITIAL = new RetentionClock(0, 0, 0, 0, 0);
+  private static final long UNBOUNDED = Long.MAX_VALUE;
+
+  static final RetentionClock INITIAL = new RetentionClock(0, 0, 0, 0, 0, 0, UNBOUNDED);
 
   /** A watermark rises at most this much faster than the age, which bounds a clock jump's harm. */
   private static final int MAX_WATERMARK_RATE = 2;
 
-  static RetentionClock read(BinaryReader input) {
+  static RetentionClock read(BinaryReader input, int formatVersion) {
+    long ageMillis = input.readVarLong();
+    long firstWallMillis = input.readVarLong();
+    long outcomeAgeFloor = input.readVarLong();
+    long clientKeyWatermark = input.readVarLong();
     return new RetentionClock(
+        ageMillis,
+        firstWallMillis,
+        outcomeAgeFloor,
+        clientKeyWatermark,
         input.readVarLong(),
-        input.readVarLong(),
-        input.readVarLong(),
-        input.readVarLong(),
-        input.readVarLong());
+        formatVersion >= 4 ? input.readVarLong() : clientKeyWatermark,
+        formatVersion >= 4 ? input.readVarLong() : UNBOUNDED);
   }
 
-  void write(BinaryWriter output) {
+  void write(BinaryWriter output, int formatVersion) {
     output.writeVarLong(ageMillis).writeVarLong(firstWallMillis).writeVarLong(outcomeAgeFloor);
     output.writeVarLong(clientKeyWatermark).writeVarLong(generatedKeyWatermark);
+    if (formatVersion >= 4) {
+      output.writeVarLong(clockWatermark).writeVarLong(keyTimeBound);
+    }
   }
 
   RetentionClock advance(long elapsedMillis, long wallMillis, Duration clientRetention) {
     long step = Math.clamp(elapsedMillis, 0, MAX_STEP.toMillis());
+    long newClockWatermark = raiseWatermark(clockWatermark, step, wallMillis, clientRetention);
+    long ceiling =
+        hasKeyTimeBound()
+            ? Math.min(keyTimeBound, wallMillis - clientRetention.toMillis())
+            : UNBOUNDED;
     return new RetentionClock(
         ageMillis + step,
         firstWallMillis == 0 ? wallMillis : firstWallMillis,
         Math.max(outcomeAgeFloor, computeAgeFloor(clientRetention)),
-        raiseWatermark(clientKeyWatermark, step, wallMillis, clientRetention),
-        raiseWatermark(generatedKeyWatermark, step, wallMillis, GENERATED_KEY_RETENTION));
+        Math.max(clientKeyWatermark, Math.min(newClockWatermark, ceiling)),
+        raiseWatermark(generatedKeyWatermark, step, wallMillis, GENERATED_KEY_RETENTION),
+        newClockWatermark,
+        keyTimeBound);
   }
 
   RetentionClock raiseClientKeyWatermark(long watermark) {
@@ -67,7 +91,29 @@ public record RetentionClock(
         firstWallMillis,
         outcomeAgeFloor,
         Math.max(clientKeyWatermark, watermark),
-        generatedKeyWatermark);
+        generatedKeyWatermark,
+        Math.max(clockWatermark, watermark),
+        keyTimeBound);
+  }
+
+  boolean hasKeyTimeBound() {
+    return keyTimeBound != UNBOUNDED;
+  }
+
+  RetentionClock withKeyTimeBound(long newBound) {
+    return new RetentionClock(
+        ageMillis,
+        firstWallMillis,
+        outcomeAgeFloor,
+        clientKeyWatermark,
+        generatedKeyWatermark,
+        clockWatermark,
+        newBound);
+  }
+
+  /** Lets the watermark pass the client keys that are dated up to {@code keyTimeMillis}. */
+  RetentionClock recordKeyTime(long keyTimeMillis) {
+    return keyTimeMillis < keyTimeBound ? this : withKeyTimeBound(keyTimeMillis + 1);
   }
 
   /** The logged age lags by up to one step when a value is written, hence the margin. */

@@ -63,7 +63,7 @@ public record ShardState(
         formatVersion >= 3 ? input.readVarLong() : UNKNOWN_MILLIS,
         FeedHistory.read(input, formatVersion),
         generations,
-        RetentionClock.read(input),
+        RetentionClock.read(input, formatVersion),
         LeaseBound.read(input),
         RepairRound.read(input),
         input.readList(CopyJob::read),
@@ -75,7 +75,7 @@ public record ShardState(
   void write(BinaryWriter output, int formatVersion) {
     output.writeVarLong(appliedIndex).writeVarLong(nextSequence).writeVarLong(latestEventMillis);
     history.write(output, formatVersion);
-    retention.write(output);
+    retention.write(output, formatVersion);
     leaseBound.write(output);
     repair.write(output);
     output.writeList(copyJobs, CopyJob::write);

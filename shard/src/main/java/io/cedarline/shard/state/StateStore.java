@@ -26,7 +26,9 @@ public final class StateStore {
   /** Adds {@code state} to {@code batch}; {@code stored} is the state that the store now holds. */
   public static void addTo(StoreBatch batch, ShardState state, @Nullable ShardState stored) {
     int stateVersion =
-        state.history().needsFormatVersion4() ? SECOND_LEVEL_FORMAT_VERSION : FORMAT_VERSION;
+        state.history().needsFormatVersion4() || state.retention().hasKeyTimeBound()
+            ? SECOND_LEVEL_FORMAT_VERSION
+            : FORMAT_VERSION;
     BinaryWriter output = new BinaryWriter().writeByte(stateVersion);
     state.write(output, stateVersion);
     batch.putShardState(state.shardId(), output.toByteArray());

@@ -1,5 +1,7 @@
 package io.cedarline.shard.state;
 
+import static io.cedarline.shard.store.StoredValue.Outcome.UNDATED;
+
 import io.cedarline.common.codec.CorruptDataException;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.shard.backup.ImportPhase;
@@ -8,9 +10,11 @@ import io.cedarline.shard.consumer.SnapshotScan;
 import io.cedarline.shard.event.Origin;
 import io.cedarline.shard.log.HistoryReader.Position;
 import io.cedarline.shard.log.LogRecord;
+import io.cedarline.shard.log.RequestKey;
 import io.cedarline.shard.log.ShardEntry;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Computes the state after one entry. An instance is used once, by one thread. */
 final class StateTransition {
@@ -57,9 +61,14 @@ final class StateTransition {
     boolean ownsCounts = entry.shard().range().start() == range.start();
     for (LogRecord record : entry.records()) {
       switch (record) {
+        case LogRecord.DocumentEvent event -> {
+          nextSequence++;
+          recordKeyTime(event.request());
+        }
         case LogRecord.EventRecord _ -> nextSequence++;
-        case LogRecord.KeyOutcome _, LogRecord.CaptureSlice _ -> {}
-        case LogRecord.Command command -> applyCommand(command.command());
+        case LogRecord.KeyOutcome outcome -> recordKeyTime(outcome.request());
+        case LogRecord.CaptureSlice _ -> {}
+        case LogRecord.Command command -> applyCommand(command.command(), entry.timestampMillis());
         case LogRecord.Trim trim ->
             history = history.trimTo(new Position(trim.index(), trim.sequence()));
         case LogRecord.AdvanceTime time ->
@@ -93,7 +102,13 @@ final class StateTransition {
     copyJobs.removeIf(job -> job.nextHash() >= range.end() || !history.isOptedIn(job.origin()));
   }
 
-  private void applyCommand(ShardCommand command) {
+  private void recordKeyTime(@Nullable RequestKey request) {
+    if (request != null && !request.key().generated()) {
+      retention = retention.recordKeyTime(request.key().findIssueTime().orElse(UNDATED));
+    }
+  }
+
+  private void applyCommand(ShardCommand command, long timestampMillis) {
     switch (command) {
       case ShardCommand.UpdateDefinition update ->
           replaceActiveDefinition(generations.update(update.definition(), nextSequence));
@@ -108,7 +123,7 @@ final class StateTransition {
       case ShardCommand.RewindConsumer rewind ->
           history =
               history.rewindConsumer(rewind.consumerUuid(), rewind.position(), rewind.limit());
-      case ShardCommand.BeginEpoch begin -> history = history.beginEpoch(begin.id(), nextSequence);
+      case ShardCommand.BeginEpoch begin -> beginEpoch(begin.id(), timestampMillis);
       case ShardCommand.CommitCursor _, ShardCommand.AcknowledgeDelivery _ ->
           throw new IllegalStateException("a leader logs only the acknowledgement of " + command);
       case ShardCommand.Refresh _ -> {}
@@ -124,7 +139,7 @@ final class StateTransition {
       case ShardCommand.StartRepair start -> repair = repair.start(start.round());
       case ShardCommand.RecordRebuild rebuild ->
           repair = repair.recordRebuild(rebuild.replica().number());
-      case ShardCommand.BeginImport begin -> beginImport(begin);
+      case ShardCommand.BeginImport begin -> beginImport(begin, timestampMillis);
       case ShardCommand.ImportMappings mappings -> {
         if (importPhase == ImportPhase.OPEN) {
           generations = generations.importPeriod(mappings.period().restrictTo(range));
@@ -148,12 +163,22 @@ final class StateTransition {
     generations = next;
   }
 
-  private void beginImport(ShardCommand.BeginImport command) {
+  /** The first epoch marks feature level 2 at the same log index on every replica. */
+  private void beginEpoch(long epochId, long timestampMillis) {
+    history = history.beginEpoch(epochId, nextSequence);
+    if (!retention.hasKeyTimeBound()) {
+      boolean isNewShard = generations.active() == null && nextSequence == 0;
+      retention = retention.withKeyTimeBound(isNewShard ? 0 : timestampMillis + 1);
+    }
+  }
+
+  private void beginImport(ShardCommand.BeginImport command, long timestampMillis) {
     if (importPhase == ImportPhase.NONE) {
       importPhase = ImportPhase.OPEN;
       nextSequence = Math.max(nextSequence, command.firstSequence());
       history = history.skipTo(nextSequence);
-      retention = retention.raiseClientKeyWatermark(command.keyWatermark());
+      retention =
+          retention.raiseClientKeyWatermark(command.keyWatermark()).recordKeyTime(timestampMillis);
     }
   }
 
