@@ -2,6 +2,7 @@ package io.cedarline.search.index;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.util.IORunnable;
 import org.apache.lucene.util.IOSupplier;
 
@@ -30,6 +31,12 @@ final class LuceneCalls {
       throw new UncheckedIOException(
           "search index [" + index + "] failed: " + e,
           e instanceof IOException failure ? failure : new IOException(e));
+    } catch (RuntimeException e) {
+      // Lucene's readers of packed numbers wrap a failed read.
+      if (e.getCause() instanceof CorruptIndexException damage) {
+        throw new DamagedIndexException(index, damage);
+      }
+      throw e;
     }
   }
 }

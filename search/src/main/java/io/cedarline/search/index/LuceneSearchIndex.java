@@ -95,7 +95,9 @@ final class LuceneSearchIndex implements SearchIndex {
       Supplier<SegmentWarmer> warmer)
       throws IOException {
     Directory directory =
-        mergeLimiter.throttle(new SmallSegmentDirectory(FSDirectory.open(path), freeCacheBytes));
+        mergeLimiter.throttle(
+            new SmallSegmentDirectory(
+                new VerifyingDirectory(FSDirectory.open(path)), freeCacheBytes));
     IndexWriter writer = null;
     try {
       CommitData lastCommit =

@@ -11,8 +11,11 @@ import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.search.mapping.MetadataFields;
 import io.cedarline.search.mapping.TestSchemas;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
@@ -155,6 +158,30 @@ class LuceneSearchIndexStoreTest extends SearchIndexStoreContract {
       Files.write(file, original);
     }
     openAndVerify();
+  }
+
+  @Test
+  void byteThatChangesInAnOpenIndexNeverChangesAnAnswer() throws IOException {
+    commitDocuments(1000);
+    Path path = directory.resolve("store").resolve(ID.toString()).resolve("_0.cfs");
+    byte[] original = Files.readAllBytes(path);
+    int failureCount = 0;
+
+    try (SearchIndex index = store.open(ID);
+        FileChannel file = FileChannel.open(path, StandardOpenOption.WRITE)) {
+      List<IndexedDocument> expected = scanAll(index);
+      for (int offset = 0; offset < original.length; offset += 1 + original.length / 200) {
+        file.write(ByteBuffer.wrap(new byte[] {(byte) (original[offset] ^ 1)}), offset);
+        try {
+          assertThat(scanAll(index)).as("offset %d", offset).isEqualTo(expected);
+        } catch (CorruptDataException _) {
+          failureCount++;
+        }
+        file.write(ByteBuffer.wrap(original, offset, 1), offset);
+      }
+    }
+
+    assertThat(failureCount).isPositive();
   }
 
   @Test
