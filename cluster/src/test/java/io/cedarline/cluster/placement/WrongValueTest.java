@@ -12,7 +12,6 @@ import io.cedarline.cluster.simulation.SimulatedCluster;
 import io.cedarline.cluster.simulation.SimulatedNode;
 import io.cedarline.cluster.simulation.TestDocuments;
 import io.cedarline.common.id.ShardId;
-import io.cedarline.common.simulation.KnownIssue;
 import io.cedarline.raft.LogEntry;
 import io.cedarline.raft.Membership;
 import io.cedarline.shard.Document;
@@ -23,7 +22,10 @@ import io.cedarline.shard.store.TableKey;
 import io.cedarline.storage.document.StoreBatch;
 import io.cedarline.storage.log.GroupLog;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A wrong value on one replica must not become the value of the others. */
 class WrongValueTest {
@@ -69,7 +71,6 @@ class WrongValueTest {
   }
 
   @Test
-  @KnownIssue(id = "J12", message = "source on a follower")
   void updateDoesNotCommitTheLeadersWrongValue() {
     overwrite(leader, "d1", createDocument("{\"wrong\":1}"));
     Operation update = new Operation.Update("{\"price\":2}".getBytes(UTF_8), null, false, false);
@@ -82,6 +83,42 @@ class WrongValueTest {
         .isNotNull()
         .as("source on a follower")
         .doesNotContain("wrong");
+  }
+
+  private int sendUpdate(String id) {
+    Operation update = new Operation.Update("{\"price\":2}".getBytes(UTF_8), null, false, false);
+    return TestDocuments.getStatus(
+        cluster.await(
+            TestDocuments.write(
+                leader.getProcess(), new WriteItem(INDEX, id, update, null, "key"))));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void refusedUpdateSucceedsOnceItsDocumentIsRepaired(int documentAgeSeconds) {
+    cluster.runFor(Duration.ofSeconds(documentAgeSeconds));
+    overwrite(leader, "d1", createDocument("{\"wrong\":1}"));
+    overwrite(leader, "d2", null);
+
+    assertThat(List.of("d1", "d2")).map(this::sendUpdate).containsOnly(503);
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(List.of("d1", "d2")).map(this::sendUpdate).containsOnly(200);
+    cluster.runFor(Duration.ofSeconds(1));
+    assertEveryNodeHolds("d1", "{\"price\":2}");
+    assertEveryNodeHolds("d2", "{\"price\":2}");
+  }
+
+  @Test
+  void wrongValueInTheViewsSnapshotIsNotTakenForALaterWrite() {
+    overwrite(leader, "extra", createDocument("{}"));
+    overwrite(leader, "d1", new StoredValue.Tombstone(2, 0));
+    cluster.runFor(Duration.ofSeconds(35));
+
+    assertThat(List.of("extra", "d1")).map(this::sendUpdate).containsOnly(503);
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(List.of("extra", "d1")).map(this::sendUpdate).containsExactly(404, 200);
   }
 
   @Test

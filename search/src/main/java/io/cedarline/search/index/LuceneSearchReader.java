@@ -7,6 +7,7 @@ import io.cedarline.search.nested.NestedDocuments;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.apache.lucene.document.LongPoint;
@@ -18,6 +19,8 @@ import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.index.PointValues;
+import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.index.Term;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
@@ -74,6 +77,24 @@ record LuceneSearchReader(SearchIndexId id, IndexReader reader) implements Searc
             matchCount[0]++ < skipCount || (ids.size() < maxCount && ids.add(document.id()));
     LuceneCalls.run(id, () -> visitMatches(query, visitor));
     return ids;
+  }
+
+  @Override
+  public Optional<IndexedDocument> findDocument(String documentId) {
+    List<IndexedDocument> matches = new ArrayList<>(1);
+    Term term = LuceneDocuments.createIdTerm(documentId);
+    LuceneCalls.run(
+        id,
+        () -> {
+          for (int i = 0; i < reader.leaves().size() && matches.isEmpty(); i++) {
+            LeafReader leaf = reader.leaves().get(i).reader();
+            PostingsEnum postings = leaf.postings(term, PostingsEnum.NONE);
+            if (postings != null) {
+              visitLeaf(leaf, postings, matches::add);
+            }
+          }
+        });
+    return matches.stream().findFirst();
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.cedarline.search.index;
 
 import io.cedarline.common.id.HashRange;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.apache.lucene.index.IndexReader;
 
@@ -30,6 +31,8 @@ public interface SearchReader {
    * the first {@code skipCount} of them.
    */
   List<String> findIdsAtOrBefore(String field, long epochMillis, int skipCount, int maxCount);
+
+  Optional<IndexedDocument> findDocument(String documentId);
 
   /** Passes each document in {@code range} to {@code consumer}, in no particular order. */
   void scanDocuments(HashRange range, Consumer<IndexedDocument> consumer);

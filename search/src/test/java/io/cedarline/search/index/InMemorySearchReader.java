@@ -6,7 +6,10 @@ import io.cedarline.common.json.Json;
 import io.cedarline.search.index.InMemoryCommit.Entry;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexReader;
@@ -22,6 +25,7 @@ import org.apache.lucene.store.ByteBuffersDirectory;
  */
 final class InMemorySearchReader implements SearchReader {
   private final List<Entry> entries;
+  private final Map<String, IndexedDocument> documentsById = new HashMap<>();
   private int referenceCount = 1;
   private IndexReader luceneReader;
 
@@ -92,6 +96,15 @@ final class InMemorySearchReader implements SearchReader {
         .readDate(field, Json.parseObject(entry.source(), ErrorType.MAPPER_PARSING, "source"))
         .stream()
         .anyMatch(date -> date <= epochMillis);
+  }
+
+  @Override
+  public Optional<IndexedDocument> findDocument(String documentId) {
+    requireRetained();
+    if (documentsById.isEmpty()) {
+      entries.forEach(entry -> documentsById.put(entry.document().id(), entry.document()));
+    }
+    return Optional.ofNullable(documentsById.get(documentId));
   }
 
   @Override

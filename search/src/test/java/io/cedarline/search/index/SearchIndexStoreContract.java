@@ -160,4 +160,21 @@ abstract class SearchIndexStoreContract {
     reader.release();
     assertThatThrownBy(reader::release).isInstanceOf(RuntimeException.class);
   }
+
+  @Test
+  void findsTheLiveVersionOfADocument() {
+    try (SearchIndex index = store.open(ID)) {
+      upsertDocuments(index, 0, 20);
+      String deletedId = scanAll(index).getFirst().id();
+      upsertDocuments(index, 15, 25);
+      index.delete(deletedId);
+      SearchReader reader = index.refresh();
+
+      assertThat(scanAll(index))
+          .hasSizeGreaterThan(20)
+          .allSatisfy(each -> assertThat(reader.findDocument(each.id())).contains(each));
+      assertThat(reader.findDocument(deletedId)).isEmpty();
+      reader.release();
+    }
+  }
 }

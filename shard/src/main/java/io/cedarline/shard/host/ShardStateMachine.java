@@ -29,6 +29,7 @@ import io.cedarline.shard.task.ReplicaContext;
 import io.cedarline.shard.task.TaskScope;
 import io.cedarline.shard.view.ReplicaViews;
 import io.cedarline.shard.write.Leadership;
+import io.cedarline.shard.write.StoredValueVerifier;
 import io.cedarline.storage.disk.DiskFullException;
 import io.cedarline.storage.document.DocumentStore;
 import io.cedarline.storage.document.StoreBatch;
@@ -248,6 +249,7 @@ final class ShardStateMachine implements StateMachine {
             term,
             services.mappingRegistry(),
             services.analysisBudget(),
+            new StoredValueVerifier(views::tryAcquireActiveView),
             views::isIndexingLagging);
     leadership = started;
     started.scope().start(new AgeLogger(started));

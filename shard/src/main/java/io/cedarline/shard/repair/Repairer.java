@@ -8,9 +8,11 @@ import io.cedarline.shard.log.LogRecord;
 import io.cedarline.shard.state.ShardState;
 import io.cedarline.shard.task.Job;
 import io.cedarline.shard.write.Leadership;
+import io.cedarline.shard.write.StoredValueVerifier;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -18,7 +20,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Compares the shard's range slice by slice: for a logged repair round, and after a replica copy.
- * Owned by the event loop.
+ * It first repairs a document whose update was refused. Owned by the event loop.
  */
 public final class Repairer implements Job {
   private static final Logger LOG = LoggerFactory.getLogger(Repairer.class);
@@ -58,6 +60,19 @@ public final class Repairer implements Job {
 
   @Override
   public CompletableFuture<Duration> runStep() {
+    StoredValueVerifier verifier = leadership.log().getValueVerifier();
+    verifier.releaseIndexedChanges();
+    OptionalLong hash = verifier.pollMismatchedHash();
+    if (hash.isEmpty()) {
+      return continueComparison();
+    }
+    HashRange slice = new HashRange(hash.getAsLong(), hash.getAsLong() + 1);
+    return new SliceRepair(leadership, transport, slice, null)
+        .run()
+        .thenCompose(_ -> continueComparison());
+  }
+
+  private CompletableFuture<Duration> continueComparison() {
     ShardState state = leadership.context().getState();
     if (copyComparison.prepareStep()) {
       return repairNextSlice(

@@ -7,6 +7,8 @@ import io.cedarline.common.codec.BinaryWriter;
 import io.cedarline.common.codec.CorruptDataException;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.RoutingHash;
+import io.cedarline.search.index.IndexedDocument;
+import io.cedarline.shard.Document;
 import io.cedarline.shard.mutation.IdempotencyKey;
 import io.cedarline.storage.document.StoreKey;
 import io.cedarline.storage.document.StoreReader;
@@ -66,6 +68,16 @@ public record TableKey(Table table, StoreKey key) {
   /** Returns the id in a document's key. */
   public String getDocumentId() {
     return new String(key.suffix(), UTF_8);
+  }
+
+  /** Returns what a search index holds for {@code document} under this key. */
+  public IndexedDocument describeDocument(Document document) {
+    return new IndexedDocument(
+        getDocumentId(),
+        key.hash(),
+        document.sequence(),
+        document.version(),
+        IndexedDocument.computeChecksum(document.source()));
   }
 
   /** Reads and decodes this key's value, which may be past its retention. */

@@ -48,13 +48,7 @@ final class IndexAudit {
         row -> {
           if (row.value() instanceof StoredValue.Live(Document document)) {
             String id = row.key().getDocumentId();
-            IndexedDocument expected =
-                new IndexedDocument(
-                    id,
-                    row.key().key().hash(),
-                    document.sequence(),
-                    document.version(),
-                    IndexedDocument.computeChecksum(document.source()));
+            IndexedDocument expected = row.key().describeDocument(document);
             if (!expected.equals(indexed.remove(id))) {
               differentIds.add(id);
             }

@@ -324,7 +324,20 @@ public final class ReplicaViews {
     return acquireOwnView();
   }
 
+  /** Any thread. Returns this replica's last view, however old, or null if it has none. */
+  public @Nullable ShardView tryAcquireActiveView() {
+    return tryAcquireOwnView();
+  }
+
   private SharedView.Reference acquireOwnView() {
+    SharedView.Reference view = tryAcquireOwnView();
+    if (view == null) {
+      throw createUnavailable("has no search view");
+    }
+    return view;
+  }
+
+  private SharedView.@Nullable Reference tryAcquireOwnView() {
     SharedView.Reference view = registry.acquireLatest(getActiveId());
     if (view != null && view.getShardId().equals(context.getShardId())) {
       return view;
@@ -332,7 +345,7 @@ public final class ReplicaViews {
     if (view != null) {
       view.close();
     }
-    throw createUnavailable("has no search view");
+    return null;
   }
 
   /** Any thread; blocks. Returns the documents in which the active view differs from its store. */

@@ -48,6 +48,12 @@ final class ClientEntryBuilder {
 
   private static final int MAX_REASON_LENGTH = 2_000;
 
+  private static final WriteOutcome.Refused REPAIR_PENDING =
+      new WriteOutcome.Refused(
+          ErrorType.NO_QUORUM,
+          "the leader's store and search index differ in this document; retry the update after its"
+              + " repair");
+
   /** {@code isStored} tells whether an earlier entry logged {@code outcome}. */
   private record Answer(RequestKey request, WriteOutcome outcome, boolean isStored) {}
 
@@ -70,6 +76,9 @@ final class ClientEntryBuilder {
 
   /** The latest value of the document whose mutations are being evaluated. */
   private @Nullable StoredValue currentValue;
+
+  /** Whether {@link #currentValue} is verified, or the result of an earlier mutation. */
+  private boolean isCurrentValueTrusted;
 
   /** The sources that the mutations of that document return so far. */
   private long currentSourceBytes;
@@ -136,6 +145,7 @@ final class ClientEntryBuilder {
    */
   List<WriteOutcome> addDocument(TableKey documentKey, List<ClientMutation> mutations) {
     currentValue = log.readValue(documentKey, prefetched);
+    isCurrentValueTrusted = false;
     currentSourceBytes = 0;
     int firstRecordIndex = records.size();
     long firstSequence = nextSequence;
@@ -159,6 +169,7 @@ final class ClientEntryBuilder {
       WriteOutcome outcome = answer(documentKey, mutation, answers, refusal);
       if (outcome instanceof WriteOutcome.Refused refused
           && (refused.equals(newFieldRefusal)
+              || refused.equals(REPAIR_PENDING)
               || refused.type().equals(StoredOutcomes.GENERATED_KEY_EXPIRED))) {
         // A retry would apply this item after the later ones, so those are refused too.
         refusal = refused;
@@ -291,6 +302,12 @@ final class ClientEntryBuilder {
   }
 
   private WriteOutcome evaluate(TableKey documentKey, ClientMutation mutation, RequestKey request) {
+    if (!isCurrentValueTrusted && mutation.operation() instanceof Operation.Update) {
+      if (!log.getValueVerifier().verifyValue(documentKey, currentValue)) {
+        return REPAIR_PENDING;
+      }
+      isCurrentValueTrusted = true;
+    }
     Document current = currentValue instanceof StoredValue.Live live ? live.document() : null;
     OperationEvaluator.Effect effect;
     long version;
@@ -358,6 +375,7 @@ final class ClientEntryBuilder {
     byteCount += (after == null ? 0L : after.length) + (before == null ? 0 : before.length);
     long sequence = nextSequence++;
     currentValue = ShardEntry.toStoredValue(event, sequence, state.retention().ageMillis());
+    isCurrentValueTrusted = true;
     return ShardEntry.toOutcome(event, new EventId(state.shardId(), sequence), replicaCounts);
   }
 }

@@ -38,6 +38,7 @@ public final class LeaderLog {
 
   private final ReplicaContext context;
   private final long term;
+  private final StoredValueVerifier valueVerifier;
   private final Deque<PendingEntry> pendingEntries = new ArrayDeque<>();
 
   /** Applied entries whose values stay in {@link #pendingValues}, to override prefetched ones. */
@@ -57,15 +58,20 @@ public final class LeaderLog {
   private boolean stopped;
   private Consumer<TableKey> changeObserver = _ -> {};
 
-  public LeaderLog(ReplicaContext context, long term) {
+  public LeaderLog(ReplicaContext context, long term, StoredValueVerifier valueVerifier) {
     this.context = context;
     this.term = term;
+    this.valueVerifier = valueVerifier;
     this.pendingState = context.getState();
     this.releasedIndex = pendingState.appliedIndex();
   }
 
   public ShardState getPendingState() {
     return pendingState;
+  }
+
+  public StoredValueVerifier getValueVerifier() {
+    return valueVerifier;
   }
 
   /** Returns the counts of an entry that is appended in this turn of the event loop. */
@@ -190,6 +196,7 @@ public final class LeaderLog {
       for (StoreChange change : changes) {
         pendingValues.put(change.key(), new PendingValue(index, change.value()));
         changeObserver.accept(change.key());
+        valueVerifier.recordChange(index, change);
       }
       pendingEntries.add(
           new PendingEntry(index, payload.length, changes, new CompletableFuture<>()));

@@ -13,9 +13,10 @@ public record Leadership(ReplicaContext context, TaskScope scope, LeaderLog log,
       long term,
       MappingRegistry mappingRegistry,
       ShardBudget analysisBudget,
+      StoredValueVerifier valueVerifier,
       BooleanSupplier indexingLags) {
     TaskScope scope = context.createScope();
-    LeaderLog log = new LeaderLog(context, term);
+    LeaderLog log = new LeaderLog(context, term, valueVerifier);
     return new Leadership(
         context,
         scope,
