@@ -1,7 +1,7 @@
 """retries-8 (W3, B2): a cluster at feature level 1 restores a backup from level 2, and then applies
 the retry of a bulk item with its own key and no id again.
 
---control raises the target's level before the restore.
+A refused restore is repeated after the raise. --control raises the target's level before the restore.
 """
 
 import os
@@ -13,6 +13,7 @@ from operations_support import (
     call_checked,
     read_feed,
     run_checked,
+    run_command,
     wait_for_green,
 )
 
@@ -38,7 +39,12 @@ def main() -> str | None:
         wait_for_green([target.start().wait_for_port()])
         if CONTROL:
             call_checked(target.url, "PUT", "/_cluster/feature_level?level=2")
-        print(run_checked("restore", backup_directory, "--url", target.url))
+        exit_code, output = run_command("restore", backup_directory, "--url", target.url)
+        if exit_code != 0:
+            if "needs feature level 2" not in output or call_checked(target.url, "GET", "/_alias"):
+                return f"the restore failed for another reason, or left an index: {output}"
+            call_checked(target.url, "PUT", "/_cluster/feature_level?level=2")
+            run_checked("restore", backup_directory, "--url", target.url)
         call_checked(target.url, "PUT", "/_feed/audit", {"index": "listings"})
         retry = call_checked(target.url, "POST", "/listings/_bulk", body)["items"][0]["index"]
         events, _ = read_feed(target.url, "audit")

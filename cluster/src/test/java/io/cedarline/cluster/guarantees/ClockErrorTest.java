@@ -13,6 +13,7 @@ import io.cedarline.cluster.simulation.SimulatedCluster;
 import io.cedarline.cluster.simulation.SimulatedNode;
 import io.cedarline.cluster.simulation.TestDocuments;
 import io.cedarline.common.id.ShardId;
+import io.cedarline.common.simulation.KnownIssue;
 import io.cedarline.shard.Document;
 import io.cedarline.shard.event.Origin;
 import io.cedarline.shard.mutation.IdempotencyKey;
@@ -49,6 +50,18 @@ class ClockErrorTest {
     return getStatus(
         cluster.await(
             TestDocuments.write(fixture.getProcess(), createIndexItem(index, key, "{}", key))));
+  }
+
+  private void replaceOldIndexByAlias() {
+    cluster.await(
+        fixture
+            .getProcess()
+            .getIndices()
+            .updateAliases(
+                List.of(
+                    new AliasAction(AliasAction.Type.REMOVE_INDEX, "old", "", null, false),
+                    new AliasAction(AliasAction.Type.ADD, INDEX, "old", null, false)),
+                TIMEOUT));
   }
 
   private Document getDocument(String id) {
@@ -113,15 +126,7 @@ class ClockErrorTest {
     cluster.await(TestDocuments.write(fixture.getProcess(), item));
     SimulatedNode leader = cluster.awaitLeader(ShardId.METADATA);
     leader.getRuntime().shiftWallClock(CLOCK_ERROR.multipliedBy(direction));
-    cluster.await(
-        fixture
-            .getProcess()
-            .getIndices()
-            .updateAliases(
-                List.of(
-                    new AliasAction(AliasAction.Type.REMOVE_INDEX, "old", "", null, false),
-                    new AliasAction(AliasAction.Type.ADD, INDEX, "old", null, false)),
-                TIMEOUT));
+    replaceOldIndexByAlias();
     leader.getRuntime().shiftWallClock(CLOCK_ERROR.multipliedBy(-direction));
 
     assertThat(getStatus(cluster.await(TestDocuments.write(fixture.getProcess(), item))))
@@ -171,6 +176,69 @@ class ClockErrorTest {
       cluster.runFor(Duration.ofSeconds(20));
     }
     assertThat(getStatus(cluster.await(TestDocuments.write(fixture.getProcess(), earlierItem))))
+        .isEqualTo(422);
+  }
+
+  @Test
+  @KnownIssue(id = "leads-3", message = "status of a new key")
+  void keyThatSharedTheClockErrorBlocksNoLaterKey() {
+    cluster = SimulatedCluster.start(1, 1);
+    cluster.getNode(0).getRuntime().shiftWallClock(CLOCK_ERROR);
+    createIndex("'idempotency.retention': '10s'");
+    assertThat(writeWithNewDatedKey(INDEX)).isEqualTo(200);
+    cluster.runFor(Duration.ofMinutes(1));
+
+    cluster.getNode(0).getRuntime().shiftWallClock(CLOCK_ERROR.negated());
+    cluster.runFor(Duration.ofMinutes(1));
+
+    assertThat(writeWithNewDatedKey(INDEX)).as("status of a new key").isEqualTo(200);
+  }
+
+  @Test
+  void soleNodeThatIsBehindRefusesARetryWhoseOutcomeIsRetired() {
+    cluster = SimulatedCluster.start(1, 1);
+    createIndex("'idempotency.retention': '10s'");
+    WriteItem item =
+        createIndexItem(INDEX, "a", "{}", IdempotencyKey.generate(getEpochMillis(), random).text());
+    cluster.await(TestDocuments.write(fixture.getProcess(), item));
+    cluster.runFor(Duration.ofMinutes(1));
+
+    cluster.getNode(0).getRuntime().shiftWallClock(CLOCK_ERROR.negated());
+    cluster.runFor(Duration.ofMinutes(1));
+
+    assertThat(getStatus(cluster.await(TestDocuments.write(fixture.getProcess(), item))))
+        .isEqualTo(422);
+  }
+
+  /** Writes to an index, replaces it by an alias, and sets the sole node's clock back. */
+  private WriteItem writeAndReplaceIndexBeforeABackwardStep(Duration initialClockError) {
+    cluster = SimulatedCluster.start(1, 1);
+    createIndex("");
+    cluster.createIndex("old", 1);
+    WriteItem item =
+        createIndexItem("old", "a", "{}", IdempotencyKey.generate(getEpochMillis(), random).text());
+    cluster.await(TestDocuments.write(fixture.getProcess(), item));
+    cluster.getNode(0).getRuntime().shiftWallClock(initialClockError);
+    cluster.runFor(SETTLE_DURATION);
+    replaceOldIndexByAlias();
+    cluster.getNode(0).getRuntime().shiftWallClock(CLOCK_ERROR.negated());
+    cluster.runFor(SETTLE_DURATION);
+    return item;
+  }
+
+  @Test
+  @KnownIssue(id = "history-5", message = "status of a new key")
+  void soleNodeAcceptsNewKeysThroughAnAliasAfterItsClockIsCorrected() {
+    writeAndReplaceIndexBeforeABackwardStep(CLOCK_ERROR);
+
+    assertThat(writeWithNewDatedKey("old")).as("status of a new key").isEqualTo(200);
+  }
+
+  @Test
+  void soleNodeThatIsBehindRefusesARetryFromADeletedIndex() {
+    WriteItem item = writeAndReplaceIndexBeforeABackwardStep(Duration.ZERO);
+
+    assertThat(getStatus(cluster.await(TestDocuments.write(fixture.getProcess(), item))))
         .isEqualTo(422);
   }
 

@@ -1,4 +1,6 @@
 package io.cedarline.cluster.guarantees;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import io.cedarline.common.simulation.KnownIssue;
 
 import static io.cedarline.cluster.guarantees.GuaranteeFixture.INDEX;
 import static io.cedarline.cluster.guarantees.GuaranteeFixture.SETTLE_DURATION;
@@ -248,6 +250,36 @@ class ConsumerStartTest {
     assertThat(describeEvents(createConsumer("replay", start, true)).keySet())
         .hasSize(105)
         .noneMatch(id -> id.startsWith("before"));
+  }
+
+  /** Returns the time of the event. The clocks were a day ahead, and are corrected. */
+  private ConsumerStart trimEventOfTheNextDay() {
+    createIndex("'feed.retention_bytes': '0b'");
+    shiftClocks(Duration.ofDays(1));
+    ConsumerStart eventTime = captureTime();
+    fixture.saveDocuments("ahead", 1, "{}");
+    shiftClocks(Duration.ofDays(-1));
+    fixture.saveDocuments("corrected", 5, "{}");
+    cluster.runFor(Duration.ofSeconds(30));
+    return eventTime;
+  }
+
+  @Test
+  @KnownIssue(id = "leads-6", message = "no longer retains its events")
+  void startTimeIsAcceptedAfterFastClocksAreCorrected() {
+    trimEventOfTheNextDay();
+
+    assertThatCode(() -> createConsumer("late", captureTime(), true)).doesNotThrowAnyException();
+  }
+
+  @Test
+  void timeOfATrimmedEventIsRefusedAlthoughTheClocksWentBackSince() {
+    ConsumerStart eventTime = trimEventOfTheNextDay();
+    shiftClocks(Duration.ofDays(1));
+    cluster.runFor(SETTLE_DURATION);
+
+    assertThatThrownBy(() -> createConsumer("late", eventTime, true))
+        .hasMessageContaining("no longer retains its events");
   }
 
   @Test

@@ -12,10 +12,12 @@ import io.cedarline.cluster.simulation.SimulatedCluster;
 import io.cedarline.cluster.simulation.SimulatedNode;
 import io.cedarline.cluster.simulation.TestDocuments;
 import io.cedarline.common.id.ShardId;
+import io.cedarline.common.simulation.KnownIssue;
 import io.cedarline.raft.LogEntry;
 import io.cedarline.raft.Membership;
 import io.cedarline.shard.Document;
 import io.cedarline.shard.mutation.Operation;
+import io.cedarline.shard.mutation.WriteOutcome;
 import io.cedarline.shard.store.StoreChange;
 import io.cedarline.shard.store.StoredValue;
 import io.cedarline.shard.store.TableKey;
@@ -83,6 +85,21 @@ class WrongValueTest {
         .isNotNull()
         .as("source on a follower")
         .doesNotContain("wrong");
+  }
+
+  @Test
+  @KnownIssue(id = "J12", message = "version of the replacement")
+  void replacementDoesNotContinueTheLeadersWrongVersion() {
+    overwrite(leader, "d1", new StoredValue.Live(new Document(7, 7, "{}".getBytes(UTF_8))));
+
+    var result =
+        cluster.await(
+            TestDocuments.write(
+                leader.getProcess(), TestDocuments.createIndexItem(INDEX, "d1", "{}", "key")));
+
+    assertThat(((WriteOutcome.Saved) result.outcome()).version())
+        .as("version of the replacement")
+        .isEqualTo(2);
   }
 
   private int sendUpdate(String id) {
