@@ -1,7 +1,7 @@
 # J3: a retry with an undated key writes again once its alias's former index is deleted
 
 Known from the design ([retries-across-aliases.md](retries-across-aliases.md)), and shown on real processes by a model tester (history).
-**Open. The options were compared on paper, and none was built.**
+**Open. The first option was built and failed; the others were compared on paper.**
 
 ## Cause
 
@@ -22,6 +22,12 @@ The last would scan each shard's outcomes after the deletion's fence, and log th
 as a prefix, or a new write to the other index with the same key would be dropped. Write histories and backups must then name the index that holds them.
 It cannot help if the alias has no write index at the deletion, and it must give up if that index is unavailable or its disk is full.
 It also makes every deletion of an aliased index wait for a scan.
+
+## Attempt
+
+`experiments/refuse-undated-keys.patch` gives an undated key the oldest time within the retention, so the alias's floor refuses it. The script then passes.
+But `AliasSwitchTest.deletedFormerIndexRefusesOnlyKeysThatDateFromIt` fails: a new write gets a final 422, as would every write with such a key for a whole retention.
+That is worse than the bug.
 
 ## Test
 

@@ -10,3 +10,6 @@ Found by a model tester of recorded histories, on real processes of 0.2.0.
 - **Cost.** One more repair after a clock is set back.
 - **What remains.** A floor that is already too high is not lowered, for [the same reason](leads-3-fast-clock-raises-watermarks.md#what-remains) as a watermark.
   Writes to the index's own name are not affected.
+  `soleNodeAcceptsNewKeysThroughAnAliasAfterItsClockIsCorrected` is the expected failure.
+- **Failed attempt.** `experiments/lower-stored-times.patch` ignores a floor in the future. That test then passes, but `soleNodeThatIsBehindRefusesARetryFromADeletedIndex`
+  doubles a write. Bounding a new floor by the deleted index's newest key would be safe, but its shards would have to report that key; this was not built.

@@ -23,10 +23,20 @@ a time that differs by over 10 s. It asks them at the start and after a step aga
 `ClockErrorTest.leaderThatIsAheadRaisesNeitherKeyWatermarksNorEventTimes`. After a step, writes wait for one round trip, or at most 2 s.
 Nodes of 0.2.0 report no time, so the fix holds from feature level 2. No stored format changes.
 
+## A sole node or a majority
+
+No peer overrules those clocks. But a watermark above the newest logged key retires nothing, so from level 2 it stops there (`RetentionClock.keyTimeBound`).
+The bound starts at a shard's first epoch: at 0 in a new shard, and otherwise at that entry's time, as after a restore. The watermark by the clock is kept beside it,
+because its limited rate would otherwise delay the retirement of outcomes after a long time without dated keys.
+
+That adds two numbers to version 4 of the shard state. `ClockErrorTest.soleNodeAcceptsNewDatedKeysAfterItsClockIsCorrected` fails without it, and
+`sole_fast_clock_refuses_later_keys.py` passes.
+
 ## What remains
 
-A watermark of client keys that a sole node, a majority, or a leader at level 1 has raised too far refuses UUIDv7 keys until real time reaches it.
-Lowering it to a majority's time was designed, and dropped on paper. The shard sees the same state, clocks and key in these cases:
+A watermark that was raised too far at level 1, or past a bound that shared the error, refuses UUIDv7 keys until real time reaches it.
+`keyThatSharedTheClockErrorBlocksNoLaterKey` is the expected failure. `experiments/lower-stored-times.patch` lowers the watermark to the clock. That test then passes, but
+`soleNodeThatIsBehindRefusesARetryWhoseOutcomeIsRetired` doubles a write. No rule can pass both, because the shard sees the same state, clocks and key in these cases:
 
 | History | A key at the clocks' time, below the watermark |
 |---|---|

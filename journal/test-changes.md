@@ -421,3 +421,9 @@ Each verdict is from a model that had not written the change.
 |---|---|
 | `ScoreRoundingTest` | It asserted that Lucene's scores depend on segments, and now asserts that they do not. |
 | `j15_expansions_differ_from_opensearch.py` | It required answers that [differ within OpenSearch itself](J15-expansions-differ.md), so no server could pass. It now merges OpenSearch's segments, and compares only the ids of two fuzzy words. `j15_fuzzy_scores_change_at_restart.py` and `SharedFuzzyTermTest` check those scores. |
+
+## retries-8
+
+| Test | Change |
+|---|---|
+| `restore_at_level_1_doubles_retry.py` | It accepts a refusal that names the level and leaves no index. It then raises the level, restores, and checks the retry as before. |

@@ -1,7 +1,8 @@
 """retries-8 (W3, B2): a cluster at feature level 1 restores a backup from level 2, and then applies
 the retry of a bulk item with its own key and no id again.
 
-A refused restore is repeated after the raise. --control raises the target's level before the restore.
+A refused restore is repeated after the raise.
+--control raises the target's level before the restore.
 """
 
 import os

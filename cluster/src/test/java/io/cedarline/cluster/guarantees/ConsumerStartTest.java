@@ -1,11 +1,10 @@
 package io.cedarline.cluster.guarantees;
-import static org.assertj.core.api.Assertions.assertThatCode;
-import io.cedarline.common.simulation.KnownIssue;
 
 import static io.cedarline.cluster.guarantees.GuaranteeFixture.INDEX;
 import static io.cedarline.cluster.guarantees.GuaranteeFixture.SETTLE_DURATION;
 import static io.cedarline.cluster.simulation.SimulatedCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -21,6 +20,7 @@ import io.cedarline.cluster.simulation.SimulatedNode;
 import io.cedarline.cluster.simulation.TestDocuments;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.json.Json;
+import io.cedarline.common.simulation.KnownIssue;
 import io.cedarline.feed.SinkConfig;
 import io.cedarline.feed.pull.PullRequest;
 import io.cedarline.feed.pull.PullResult;
