@@ -32,4 +32,5 @@ and Lucene's prefetch hints are lost. Resident data is verified only when it loa
 | A word, sorted by price | 324, 241, 245 | 678, 385, 696 |
 | A phrase | 394, 298, 298 | 568, 366, 518 |
 
-One pair of short `bench storefront` runs had 1.5 to 3.9 times the CPU for a search. Other work loaded the machine far beyond its cores meanwhile, so the cost for a whole node is not known.
+One pair of short `bench storefront` runs on an overloaded machine had 1.5 to 3.9 times the CPU for a search, which was noise.
+[An idle machine](cost-of-correctness-fixes.md#searches) shows a few percent, for an index whose hot data is resident.

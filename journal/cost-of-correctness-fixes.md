@@ -1,4 +1,6 @@
-# The cost of the fixes after 0.2.0 for an edit
+# The cost of the fixes after 0.2.0
+
+## Edits
 
 `cedarline bench edits --listings 200000 --warmup 15s --duration 10s` ran alternately on 596f9e9 and 3bbd66f0, on one virtual machine with 32 AMD EPYC
 cores and synthetic data. All six runs had no wrong answer.
@@ -16,3 +18,19 @@ The medians are 1% higher for single edits and 5% higher in bulks, and both lie 
 cost, but not a small one. Searches, starts, expiry, the loader and the relay were not timed.
 
 An earlier comparison with bdf5a427 gave 35% for single edits. In three of its six runs, the cores had waited 396 to 744 s for the host.
+
+## Searches
+
+`cedarline bench storefront --listings 200000 --warmup 10s --duration 6s --checked-searches 100` ran alternately on 3bccdf41, and on that commit
+with the fixes of core-1 and J12. The figures are CPU µs per search; the query phase is in brackets.
+
+| Run | Fixes | Storefront | Text | Navigation | Time that the cores waited for the host, s |
+|---|---|---|---|---|---|
+| 1 | No | 844 (293) | 548 (248) | 543 (212) | 47 |
+| 2 | Yes | 709 (296) | 538 (253) | 524 (224) | 35 |
+| 3 | No | 982 (320) | 592 (263) | 515 (203) | 150 |
+| 4 | Yes | 598 (257) | 515 (240) | 499 (211) | 5 |
+| 5 | No | 606 (250) | 511 (235) | 475 (188) | 12 |
+| 6 | Yes | 588 (253) | 512 (237) | 503 (205) | 5 |
+
+Only the query phase of navigation is slower in all three pairs, by 4 to 9%. An index that does not fit in the node's resident data pays more, and was not timed.
