@@ -23,4 +23,7 @@ production and is fatal in a simulation.
 
 **Cost.** One defective item refuses the other unlogged items of its request on its shard.
 
-**Not covered.** Loop tasks outside a `TaskScope`, such as the callbacks of `IndexWorker` and the metadata controllers, still stop the node.
+**Second step.** The callbacks of `IndexWorker` run in a `TaskScope`, so a defect stops only their replica. A metadata controller's
+failed step is reported and repeated, and the other controllers run. `DefectConfinementTest` and `MetadataGroupTest` inject one each.
+
+**Not covered.** Timers and state listeners outside the shards, and a stack overflow on the indexing pool, still stop the node.

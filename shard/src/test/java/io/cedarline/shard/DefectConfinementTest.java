@@ -15,6 +15,7 @@ import io.cedarline.shard.task.Job;
 import io.cedarline.shard.write.Leadership;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -112,6 +113,23 @@ class DefectConfinementTest {
     cluster.waitUntil(() -> node.findStatus(ROOT).orElseThrow().state() == ReplicaState.FAILED);
     assertThat(describe(cluster.write(mutation))).isEqualTo("CREATE v1 #0");
     assertThat(cluster.readEvents(ROOT, 0)).hasSize(1);
+  }
+
+  @Test
+  void defectInAnIndexingCallbackStopsOnlyItsReplica() throws Exception {
+    TestNode<ShardHost> node = cluster.nodes.awaitLeader(ROOT);
+    Map<?, ?> maintainers =
+        (Map<?, ?>) readField(readField(readField(leader, "machine"), "views"), "maintainers");
+    Object worker = readField(maintainers.get(1), "worker");
+    ReflectionSupport.makeAccessible(worker.getClass().getDeclaredField("idleListener"))
+        .set(worker, null);
+    ClientMutation mutation = index("a", "k", "{}");
+
+    var _ = leader.write(List.of(mutation));
+    cluster.waitUntil(() -> node.findStatus(ROOT).orElseThrow().state() == ReplicaState.FAILED);
+
+    assertThat(defects).isNotEmpty().hasOnlyElementsOfType(NullPointerException.class);
+    assertThat(describe(cluster.write(mutation))).isEqualTo("CREATE v1 #0");
   }
 
   /** No input is known that causes a defect in these places. */

@@ -10,6 +10,7 @@ import io.cedarline.search.index.DamagedIndexException;
 import io.cedarline.search.index.SearchIndexId;
 import io.cedarline.shard.state.MappingHistory;
 import io.cedarline.shard.task.ReplicaContext;
+import io.cedarline.shard.task.TaskScope;
 import io.cedarline.storage.document.StoreSnapshot;
 import java.time.Duration;
 import java.util.Objects;
@@ -33,6 +34,13 @@ final class IndexWorker {
 
   private final ReplicaContext context;
   private final IndexCatalog catalog;
+
+  /**
+   * Confines a failed callback to this replica. It stays open, because closing the index needs
+   * callbacks.
+   */
+  private final TaskScope scope;
+
   private final IndexCatalog.Reservation reservation;
   private final Runnable idleListener;
   private final Consumer<CorruptDataException> damageListener;
@@ -56,10 +64,11 @@ final class IndexWorker {
       Consumer<CorruptDataException> damageListener) {
     this.context = context;
     this.catalog = catalog;
+    scope = context.createScope();
     this.idleListener = idleListener;
     this.damageListener = damageListener;
     reservation = catalog.reserve(id);
-    reservation.granted().thenRun(() -> context.group().getLoop().execute(this::becomeIdle));
+    reservation.granted().thenRun(() -> runOnLoop(this::becomeIdle));
   }
 
   boolean isIdle() {
@@ -171,7 +180,7 @@ final class IndexWorker {
   /** Starts no step for {@code duration}. */
   void startPause(Duration duration) {
     paused = true;
-    context.group().getLoop().schedule(duration, this::endPause);
+    scope.schedule(duration, this::endPause);
   }
 
   private <T> void runStep(Supplier<T> step, Consumer<T> onSuccess) {
@@ -193,7 +202,7 @@ final class IndexWorker {
             runOnLoop(
                 () -> {
                   progress = newProgress;
-                  onSuccess.accept(result);
+                  scope.guard(() -> onSuccess.accept(result)).run();
                   becomeIdle();
                 });
           } catch (RuntimeException e) {
@@ -208,7 +217,7 @@ final class IndexWorker {
   }
 
   private void runOnLoop(Runnable task) {
-    context.group().getLoop().execute(task);
+    scope.execute(task);
   }
 
   private void handleFailure(RuntimeException failure) {
@@ -229,7 +238,7 @@ final class IndexWorker {
         context.group().reportCorruption(damage);
       }
       needsRebuild = true;
-      damageListener.accept(damage);
+      scope.guard(() -> damageListener.accept(damage)).run();
     }
     if (failure instanceof LogUnavailableException) {
       LOG.debug("search index [{}] lost access to its log", reservation.id(), failure);
