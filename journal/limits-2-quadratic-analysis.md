@@ -30,5 +30,21 @@ saved partly unindexed. Metering the filter's reads does not work either: it sca
 **Cost.** `html_strip` copies its value and passes over it twice more. A tag or token that spans a split is analysed differently than
 by 596f9e9, so replicas can differ on such a document until it is written again or the index is rolled over.
 
-**Not covered.** Linear but slow text remains: underscores take the `standard` tokenizer about 1.5 s per million characters, and by
+## Underscores
+
+Linear but slow text remained: underscores took the `standard` tokenizer about 1.5 s per million characters, and by
 reading more with a higher `max_token_length`.
+
+**Cause.** A word may start with underscores, so from each one the scanner reads `max_token_length` characters, fails, and skips one.
+
+**Fix.** `UnderscoreRunFilter` replaces with spaces the underscores that are further than that from any character that could join
+them. No token changes, so replicas of both releases agree, and nothing is refused.
+
+**Test.** `LinearAnalysisTest` compares all token attributes with Lucene's on seeded texts, for four maximum lengths and four languages.
+
+**Cost.** The `standard` tokenizer's input is copied once more. That was not measured.
+
+**Not covered.** The grammar rescans other prefixes too: zero-width joiners, other connectors, and underscores between combining marks.
+`joiners_delay_indexing.py` shows the first. A run that ends at a non-ASCII character keeps its last `max_token_length` underscores,
+and `uax_url_email` is unchanged. Restarting the scanner behind a run was considered and not built: the language analyzers create
+Lucene's final tokenizer themselves. The [analysis budget](limits-8-analysis-budget.md) cannot see a rescan either.

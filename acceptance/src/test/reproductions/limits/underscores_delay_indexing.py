@@ -11,7 +11,7 @@ from limits_support import try_request
 from cluster import CONTROL, Cluster, run_reproduction, send_checked
 
 
-def main():
+def main(unit="_" * 10):
     with Cluster(1, memory="3gb", cores=2) as cluster:
         url = cluster.urls[0]
         send_checked(
@@ -27,7 +27,7 @@ def main():
                 "mappings": {"properties": {"text": {"type": "text"}}},
             },
         )
-        source = {"text": ("oak table " if CONTROL else "_" * 10) * 100_000}
+        source = {"text": ("oak table " if CONTROL else unit) * 100_000}
         for number in range(2):
             send_checked(url, "PUT", f"/listings/_doc/{number}", source)
         send_checked(url, "PUT", "/listings/_doc/later", {"text": "lamp"})
@@ -46,4 +46,5 @@ def main():
             )
 
 
-run_reproduction(main)
+if __name__ == "__main__":
+    run_reproduction(main)

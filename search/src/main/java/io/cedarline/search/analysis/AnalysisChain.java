@@ -7,6 +7,7 @@ import java.util.function.UnaryOperator;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.Tokenizer;
+import org.apache.lucene.analysis.standard.StandardTokenizer;
 
 /** A custom analyzer or normalizer: character filters, a tokenizer and token filters. */
 final class AnalysisChain extends Analyzer {
@@ -47,6 +48,12 @@ final class AnalysisChain extends Analyzer {
     TokenStream stream = tokenizer;
     for (Filter filter : filters) {
       stream = filter.wrapper().apply(stream);
+    }
+    if (tokenizer instanceof StandardTokenizer standard) {
+      return new TokenStreamComponents(
+          reader ->
+              standard.setReader(new UnderscoreRunFilter(reader, standard.getMaxTokenLength())),
+          stream);
     }
     return new TokenStreamComponents(tokenizer, stream);
   }

@@ -118,7 +118,9 @@ final class Languages {
     if (language == null) {
       throw parameters.createError("unsupported type [" + name + "]");
     }
-    return language.factory().apply(readStopWords(parameters, "_" + name + "_"), parameters);
+    Analyzer analyzer =
+        language.factory().apply(readStopWords(parameters, "_" + name + "_"), parameters);
+    return analyzer instanceof ThaiAnalyzer ? analyzer : UnderscoreRunFilter.wrapAnalyzer(analyzer);
   }
 
   /** Reads {@code stopwords}: words, lists such as {@code _english_}, or {@code _none_}. */

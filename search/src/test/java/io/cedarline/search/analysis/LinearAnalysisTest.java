@@ -18,7 +18,12 @@ import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.CharFilter;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.charfilter.HTMLStripCharFilter;
+import org.apache.lucene.analysis.cjk.CJKAnalyzer;
 import org.apache.lucene.analysis.core.WhitespaceTokenizer;
+import org.apache.lucene.analysis.en.EnglishAnalyzer;
+import org.apache.lucene.analysis.fa.PersianAnalyzer;
+import org.apache.lucene.analysis.standard.StandardAnalyzer;
+import org.apache.lucene.analysis.th.ThaiAnalyzer;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -153,5 +158,76 @@ class LinearAnalysisTest {
         assertThat(actual.correctOffset(i)).as(text).isEqualTo(expected.correctOffset(i));
       }
     }
+  }
+
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void runOfUnderscoresIsScannedOnce() throws IOException {
+    assertThat(
+            analyzeText(
+                "{'tokenizer': {'type': 'standard', 'max_token_length': 1000000}}",
+                "first " + "_".repeat(2_000_000) + " last"))
+        .containsExactly("first", "last");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 7, 255})
+  void standardTokenizerKeepsLucenesTokensAroundUnderscores(int maxTokenLength) throws IOException {
+    StandardAnalyzer expected = new StandardAnalyzer();
+    expected.setMaxTokenLength(maxTokenLength);
+    String definition =
+        "{'tokenizer': {'type': 'standard', 'max_token_length': %d}, 'filter': 'lowercase'}"
+            .formatted(maxTokenLength);
+
+    assertEqualTokens(
+        IndexAnalyzers.of(IndexSettings.DEFAULT).createTransientAnalyzer(parseJson(definition)),
+        expected,
+        maxTokenLength);
+  }
+
+  @Test
+  void languageAnalyzersKeepLucenesTokensAroundUnderscores() throws IOException {
+    IndexAnalyzers analyzers = IndexAnalyzers.of(IndexSettings.DEFAULT);
+
+    assertEqualTokens(analyzers.getAnalyzer("english"), new EnglishAnalyzer(), 255);
+    assertEqualTokens(analyzers.getAnalyzer("cjk"), new CJKAnalyzer(), 255);
+    assertEqualTokens(analyzers.getAnalyzer("persian"), new PersianAnalyzer(), 255);
+    assertEqualTokens(analyzers.getAnalyzer("thai"), new ThaiAnalyzer(), 255);
+  }
+
+  private static void assertEqualTokens(Analyzer actual, Analyzer expected, int maxTokenLength)
+      throws IOException {
+    int[] codePoints =
+        "a1'\". \u05d0\u30a2\u4e2d\u0e01\u0e31\u0301\u200c\u200d\u203f\uff3f\u20e3\ud835\udc00\ud83d\ude00"
+            .codePoints()
+            .toArray();
+    RandomGenerator random = new SplittableRandom(1);
+    for (int i = 0; i < 100_000 / (maxTokenLength + 10); i++) {
+      StringBuilder text = new StringBuilder();
+      for (int part = 0; part < 20; part++) {
+        switch (random.nextInt(8)) {
+          case 0 -> text.repeat('_', random.nextInt(3 * maxTokenLength));
+          case 1 -> text.repeat('_', random.nextInt(1, 3) * maxTokenLength + random.nextInt(-2, 3));
+          case 2 -> text.appendCodePoint(random.nextInt(128));
+          default -> text.appendCodePoint(codePoints[random.nextInt(codePoints.length)]);
+        }
+      }
+      assertThat(describeTokens(actual, text.toString()))
+          .as("tokens of [%s]", text)
+          .isEqualTo(describeTokens(expected, text.toString()));
+    }
+  }
+
+  private static List<String> describeTokens(Analyzer analyzer, String text) throws IOException {
+    List<String> tokens = new ArrayList<>();
+    try (TokenStream stream = analyzer.tokenStream("field", text)) {
+      stream.reset();
+      while (stream.incrementToken()) {
+        tokens.add(stream.reflectAsString(false));
+      }
+      stream.end();
+      tokens.add(stream.reflectAsString(false));
+    }
+    return tokens;
   }
 }
