@@ -235,6 +235,7 @@ final class MetadataLeader {
     long epochMillis = clock.getEpochMillis();
     ClusterState fenced =
         FencePlanner.addFences(state, request.command.apply(state, epochMillis), isRequested);
+    DefinitionBudget.LOCAL.checkGrowth(state, fenced);
     return new WriteHistoryPlanner(state, fenced, epochMillis).updateHistories();
   }
 

@@ -7,6 +7,7 @@ import static io.cedarline.cluster.simulation.TestDocuments.write;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cedarline.cluster.ClusterNode;
@@ -25,12 +26,14 @@ import io.cedarline.common.id.NodeId;
 import io.cedarline.common.id.ShardId;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.platform.commons.support.ReflectionSupport;
 
 class MetadataGroupTest {
   record MarkDraining(NodeId node) implements ControllerCommand {
@@ -280,5 +283,58 @@ class MetadataGroupTest {
             cluster.getState().nodes().values().stream()
                 .collect(groupingBy(NodeMetadata::row, counting())))
         .isEqualTo(Map.of(0, 16L, 1, 16L, 2, 16L));
+  }
+
+  @Test
+  void defectInAControllerStopsNeitherTheNodeNorLaterControllers() throws Exception {
+    SimulatedCluster cluster = SimulatedCluster.start(1, 3);
+    SimulatedNode leader = cluster.awaitLeader(ShardId.METADATA);
+    List<Throwable> defects = new ArrayList<>();
+    List<ClusterSnapshot> snapshots = new ArrayList<>();
+    leader.getRuntime().setDefectHandler((_, cause) -> defects.add(cause));
+    MetadataGroup group =
+        (MetadataGroup)
+            ReflectionSupport.tryToReadFieldValue(
+                    ClusterNode.class.getDeclaredField("metadataGroup"), leader.getProcess())
+                .get();
+
+    group.addController(
+        _ -> {
+          throw new IllegalStateException("injected");
+        });
+    group.addController(snapshots::add);
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(snapshots).hasSizeGreaterThan(1).hasSameSizeAs(defects);
+  }
+
+  @Test
+  void definitionBudgetRefusesOnlyGrowth() {
+    SimulatedCluster cluster = SimulatedCluster.start(1, 3);
+    ClusterState empty = cluster.getState();
+    IndexMetadata index =
+        cluster.createIndex(
+            "items", "{\"mappings\":{\"_meta\":{\"notes\":\"%s\"}}}".formatted("x".repeat(11_000)));
+    ClusterState created = cluster.getState();
+    ClusterState extended =
+        created.toBuilder()
+            .putIndex(
+                index.withDefinition(
+                    index
+                        .definition()
+                        .withMappings(index.definition().mappingsJson() + " ".repeat(100))))
+            .build();
+
+    assertThatThrownBy(() -> new DefinitionBudget(10_000).checkGrowth(empty, created))
+        .hasMessageContaining("the heap allows 10000");
+    assertThatThrownBy(() -> new DefinitionBudget(1000).checkGrowth(created, extended))
+        .hasMessageContaining("the heap allows 2000");
+    assertThatCode(
+            () -> {
+              new DefinitionBudget(10_000).checkGrowth(created, extended);
+              new DefinitionBudget(1000).checkGrowth(extended, extended);
+              new DefinitionBudget(1000).checkGrowth(extended, created);
+            })
+        .doesNotThrowAnyException();
   }
 }
