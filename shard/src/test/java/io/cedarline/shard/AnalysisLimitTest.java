@@ -7,11 +7,14 @@ import static io.cedarline.shard.ShardCluster.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarline.common.index.IndexDefinition;
+import io.cedarline.common.runtime.WorkerPool;
 import io.cedarline.shard.command.ShardCommand;
+import io.cedarline.shard.mutation.ClientMutation;
 import io.cedarline.shard.mutation.WriteOutcome;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -27,6 +30,7 @@ class AnalysisLimitTest {
                     'analyzer': {'grams': {'tokenizer': 'grams'},
                                  'slow': {'type': 'pattern', 'pattern': '(.*x){12}y'},
                                  'path': {'tokenizer': 'path_hierarchy'},
+                                 'folded': {'tokenizer': 'keyword', 'filter': ['german_normalization', 'truncate']},
                                  'long': {'char_filter': 'long', 'tokenizer': 'grams'}}}}
       """
           .formatted("x".repeat(1000));
@@ -38,6 +42,7 @@ class AnalysisLimitTest {
                       'spaced': {'type': 'text', 'position_increment_gap': 1000000},
                       'pattern': {'type': 'text', 'analyzer': 'slow'},
                       'path': {'type': 'text', 'analyzer': 'path'},
+                      'folded': {'type': 'text', 'analyzer': 'folded'},
                       'expanded': {'type': 'text', 'analyzer': 'long'},
                       'patternCode': {'type': 'keyword', 'normalizer': 'slow'},
                       'expandedCode': {'type': 'keyword', 'normalizer': 'long'},
@@ -64,6 +69,7 @@ class AnalysisLimitTest {
     "pattern, x, 40, 1, backtracks",
     "patternCode, x, 40, 1, backtracks",
     "path, /, 8000, 1, bytes of terms",
+    "folded, ae, 100000, 1, steps",
     "expanded, x, 100, 1, bytes of terms",
     "expandedCode, x, 40, 1, immense term",
     "code, Ⱥ, 12000, 1, immense term"
@@ -101,5 +107,46 @@ class AnalysisLimitTest {
 
     assertThat(cluster.getLeader(ROOT).getStatus().rollover().failure())
         .contains("[long]", "immense term");
+  }
+
+  /** Starts {@code mutation} on a leader whose analysis checks take 5 s each. */
+  private CompletableFuture<List<WriteOutcome>> startSlowWrite(ClientMutation mutation) {
+    defineIndex();
+    cluster
+        .nodes
+        .awaitLeader(ROOT)
+        .getRuntime()
+        .setServiceTime(WorkerPool.ANALYSIS, Duration.ofSeconds(5));
+    CompletableFuture<List<WriteOutcome>> result = cluster.getLeader(ROOT).write(List.of(mutation));
+    cluster.nodes.runFor(Duration.ofMillis(100));
+    return result;
+  }
+
+  @Test
+  void writesOvertakeASlowAnalysisOnceAndAreNotLost() {
+    CompletableFuture<List<WriteOutcome>> slow =
+        startSlowWrite(index("a", "1", createSource("whole", 30_000)));
+    assertThat(describe(cluster.write(index("b", "2", "{}")))).isEqualTo("CREATE v1 #0");
+    assertThat(describe(cluster.nodes.awaitResult(slow).getFirst())).isEqualTo("CREATE v1 #1");
+
+    slow = cluster.getLeader(ROOT).write(List.of(update("b", "3", createSource("whole", 30_000))));
+    assertThat(describe(cluster.write(update("b", "4", "{'code':'kept'}"))))
+        .isEqualTo("UPDATE v2 #2");
+    cluster.nodes.runFor(Duration.ofSeconds(6));
+
+    assertThat(describe(cluster.write(index("c", "5", "{}")))).isEqualTo("CREATE v1 #4");
+    assertThat(describe(cluster.nodes.awaitResult(slow).getFirst())).isEqualTo("UPDATE v3 #3");
+    assertThat(cluster.getSource(cluster.getLeader(ROOT), "b").orElseThrow())
+        .contains("kept", "whole");
+  }
+
+  @Test
+  void retryDuringASlowAnalysisIsAppliedOnce() {
+    ClientMutation mutation = index("a", "1", createSource("whole", 30_000));
+    CompletableFuture<List<WriteOutcome>> slow = startSlowWrite(mutation);
+
+    assertThat(describe(cluster.write(mutation))).isEqualTo("CREATE v1 #0");
+    assertThat(describe(cluster.nodes.awaitResult(slow).getFirst())).isEqualTo("CREATE v1 #0");
+    assertThat(cluster.readEvents(ROOT, 0)).hasSize(1);
   }
 }

@@ -1,6 +1,7 @@
 package io.cedarline.cluster.search;
 
 import io.cedarline.cluster.routing.Failures;
+import io.cedarline.cluster.search.SearchMessages.CancellableFetch;
 import io.cedarline.cluster.search.SearchMessages.FetchRequest;
 import io.cedarline.cluster.search.SearchMessages.QueryRequest;
 import io.cedarline.cluster.search.SearchMessages.QueryResponse;
@@ -10,6 +11,7 @@ import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.runtime.Clock;
 import io.cedarline.common.runtime.EventLoop;
+import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.runtime.Futures;
 import io.cedarline.common.runtime.NodeCounter;
 import io.cedarline.common.runtime.NodeCounters;
@@ -151,11 +153,24 @@ final class SearchClient {
       boolean isReplicated,
       Runnable hedge) {
     SearchPeer peer = getPeer(node);
-    CompletableFuture<List<DocumentRead>> response =
-        isLocal(peer)
-            ? localServer.fetchDocuments(request)
-            : requestValue(
-                context, node, SearchMessages.FETCH, request, SearchMessages.DOCUMENTS_CODEC);
+    CancellableFetch fetch =
+        new CancellableFetch(context.searchId(), context.getRemainingTime().toNanos(), request);
+    CompletableFuture<List<DocumentRead>> response;
+    if (isLocal(peer)) {
+      response = localServer.fetchDocuments(fetch);
+    } else if (context.metadata().getState().featureLevel() >= FeatureLevel.SECOND) {
+      response =
+          requestValue(
+              context,
+              node,
+              SearchMessages.CANCELLABLE_FETCH,
+              fetch,
+              SearchMessages.DOCUMENTS_CODEC);
+    } else {
+      response =
+          requestValue(
+              context, node, SearchMessages.FETCH, request, SearchMessages.DOCUMENTS_CODEC);
+    }
     counters.add(NodeCounter.SEARCH_FETCHES, 1);
     long callId = addCall(peer, new PendingCall(context, response, 1, isReplicated, hedge));
     return response.whenComplete((_, failure) -> removeCall(peer, callId, failure));

@@ -39,7 +39,7 @@ record SearchContext(
     EventLoop loop) {
 
   /** How long past the search's timeout a node may take to deliver what it has found. */
-  private static final Duration RESPONSE_GRACE = Duration.ofSeconds(1);
+  static final Duration RESPONSE_GRACE = Duration.ofSeconds(1);
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
 

@@ -14,7 +14,7 @@ final class SearchErrors {
   /** No replica could serve a range. Another attempt may succeed. */
   static final ErrorType UNAVAILABLE = new ErrorType(503, "no_shard_available_action_exception");
 
-  static final ErrorType TIMEOUT = new ErrorType(504, "timeout_exception");
+  static final ErrorType TIMEOUT = ErrorType.TIMEOUT;
 
   /** An index was deleted or switched generation during the search, which must start again. */
   static final ErrorType INDEX_CHANGED = new ErrorType(503, "index_changed_exception");
@@ -22,7 +22,7 @@ final class SearchErrors {
   /** A node does not hold its part of a point in time. */
   static final ErrorType CONTEXT_MISSING = new ErrorType(404, "search_context_missing_exception");
 
-  static final ErrorType CANCELLED = new ErrorType(400, "task_cancelled_exception");
+  static final ErrorType CANCELLED = ErrorType.CANCELLED;
 
   private static final Logger LOG = LoggerFactory.getLogger(SearchErrors.class);
 

@@ -45,6 +45,14 @@ final class SearchMessages {
           new Codec<>(FetchRequest::write, FetchRequest::read),
           Reply.createCodec(DOCUMENTS_CODEC));
 
+  /** Replaces {@link #FETCH} from feature level 2 on. */
+  static final Rpc<CancellableFetch, Reply<List<DocumentRead>>> CANCELLABLE_FETCH =
+      new Rpc<>(
+          "search.fetch_cancellable",
+          Lane.SEARCH,
+          new Codec<>(CancellableFetch::write, CancellableFetch::read),
+          Reply.createCodec(DOCUMENTS_CODEC));
+
   static final Rpc<ChunkRequest, byte[]> READ_CHUNK =
       new Rpc<>(
           "search.read_chunk",
@@ -295,6 +303,17 @@ final class SearchMessages {
 
     void write(BinaryWriter output) {
       output.writeVarLong(viewIndex).writeVarLong(document).writeString(id);
+    }
+  }
+
+  /** A fetch of the search {@code searchId}, which times out in {@code timeoutNanos}. */
+  record CancellableFetch(long searchId, long timeoutNanos, FetchRequest request) {
+    static CancellableFetch read(BinaryReader input) {
+      return new CancellableFetch(input.readLong(), input.readVarLong(), FetchRequest.read(input));
+    }
+
+    void write(BinaryWriter output) {
+      request.write(output.writeLong(searchId).writeVarLong(timeoutNanos));
     }
   }
 

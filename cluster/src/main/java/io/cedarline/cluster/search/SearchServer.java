@@ -2,26 +2,42 @@ package io.cedarline.cluster.search;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.cedarline.cluster.search.SearchMessages.CancellableFetch;
 import io.cedarline.cluster.search.SearchMessages.FetchRequest;
 import io.cedarline.cluster.search.SearchMessages.QueryRequest;
 import io.cedarline.cluster.search.SearchMessages.QueryResponse;
 import io.cedarline.common.codec.Empty;
+import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.json.JsonMemory;
+import io.cedarline.common.runtime.Cancellation;
 import io.cedarline.common.runtime.Clock;
 import io.cedarline.common.runtime.MemoryAccount;
 import io.cedarline.common.runtime.MemoryPool;
 import io.cedarline.common.transport.Transport;
+import io.cedarline.search.request.SearchRequest;
 import io.cedarline.shard.DocumentRead;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.lucene.index.QueryTimeout;
+import org.jspecify.annotations.Nullable;
 
 /** Admits the queries and fetches of all coordinators, this node's included. Thread-safe. */
 final class SearchServer {
+  /**
+   * Work continues this long after its timeout, for partial results. The 504 then still reaches the
+   * coordinator.
+   */
+  private static final long ABORT_DELAY_NANOS =
+      SearchContext.RESPONSE_GRACE.minusMillis(100).toNanos();
+
+  /** A fetch of feature level 1 has no timeout unless it includes its search. */
+  private static final Duration DEFAULT_FETCH_TIMEOUT = Duration.ofSeconds(30);
+
   private final MemoryPool pool;
   private final StoredReplies replies;
   private final SearchQueue queue;
@@ -53,7 +69,16 @@ final class SearchServer {
     this.clock = clock;
     running = new RunningQueries(clock);
     transport.register(SearchMessages.QUERY, this::serveRemoteQuery);
-    transport.register(SearchMessages.FETCH, (_, request) -> serveRemoteFetch(request));
+    transport.register(
+        SearchMessages.FETCH,
+        (_, request) -> {
+          SearchRequest search = request.detailedSearch();
+          Duration timeout = search == null ? DEFAULT_FETCH_TIMEOUT : search.timeout();
+          return serveRemoteFetch(request, createAbortCheck(() -> false, timeout.toNanos()));
+        });
+    transport.register(
+        SearchMessages.CANCELLABLE_FETCH,
+        (_, fetch) -> serveRemoteFetch(fetch.request(), createAbortCheck(fetch)));
     transport.register(
         SearchMessages.PING,
         (_, _) ->
@@ -89,9 +114,11 @@ final class SearchServer {
             response, SearchMessages.QUERY_RESPONSE_CODEC, response.estimateHeapBytes());
   }
 
-  private CompletableFuture<Reply<List<DocumentRead>>> serveRemoteFetch(FetchRequest request) {
+  private CompletableFuture<Reply<List<DocumentRead>>> serveRemoteFetch(
+      FetchRequest request, Supplier<@Nullable CedarlineException> abortCheck) {
     return holdRequest(
-        request.estimateBodyBytes(), () -> submitFetch(request, this::createFetchReply));
+        request.estimateBodyBytes(),
+        () -> submitFetch(request, abortCheck, this::createFetchReply));
   }
 
   private Reply<List<DocumentRead>> createFetchReply(List<DocumentRead> documents) {
@@ -137,6 +164,8 @@ final class SearchServer {
     BooleanSupplier isCancelled = cancelled.watch(request.searchId());
     QueryTimeout timeout =
         () -> isCancelled.getAsBoolean() || clock.getNanoTime() - deadlineNanos >= 0;
+    Supplier<@Nullable CedarlineException> abortCheck =
+        createAbortCheck(isCancelled, request.timeoutNanos());
     return targetQueue.submitQuery(
         request.isBatched(),
         () -> {
@@ -148,8 +177,11 @@ final class SearchServer {
                 running.runQuery(
                     request.searchId(),
                     () ->
-                        searcher.executeQuery(
-                            request, clock.getNanoTime() - arrivalNanos, timeout, memory));
+                        Cancellation.callCancellable(
+                            abortCheck,
+                            () ->
+                                searcher.executeQuery(
+                                    request, clock.getNanoTime() - arrivalNanos, timeout, memory)));
             if (response.unservedRanges().size() < request.ranges().size()) {
               gate.recordServedQuery(request.indexUuid());
             }
@@ -158,16 +190,38 @@ final class SearchServer {
         });
   }
 
-  CompletableFuture<List<DocumentRead>> fetchDocuments(FetchRequest request) {
-    return submitFetch(request, Function.identity());
+  CompletableFuture<List<DocumentRead>> fetchDocuments(CancellableFetch fetch) {
+    return submitFetch(fetch.request(), createAbortCheck(fetch), Function.identity());
+  }
+
+  private Supplier<@Nullable CedarlineException> createAbortCheck(CancellableFetch fetch) {
+    return createAbortCheck(cancelled.watch(fetch.searchId()), fetch.timeoutNanos());
+  }
+
+  private Supplier<@Nullable CedarlineException> createAbortCheck(
+      BooleanSupplier isCancelled, long timeoutNanos) {
+    long startNanos = clock.getNanoTime();
+    return () -> {
+      if (isCancelled.getAsBoolean()) {
+        return SearchErrors.createCancelledError();
+      }
+      return clock.getNanoTime() - startNanos - ABORT_DELAY_NANOS < timeoutNanos
+          ? null
+          : new CedarlineException(
+              SearchErrors.TIMEOUT, "the search did not finish within its [timeout]");
+    };
   }
 
   private <T> CompletableFuture<T> submitFetch(
-      FetchRequest request, Function<List<DocumentRead>, T> converter) {
+      FetchRequest request,
+      Supplier<@Nullable CedarlineException> abortCheck,
+      Function<List<DocumentRead>, T> converter) {
     return queue.submitContinuation(
         () -> {
           try (MemoryAccount memory = pool.openThreadAccount("fetching the hits")) {
-            return converter.apply(searcher.fetchDocuments(request, memory));
+            return converter.apply(
+                Cancellation.callCancellable(
+                    abortCheck, () -> searcher.fetchDocuments(request, memory)));
           }
         });
   }

@@ -10,6 +10,7 @@ public record ErrorType(int status, String name) {
   public static final ErrorType MAPPER_PARSING = new ErrorType(400, "mapper_parsing_exception");
   public static final ErrorType VALIDATION =
       new ErrorType(400, "action_request_validation_exception");
+  public static final ErrorType CANCELLED = new ErrorType(400, "task_cancelled_exception");
   public static final ErrorType UNAUTHENTICATED = new ErrorType(401, "security_exception");
   public static final ErrorType FORBIDDEN = new ErrorType(403, "security_exception");
   public static final ErrorType INDEX_NOT_FOUND = new ErrorType(404, "index_not_found_exception");
@@ -26,5 +27,6 @@ public record ErrorType(int status, String name) {
   /** A shard refused a request whose cluster state version is below the shard's fence. */
   public static final ErrorType STALE_METADATA = new ErrorType(503, "stale_metadata_exception");
 
+  public static final ErrorType TIMEOUT = new ErrorType(504, "timeout_exception");
   public static final ErrorType OUTCOME_UNKNOWN = new ErrorType(504, "outcome_unknown_exception");
 }

@@ -1,27 +1,34 @@
 package io.cedarline.common.text;
 
+import io.cedarline.common.runtime.Cancellation;
+
 /** Matches names against patterns in which {@code *} stands for any run of characters. */
 public final class Wildcards {
   private Wildcards() {}
 
   /** Returns whether {@code pattern} matches all of {@code text}, without backtracking. */
   public static boolean matches(String pattern, String text) {
-    if (pattern.indexOf('*') < 0) {
+    Cancellation.countWork(1L + pattern.length() + text.length());
+    int star = pattern.indexOf('*');
+    if (star < 0) {
       return pattern.equals(text);
     }
-    String[] literals = pattern.split("\\*", -1);
-    if (!text.startsWith(literals[0])) {
+    if (!text.regionMatches(0, pattern, 0, star)) {
       return false;
     }
-    int offset = literals[0].length();
-    for (int i = 1; i < literals.length - 1; i++) {
-      int match = text.indexOf(literals[i], offset);
+    int offset = star;
+    int literalStart = star + 1;
+    while ((star = pattern.indexOf('*', literalStart)) >= 0) {
+      int match = text.indexOf(pattern.substring(literalStart, star), offset);
       if (match < 0) {
         return false;
       }
-      offset = match + literals[i].length();
+      offset = match + star - literalStart;
+      literalStart = star + 1;
     }
-    String suffix = literals[literals.length - 1];
-    return text.length() - offset >= suffix.length() && text.endsWith(suffix);
+    int suffixLength = pattern.length() - literalStart;
+    int suffixStart = text.length() - suffixLength;
+    return suffixStart >= offset
+        && text.regionMatches(suffixStart, pattern, literalStart, suffixLength);
   }
 }

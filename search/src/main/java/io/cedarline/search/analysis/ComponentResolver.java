@@ -119,7 +119,8 @@ final class ComponentResolver {
   }
 
   private UnaryOperator<Reader> createCharFilter(JsonNode reference) {
-    return resolve("char_filter", reference, CharFilters::create);
+    UnaryOperator<Reader> filter = resolve("char_filter", reference, CharFilters::create);
+    return input -> MeteredCharFilter.meterOutput(filter.apply(input));
   }
 
   private Tokenization createTokenizer(JsonNode reference) {
@@ -142,7 +143,12 @@ final class ComponentResolver {
     return resolve(
         "filter",
         reference,
-        (type, parameters) -> TokenFilters.create(type, parameters, settings, ruleAnalyzer));
+        (type, parameters) -> {
+          Filter filter = TokenFilters.create(type, parameters, settings, ruleAnalyzer);
+          FilterCost cost = FilterCost.of(type, parameters);
+          return new Filter(
+              filter.effect(), input -> filter.wrapper().apply(cost.meterInput(input)));
+        });
   }
 
   private <T> T resolve(String section, JsonNode reference, Factory<T> factory) {

@@ -17,6 +17,11 @@ final class MeteredText implements CharSequence {
 
   private static final long PROBES_PER_READ = 4;
 
+  /** Reads and probes are charged to the {@link AnalysisBudget} in batches of this size. */
+  private static final int BATCH_SIZE = 256;
+
+  private static final int STEPS_PER_BATCH = BATCH_SIZE / 4;
+
   private final CharSequence text;
   private long remainingReadCount;
   private long remainingProbeCount;
@@ -35,6 +40,9 @@ final class MeteredText implements CharSequence {
     if (--remainingReadCount < 0) {
       throw createError();
     }
+    if (remainingReadCount % BATCH_SIZE == 0) {
+      AnalysisBudget.addSteps(STEPS_PER_BATCH);
+    }
     return text.charAt(index);
   }
 
@@ -42,6 +50,9 @@ final class MeteredText implements CharSequence {
   public int length() {
     if (--remainingProbeCount < 0) {
       throw createError();
+    }
+    if (remainingProbeCount % BATCH_SIZE == 0) {
+      AnalysisBudget.addSteps(STEPS_PER_BATCH / PROBES_PER_READ);
     }
     return text.length();
   }

@@ -169,13 +169,18 @@ record TokenBounds(JsonNode analysis) {
       case "cjk_bigram" -> input.growTokens(2, 0).addSubstrings(1, 1);
       case "shingle" -> {
         int size = parameters.getInt("max_shingle_size", 2, 2);
-        double insertedLength =
-            parameters.getString("token_separator", " ").length()
-                + parameters.getString("filler_token", "_").length();
-        yield input.growTokens(size, size * insertedLength * BYTES_PER_CHARACTER).copyTokens(size);
+        double insertedLength = (double) computeShingleInsertedLength(parameters);
+        yield input.growTokens(size, insertedLength * BYTES_PER_CHARACTER).copyTokens(size);
       }
       default -> TokenBound.NONE;
     };
+  }
+
+  /** Bounds the characters of all separators and fillers in one shingle. */
+  static long computeShingleInsertedLength(JsonOptions parameters) {
+    return (long) parameters.getInt("max_shingle_size", 2, 2)
+        * (parameters.getString("token_separator", " ").length()
+            + parameters.getString("filler_token", "_").length());
   }
 
   private List<Component> resolveComponents(JsonOptions chain, String section) {

@@ -1,5 +1,6 @@
 package io.cedarline.search.batch;
 
+import io.cedarline.common.runtime.Cancellation;
 import io.cedarline.search.column.ColumnCondition;
 import io.cedarline.search.column.ValuePredicate;
 import io.cedarline.search.compile.BoostingQuery;
@@ -426,6 +427,7 @@ final class FilterPlanner {
   }
 
   private @Nullable DocumentSet collectMatches(Weight weight, Segment segment) throws IOException {
+    Cancellation.throwIfCancelled();
     org.apache.lucene.search.Scorer matches =
         weight.scorer(searcher.getLeafContexts().get(segment.index()));
     return matches == null ? null : DocumentSet.collect(matches.iterator(), segment.maxDoc());

@@ -1,23 +1,67 @@
 package io.cedarline.search.compile;
 
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.runtime.AbortedException;
+import io.cedarline.common.runtime.Cancellation;
+import io.cedarline.search.analysis.AnalysisBudget;
 import io.cedarline.search.query.QueryLimits;
+import java.io.IOException;
+import org.apache.lucene.analysis.TokenFilter;
+import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.tokenattributes.TermToBytesRefAttribute;
 
 /**
  * Bounds the memory and time that compiling all queries of one request takes. Lucene's clause limit
  * does not, because it is checked after everything is built. One thread owns an instance.
  */
 public final class CompileBudget {
+  private final AnalysisBudget analysis = AnalysisBudget.createForRequest();
+  private long tokenCount;
+  private long tokenByteCount;
   private long characterCount;
   private int fuzzyTermCount;
   private long automatonByteCount;
 
   /** Counts {@code text}, which is about to be analysed or made an automaton, once per field. */
   void addText(String text, int fieldCount) {
+    Cancellation.throwIfCancelled();
     characterCount += (text.length() + 1L) * fieldCount;
     QueryLimits.checkLimit(
         "the length of all match texts and patterns, counted once per field,",
         characterCount,
         QueryLimits.MAX_TOTAL_TEXT_LENGTH);
+  }
+
+  AnalysisBudget getAnalysisBudget() {
+    return analysis;
+  }
+
+  /** Returns {@code tokens}, counted: Lucene's builder keeps them all before it counts clauses. */
+  TokenStream meterTokens(TokenStream tokens) {
+    return new TokenFilter(tokens) {
+      private final TermToBytesRefAttribute term = getAttribute(TermToBytesRefAttribute.class);
+
+      @Override
+      public boolean incrementToken() throws IOException {
+        boolean hasToken = input.incrementToken();
+        if (hasToken) {
+          addToken(term.getBytesRef().length);
+        }
+        return hasToken;
+      }
+    };
+  }
+
+  private void addToken(int byteCount) {
+    tokenByteCount += byteCount;
+    if (++tokenCount > QueryLimits.MAX_TOKEN_COUNT
+        || tokenByteCount > QueryLimits.MAX_TOKEN_BYTES) {
+      throw new AbortedException(
+          new CedarlineException(
+              QueryLimits.TOO_MANY_CLAUSES,
+              "the match texts have more than %d tokens or %d bytes of tokens, counted once per field and per combination of synonyms"
+                  .formatted(QueryLimits.MAX_TOKEN_COUNT, QueryLimits.MAX_TOKEN_BYTES)));
+    }
   }
 
   void addFuzzyTerm() {

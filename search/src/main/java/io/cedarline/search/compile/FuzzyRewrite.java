@@ -1,5 +1,6 @@
 package io.cedarline.search.compile;
 
+import io.cedarline.common.runtime.Cancellation;
 import java.io.IOException;
 import java.util.Optional;
 import org.apache.lucene.search.FuzzyQuery;
@@ -24,6 +25,7 @@ public final class FuzzyRewrite extends MultiTermQuery.RewriteMethod {
 
   @Override
   public Query rewrite(IndexSearcher searcher, MultiTermQuery query) throws IOException {
+    Cancellation.throwIfCancelled();
     int maxTermCount = Math.min(maxExpansions, IndexSearcher.getMaxClauseCount());
     Optional<Query> expanded =
         searcher instanceof Expander expander

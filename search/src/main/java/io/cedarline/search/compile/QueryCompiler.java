@@ -55,6 +55,10 @@ public final class QueryCompiler {
 
   /** The result may also match documents of other nesting levels. */
   public Query compile(QueryNode node) {
+    return context.budget().getAnalysisBudget().callMetered(() -> compileNode(node));
+  }
+
+  private Query compileNode(QueryNode node) {
     return switch (node) {
       case QueryNode.MatchAll _ -> MatchAllDocsQuery.INSTANCE;
       case QueryNode.MatchNone _ -> MatchNoDocsQuery.INSTANCE;

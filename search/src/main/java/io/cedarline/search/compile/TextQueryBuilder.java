@@ -86,6 +86,14 @@ class TextQueryBuilder extends QueryBuilder {
     };
   }
 
+  /** Lucene calls this for the text, and again for each path through a graph of synonyms. */
+  @Override
+  protected @Nullable Query createFieldQuery(
+      TokenStream source, Occur operator, String name, boolean quoted, int slop) {
+    return super.createFieldQuery(
+        context.budget().meterTokens(source), operator, name, quoted, slop);
+  }
+
   /** A word that a separator follows is complete, so it is not a prefix. */
   private boolean endsInToken(String text) {
     try (TokenStream stream = analyzer.tokenStream(field.getName(), text)) {

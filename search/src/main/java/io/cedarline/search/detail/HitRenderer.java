@@ -3,6 +3,7 @@ package io.cedarline.search.detail;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.json.JsonMemory;
+import io.cedarline.common.runtime.Cancellation;
 import io.cedarline.common.runtime.MemoryAccount;
 import io.cedarline.common.runtime.MemoryReservation;
 import io.cedarline.search.compile.CompileContext;
@@ -53,6 +54,7 @@ public final class HitRenderer {
    * the result.
    */
   public byte[] renderHit(int readerIndex, String id, byte[] source) {
+    Cancellation.throwIfCancelled();
     return memory.callAndRelease(
         () ->
             JsonMemory.generateText(

@@ -1,5 +1,6 @@
 package io.cedarline.search.execution;
 
+import io.cedarline.common.runtime.AbortedException;
 import io.cedarline.common.runtime.MemoryAccount;
 import io.cedarline.common.runtime.NodeCounter;
 import io.cedarline.common.runtime.NodeCounters;
@@ -116,6 +117,8 @@ public final class SearchExecutor implements SegmentWarmer {
       IndexSchema schema, List<ShardReader> shards, IOFunction<ResidentView, T> action) {
     try (ResidentView view = cache.openView(schema.getDefinition().uuid(), shards)) {
       return action.apply(view);
+    } catch (AbortedException e) {
+      throw e.getError();
     } catch (IndexSearcher.TooManyClauses _) {
       throw QueryLimits.createTooManyClausesError();
     } catch (TooComplexToDeterminizeException | FuzzyTermsEnum.FuzzyTermsException e) {

@@ -1,5 +1,6 @@
 package io.cedarline.search.highlight;
 
+import io.cedarline.common.runtime.Cancellation;
 import io.cedarline.common.runtime.MemoryReservation;
 import io.cedarline.search.mapping.KeywordFieldType;
 import io.cedarline.search.mapping.StringFieldType;
@@ -56,6 +57,7 @@ final class FieldHighlighter {
         "the length of the highlighted field [" + field.getName() + "]",
         text.length(),
         MAX_TEXT_LENGTH);
+    Cancellation.throwIfCancelled();
     bounds.setText(text);
     List<Passage> passages = selectPassages(findPassages(text, memory), text.length());
     if (passages.isEmpty() && options.noMatchSize() > 0) {

@@ -1,5 +1,6 @@
 package io.cedarline.search.highlight;
 
+import io.cedarline.common.runtime.Cancellation;
 import io.cedarline.common.runtime.MemoryReservation;
 import io.cedarline.search.mapping.MetadataFields;
 import io.cedarline.search.mapping.StringFieldType;
@@ -51,7 +52,11 @@ final class MatchFinder extends UnifiedHighlighter {
 
   /** Returns a test for the fields whose clauses are highlighted in {@code field}. */
   static Predicate<String> createFieldMatcher(StringFieldType field, boolean requiresFieldMatch) {
-    return requiresFieldMatch ? field.getName()::equals : name -> !name.equals(MetadataFields.ID);
+    return name -> {
+      // Lucene calls nothing else of ours while it collects the occurrences of phrases.
+      Cancellation.throwIfCancelled();
+      return requiresFieldMatch ? field.getName().equals(name) : !name.equals(MetadataFields.ID);
+    };
   }
 
   /** Each term of a phrase is a match by itself. */

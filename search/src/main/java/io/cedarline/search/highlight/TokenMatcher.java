@@ -1,5 +1,6 @@
 package io.cedarline.search.highlight;
 
+import io.cedarline.common.runtime.Cancellation;
 import io.cedarline.common.runtime.MemoryReservation;
 import io.cedarline.search.highlight.FieldClauses.Label;
 import io.cedarline.search.highlight.FieldClauses.TermPattern;
@@ -96,6 +97,7 @@ final class TokenMatcher {
       }
       if (!clauses.getPatterns().isEmpty()) {
         BytesRef term = bytes.getBytesRef();
+        Cancellation.countWork((long) term.length * clauses.getPatterns().size());
         for (TermPattern pattern : clauses.getPatterns()) {
           if (pattern.matcher().test(term)) {
             patternTokens.add(createToken(pattern.label(), offsets, valueStart, memory));
@@ -137,6 +139,7 @@ final class TokenMatcher {
   private List<Match> createMatches() {
     BitSet inPhrase = new BitSet();
     for (List<Set<Label>> phrase : clauses.getPhrases()) {
+      Cancellation.countWork((long) termTokens.size() * phrase.size());
       for (int first = 0; first + phrase.size() <= termTokens.size(); first++) {
         if (startsPhrase(first, phrase)) {
           inPhrase.set(first, first + phrase.size());

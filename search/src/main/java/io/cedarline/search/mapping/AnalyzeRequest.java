@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.index.IndexSettings;
 import io.cedarline.common.json.Json;
+import io.cedarline.search.analysis.AnalysisBudget;
 import io.cedarline.search.analysis.IndexAnalyzers;
 import io.cedarline.search.parse.JsonOptions;
 import java.io.IOException;
@@ -38,7 +39,7 @@ public final class AnalyzeRequest {
   /** Returns the response body. Without {@code schema}, only built-in components are known. */
   public static ObjectNode execute(ObjectNode body, @Nullable IndexSchema schema) {
     AnalyzeRequest request = new AnalyzeRequest(body);
-    request.analyzeAll(schema);
+    AnalysisBudget.createForRequest().runOrRefuse(() -> request.analyzeAll(schema));
     return Json.MAPPER.createObjectNode().set("tokens", request.tokens);
   }
 

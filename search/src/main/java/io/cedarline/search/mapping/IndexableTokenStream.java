@@ -1,5 +1,6 @@
 package io.cedarline.search.mapping;
 
+import io.cedarline.common.runtime.AbortedException;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.Iterator;
@@ -86,6 +87,8 @@ final class IndexableTokenStream extends TokenStream {
       }
       current.stream().end();
       position += current.increment().getPositionIncrement();
+    } catch (AbortedException e) {
+      throw e.withContext("failed to analyze field [" + textType.getName() + "]");
     } catch (RuntimeException | StackOverflowError e) {
       budget.recordLoss(textType, "the analyzer failed: " + e);
       LOGGER.warn(

@@ -2,6 +2,7 @@ package io.cedarline.search.mapping;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.runtime.AbortedException;
 import io.cedarline.search.analysis.IndexAnalyzers;
 import io.cedarline.search.parse.JsonOptions;
 import java.util.Map;
@@ -89,6 +90,8 @@ public final class KeywordFieldType extends StringFieldType {
     }
     try {
       return normalizer.normalize(getName(), text);
+    } catch (AbortedException e) {
+      throw e.withContext("failed to analyze field [" + getName() + "]");
     } catch (RuntimeException | StackOverflowError e) {
       // A user's regular expression can overflow the stack on a long value.
       throw createError("the normalizer of field [" + getName() + "] failed: " + e);

@@ -17,6 +17,11 @@ public final class QueryLimits {
   /** Characters in all match texts and patterns of a request, counted once per field. */
   public static final int MAX_TOTAL_TEXT_LENGTH = 65_536;
 
+  /** Tokens that analysis makes of all match texts of a request. */
+  public static final int MAX_TOKEN_COUNT = 1 << 17;
+
+  public static final int MAX_TOKEN_BYTES = 4 << 20;
+
   /** The memory of all compiled prefixes and wildcard patterns of a request. */
   public static final int MAX_AUTOMATON_BYTES = 16 << 20;
 

@@ -1,5 +1,6 @@
 package io.cedarline.search.resident;
 
+import io.cedarline.common.runtime.AbortedException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -59,7 +60,7 @@ final class CacheEntry {
     try {
       update.loadMissingValues(loader);
       snapshot = new Snapshot(group.getSegmentIds(), update.values, update.byteCounts);
-    } catch (NotResidentException e) {
+    } catch (NotResidentException | AbortedException e) {
       update.moveValuesToOthers();
       snapshot = EMPTY;
       finishUpdate(update);

@@ -2,6 +2,7 @@ package io.cedarline.server.document;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.common.error.CedarlineException;
@@ -26,6 +27,12 @@ import org.jspecify.annotations.Nullable;
 final class BulkParser {
   private static final int ITEM_BYTES = 512;
   private static final int ITEMS_PER_RESERVATION = 16;
+
+  /** {@link #ITEM_BYTES} covers an index name of this size. */
+  private static final int INCLUDED_NAME_BYTES = 255;
+
+  /** An item's result and its error both name the index, and the response is copied once. */
+  private static final int NAME_COPY_COUNT = 4;
 
   /** One item of the request. */
   sealed interface Item {
@@ -61,6 +68,7 @@ final class BulkParser {
    */
   List<Item> parseItems(MemoryReservation memory) {
     List<Item> items = new ArrayList<>();
+    long itemBytes = estimateItemBytes();
     for (byte[] line = readLine(); line != null; line = readLine()) {
       if (items.size() == Limits.MAX_BULK_ITEMS) {
         throw new CedarlineException(
@@ -68,7 +76,7 @@ final class BulkParser {
             "a bulk request may have at most " + Limits.MAX_BULK_ITEMS + " items");
       }
       if (items.size() % ITEMS_PER_RESERVATION == 0) {
-        memory.reserve((long) ITEMS_PER_RESERVATION * ITEM_BYTES);
+        memory.reserve(ITEMS_PER_RESERVATION * itemBytes);
       }
       items.add(parseItem(line));
     }
@@ -76,6 +84,13 @@ final class BulkParser {
       throw WriteAction.createValidationError("no requests added");
     }
     return items;
+  }
+
+  /** The response repeats the index of the URL for each item, although the body does not. */
+  private long estimateItemBytes() {
+    int nameBytes =
+        defaultIndex == null ? 0 : JsonStringEncoder.getInstance().quoteAsUTF8(defaultIndex).length;
+    return ITEM_BYTES + (long) NAME_COPY_COUNT * Math.max(0, nameBytes - INCLUDED_NAME_BYTES);
   }
 
   /** Returns the next line that is not blank, without the whitespace around it. */

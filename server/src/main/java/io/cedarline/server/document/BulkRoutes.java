@@ -26,8 +26,10 @@ import java.util.concurrent.TimeUnit;
 /** The {@code _bulk} endpoint. */
 public final class BulkRoutes {
   private final DocumentCoordinator documents;
+  private final SourceRenderer sourceRenderer;
 
-  public BulkRoutes(DocumentCoordinator documents) {
+  public BulkRoutes(DocumentCoordinator documents, SourceRenderer sourceRenderer) {
+    this.sourceRenderer = sourceRenderer;
     this.documents = documents;
   }
 
@@ -69,10 +71,14 @@ public final class BulkRoutes {
             options.timeout(),
             request::checkCredential,
             request.openReadReservation())
-        .thenApplyAsync(
+        .thenComposeAsync(
             results ->
-                renderResults(
-                    items, results, options.refresh(), request.getPrincipal(), startNanos),
+                sourceRenderer.renderWrite(
+                    request,
+                    options.timeout(),
+                    () ->
+                        renderResults(
+                            items, results, options.refresh(), request.getPrincipal(), startNanos)),
             request.getExecutor());
   }
 

@@ -47,6 +47,7 @@ import org.jspecify.annotations.Nullable;
 /** Get, exists, {@code _source} and {@code _mget}. */
 public final class GetRoutes {
   private final DocumentCoordinator documents;
+  private final SourceRenderer sourceRenderer;
   private final MetadataClient metadata;
   private final MemoryPool pool;
 
@@ -59,7 +60,12 @@ public final class GetRoutes {
 
   private record FilteredItem(GetItem item, Projection projection) {}
 
-  public GetRoutes(DocumentCoordinator documents, MetadataClient metadata, MemoryPool pool) {
+  public GetRoutes(
+      DocumentCoordinator documents,
+      MetadataClient metadata,
+      MemoryPool pool,
+      SourceRenderer sourceRenderer) {
+    this.sourceRenderer = sourceRenderer;
     this.pool = pool;
     this.metadata = metadata;
     this.documents = documents;
@@ -192,7 +198,9 @@ public final class GetRoutes {
             ? refreshIndices(items, timeout)
                 .thenCompose(_ -> documents.getDocuments(items, timeout, memory))
             : documents.getDocuments(items, timeout, memory);
-    return results.thenApplyAsync(found -> renderer.apply(found, memory), request.getExecutor());
+    return results.thenComposeAsync(
+        found -> sourceRenderer.renderRead(request, timeout, () -> renderer.apply(found, memory)),
+        request.getExecutor());
   }
 
   /** The read itself reports an index that is missing. */

@@ -24,8 +24,10 @@ import java.util.concurrent.CompletableFuture;
 /** Index, create, update and delete of one document. */
 public final class WriteRoutes {
   private final DocumentCoordinator documents;
+  private final SourceRenderer sourceRenderer;
 
-  public WriteRoutes(DocumentCoordinator documents) {
+  public WriteRoutes(DocumentCoordinator documents, SourceRenderer sourceRenderer) {
+    this.sourceRenderer = sourceRenderer;
     this.documents = documents;
   }
 
@@ -104,12 +106,16 @@ public final class WriteRoutes {
     write.checkPermission(request.getPrincipal());
     return documents
         .write(write.item(), options.refresh(), options.timeout(), request::checkCredential)
-        .thenApplyAsync(
+        .thenComposeAsync(
             result ->
-                renderResult(
-                    write.redactFailure(result, request.getPrincipal()),
-                    options.refresh(),
-                    write.sourceFilter()),
+                sourceRenderer.renderWrite(
+                    request,
+                    options.timeout(),
+                    () ->
+                        renderResult(
+                            write.redactFailure(result, request.getPrincipal()),
+                            options.refresh(),
+                            write.sourceFilter())),
             request.getExecutor());
   }
 

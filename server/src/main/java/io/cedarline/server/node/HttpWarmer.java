@@ -13,6 +13,7 @@ import io.cedarline.http.Method;
 import io.cedarline.http.Router;
 import io.cedarline.http.SelfClient;
 import io.cedarline.http.SelfClient.Request;
+import io.cedarline.server.document.SourceRenderer;
 import io.cedarline.server.document.WriteRoutes;
 import io.cedarline.server.search.SearchRoutes;
 import java.io.IOException;
@@ -65,7 +66,8 @@ final class HttpWarmer implements RequestWarmer, AutoCloseable {
   static HttpWarmer create(HttpServer server, ClusterNode node) {
     Router router = new Router();
     new SearchRoutes(node.getSearch(), node.getPorts().runtime().getClock()).register(router);
-    new WriteRoutes(node.getDocuments()).register(router);
+    new WriteRoutes(node.getDocuments(), new SourceRenderer(node.getSearch()::finishSearch))
+        .register(router);
     return new HttpWarmer(
         server,
         router,

@@ -6,6 +6,7 @@ import io.cedarline.http.Router;
 import io.cedarline.server.console.ConsoleRoutes;
 import io.cedarline.server.document.BulkRoutes;
 import io.cedarline.server.document.GetRoutes;
+import io.cedarline.server.document.SourceRenderer;
 import io.cedarline.server.document.WriteRoutes;
 import io.cedarline.server.feed.FeedRoutes;
 import io.cedarline.server.index.AnalyzeRoutes;
@@ -39,9 +40,14 @@ final class Routes {
       NodeConfig config, ClusterNode node, ClusterCredentials credentials, Clock clock) {
     Router router = new Router();
     MetadataReader metadataReader = new MetadataReader(node.getMetadata(), node.getFences());
-    new WriteRoutes(node.getDocuments()).register(router);
-    new BulkRoutes(node.getDocuments()).register(router);
-    new GetRoutes(node.getDocuments(), node.getMetadata(), node.getSearch().getMemoryPool())
+    SourceRenderer sourceRenderer = new SourceRenderer(node.getSearch()::finishSearch);
+    new WriteRoutes(node.getDocuments(), sourceRenderer).register(router);
+    new BulkRoutes(node.getDocuments(), sourceRenderer).register(router);
+    new GetRoutes(
+            node.getDocuments(),
+            node.getMetadata(),
+            node.getSearch().getMemoryPool(),
+            sourceRenderer)
         .register(router);
     new IndexChangeRoutes(node.getIndices()).register(router);
     new IndexInfoRoutes(metadataReader).register(router);

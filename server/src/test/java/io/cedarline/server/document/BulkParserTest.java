@@ -11,6 +11,7 @@ import io.cedarline.search.fetch.SourceFilter;
 import io.cedarline.shard.mutation.Operation;
 import io.cedarline.shard.mutation.Precondition;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.Size;
@@ -116,5 +117,16 @@ class BulkParserTest {
     } catch (CedarlineException e) {
       assertThat(e.getType().status()).isEqualTo(400);
     }
+  }
+
+  @Test
+  void reservesTheIndexNameOfTheUrlForEachItem() {
+    AtomicLong reservedBytes = new AtomicLong();
+    byte[] body = "{\"delete\":{\"_id\":\"1\"}}\n".repeat(100).getBytes(UTF_8);
+
+    new BulkParser(body, "a".repeat(16_000), SourceFilter.NONE, false)
+        .parseItems(reservedBytes::addAndGet);
+
+    assertThat(reservedBytes.get()).isGreaterThan(100 * 2 * 16_000);
   }
 }

@@ -16,6 +16,7 @@ import io.cedarline.http.Method;
 import io.cedarline.http.RestResponse;
 import io.cedarline.http.Route;
 import io.cedarline.http.Router;
+import io.cedarline.server.document.SourceRenderer;
 import io.cedarline.server.document.WriteRoutes;
 import io.cedarline.shard.mutation.IdempotencyKey;
 import io.cedarline.shard.mutation.Operation;
@@ -57,7 +58,8 @@ class HttpWarmerTest {
                   writes.add((WriteItem) arguments[0]);
                   throw new CedarlineException(ErrorType.REJECTED, "the write was only recorded");
                 });
-    new WriteRoutes(documents).register(router);
+    new WriteRoutes(documents, new SourceRenderer(renderer -> renderer.get().toFuture()))
+        .register(router);
     return router;
   }
 

@@ -4,6 +4,7 @@ import io.cedarline.common.codec.Digests;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.index.IndexDefinition;
+import io.cedarline.search.analysis.AnalysisBudget;
 import io.cedarline.search.mapping.IndexSchema;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -24,6 +25,8 @@ final class AnalysisChecks {
   private final Map<Key, byte[]> pendingSources = new LinkedHashMap<>();
 
   private final Map<Key, Optional<CedarlineException>> results = new HashMap<>();
+
+  private volatile boolean cancelled;
 
   /** Throws if {@code source} is known to fail. */
   void checkDocument(byte[] source, IndexDefinition definition) {
@@ -49,8 +52,17 @@ final class AnalysisChecks {
 
   void runPending() {
     pendingSources.forEach(
-        (key, source) -> results.put(key, findFailure(key.definition(), source)));
+        (key, source) -> {
+          if (!cancelled) {
+            results.put(key, findFailure(key.definition(), source));
+          }
+        });
     discardPending();
+  }
+
+  /** Any thread. Makes {@link #runPending} skip its remaining documents. */
+  void cancelPending() {
+    cancelled = true;
   }
 
   void discardPending() {
@@ -64,7 +76,10 @@ final class AnalysisChecks {
   private static Optional<CedarlineException> findFailure(
       IndexDefinition definition, byte[] source) {
     try {
-      IndexSchema.of(definition).validateAnalysis(DocumentSources.parseStored(source));
+      // Building a schema analyses its synonyms, which must not count as the document's work.
+      IndexSchema schema = IndexSchema.of(definition);
+      AnalysisBudget.createForDocument()
+          .runOrRefuse(() -> schema.validateAnalysis(DocumentSources.parseStored(source)));
       return Optional.empty();
     } catch (CedarlineException e) {
       return Optional.of(e);

@@ -26,6 +26,7 @@ public final class ClientRequest {
   private final CompletableFuture<List<WriteOutcome>> result = new CompletableFuture<>();
   private final AnalysisChecks analysisChecks = new AnalysisChecks();
   private int loggedDocumentCount;
+  private boolean isEntryOvertaken;
   private SourceBudget sourceBudget;
   private int evaluatedDocumentCount;
   private WriteOutcome.@Nullable Refused newFieldRefusal;
@@ -81,6 +82,7 @@ public final class ClientRequest {
     sourceBudget = entry.getSourceBudget();
     loggedDocumentCount = evaluatedDocumentCount;
     analysisChecks.discardResults();
+    isEntryOvertaken = false;
     if (isFullyLogged()) {
       answerAfter(applied);
     }
@@ -108,6 +110,13 @@ public final class ClientRequest {
 
   AnalysisChecks getAnalysisChecks() {
     return analysisChecks;
+  }
+
+  /** Returns whether later requests may overtake the next entry, which they may once. */
+  boolean tryMarkOvertaken() {
+    boolean isFirst = !isEntryOvertaken;
+    isEntryOvertaken = true;
+    return isFirst;
   }
 
   boolean isFullyLogged() {

@@ -34,6 +34,9 @@ public final class WriteQueue {
   private static final long MAX_PENDING_BYTES = 4 << 20;
   private static final Duration BACKPRESSURE_DELAY = Duration.ofMillis(2);
 
+  /** How long the analysis of the first item delays the others. */
+  private static final Duration MAX_ANALYSIS_DELAY = Duration.ofMillis(250);
+
   /** Other tasks of the event loop, such as heartbeats, run after this many records or bytes. */
   private static final int RECORDS_PER_TURN = 128;
 
@@ -60,6 +63,9 @@ public final class WriteQueue {
 
   /** Requests that wait for new dynamic fields. They do not delay the others. */
   private final List<ClientItem> awaitingFields = new ArrayList<>();
+
+  /** Requests whose analysis has exceeded {@link #MAX_ANALYSIS_DELAY}. */
+  private final List<ClientItem> awaitingAnalysis = new ArrayList<>();
 
   private long turnByteCount;
   private boolean drainScheduled;
@@ -186,7 +192,7 @@ public final class WriteQueue {
       removeFirstRequest(request);
       awaitFields(item, extended.get(), builder.createExtender());
     } else if (request.getAnalysisChecks().hasPending()) {
-      startAnalysis(request.getAnalysisChecks());
+      startAnalysis(item);
     } else {
       request.markLogged(builder, scope.callConfined(() -> log.append(builder.getRecords())));
       prefetcher.removeChunks(request, request.getLoggedDocumentCount());
@@ -204,7 +210,8 @@ public final class WriteQueue {
   }
 
   /** Throws a 429 if the sources that wait for analysis on this node leave no room for these. */
-  private void startAnalysis(AnalysisChecks checks) {
+  private void startAnalysis(ClientItem item) {
+    AnalysisChecks checks = item.request.getAnalysisChecks();
     CompletableFuture<Void> finished =
         analysisBudget.admit(
             context.getShardId(),
@@ -217,13 +224,41 @@ public final class WriteQueue {
       throw rejection;
     }
     analyzing = true;
-    scope
-        .resume(finished)
-        .whenComplete(
-            (_, _) -> {
-              analyzing = false;
-              scope.execute(this::drain);
-            });
+    CompletableFuture<Void> resumed = scope.resume(finished);
+    resumed.whenComplete(
+        (_, _) -> {
+          if (awaitingAnalysis.remove(item)) {
+            items.add(new ClientItem(item.request, context.getNanoTime()));
+            scheduleDrain();
+          } else {
+            resumeDrain();
+          }
+        });
+    scope.schedule(
+        MAX_ANALYSIS_DELAY,
+        () -> {
+          if (!resumed.isDone()) {
+            deferFirstRequest();
+          }
+        });
+  }
+
+  /**
+   * Others can change the source of an update. Its second analysis makes them wait, so it cannot
+   * starve.
+   */
+  private void deferFirstRequest() {
+    if (items.peekFirst() instanceof ClientItem item && item.request.tryMarkOvertaken()) {
+      items.removeFirst();
+      awaitingAnalysis.add(item);
+      prefetcher.removeChunks(item.request, item.request.getDocuments().size());
+      resumeDrain();
+    }
+  }
+
+  private void resumeDrain() {
+    analyzing = false;
+    scope.execute(this::drain);
   }
 
   private void awaitFields(
@@ -276,15 +311,18 @@ public final class WriteQueue {
 
   /** Fails the waiting requests, with {@code cause} if none of their items was appended. */
   public void stop(RuntimeException cause) {
+    items.addAll(awaitingAnalysis);
+    awaitingAnalysis.clear();
     items.addAll(awaitingFields);
     awaitingFields.clear();
     while (!items.isEmpty()) {
       switch (items.removeFirst()) {
-        case ClientItem(ClientRequest request, _) ->
-            request
-                .getResult()
-                .completeExceptionally(
-                    request.isPartlyLogged() ? log.createOutcomeUnknown() : cause);
+        case ClientItem(ClientRequest request, _) -> {
+          request.getAnalysisChecks().cancelPending();
+          request
+              .getResult()
+              .completeExceptionally(request.isPartlyLogged() ? log.createOutcomeUnknown() : cause);
+        }
         case BackgroundItem item -> item.applied.completeExceptionally(cause);
       }
     }

@@ -1,0 +1,87 @@
+package io.cedarline.search.analysis;
+
+import static io.cedarline.search.mapping.TestSchemas.parseJson;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.search.mapping.AnalyzeRequest;
+import io.cedarline.search.mapping.IndexSchema;
+import io.cedarline.search.mapping.TestSchemas;
+import java.util.Collections;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class AnalysisBudgetTest {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          a  | 1      | keyword  | 25 | 'keyword_repeat'
+          a/ | 400    | standard | 16 | {'type': 'shingle', 'output_unigrams': false}
+          ae | 100000 | keyword  | 1  | 'german_normalization'
+          a/ | 3000   | path_hierarchy | 1 | {'type': 'dictionary_decompounder', 'word_list': ['arm']}
+          """)
+  void refusesWorkThatTheOutputDoesNotShow(
+      String unit, int unitCount, String tokenizer, int filterCount, String filter) {
+    ObjectNode body =
+        parseJson(
+            "{'text': '%s', 'tokenizer': '%s', 'filter': [%s, 'truncate', 'limit']}"
+                .formatted(
+                    unit.repeat(unitCount),
+                    tokenizer,
+                    String.join(",", Collections.nCopies(filterCount, filter))));
+
+    assertThatThrownBy(() -> AnalyzeRequest.execute(body, null))
+        .isInstanceOf(CedarlineException.class)
+        .hasMessageContaining("steps");
+  }
+
+  @Test
+  void analyzerIsReusableAfterItsCharacterFiltersExceedTheLimit() {
+    IndexSchema schema =
+        TestSchemas.createSchema(
+            """
+            {'analysis': {'char_filter': {'long': {'type': 'mapping', 'mappings': ['a=>%s']}},
+              'analyzer': {'default': {'char_filter': ['long', 'long'], 'tokenizer': 'keyword', 'filter': 'truncate'}}}}
+            """
+                .formatted("a".repeat(1000)),
+            "{}");
+
+    assertThatThrownBy(() -> AnalyzeRequest.execute(parseJson("{'text': 'aaaaa'}"), schema))
+        .isInstanceOf(CedarlineException.class)
+        .hasMessageContaining("[char_filter]");
+    assertThat(AnalyzeRequest.execute(parseJson("{'text': 'b'}"), schema).findValuesAsText("token"))
+        .containsExactly("b");
+  }
+
+  @Test
+  void acceptsADocumentOfTheMaximumSizeInALongChain() {
+    IndexSchema schema =
+        TestSchemas.createSchema(
+            """
+                      {'analysis': {'filter': {'compounds': {'type': 'dictionary_decompounder', 'word_list': ['tisch']}},
+            'analyzer': {'default': {'char_filter': 'html_strip', 'tokenizer': 'standard',
+                        'filter': ['word_delimiter_graph', 'lowercase', 'compounds',
+                          'stop', 'german_normalization', 'asciifolding', 'keyword_repeat', 'porter_stem', 'remove_duplicates']}}}}
+            """,
+            "{'properties': {'text': {'type': 'text'}}}");
+    ObjectNode source =
+        parseJson(
+            "{'text': '%s'}"
+                .formatted("Alter Esstisch mit vier Stuehlen, Eiche. ".repeat(100_000)));
+
+    assertThatCode(
+            () ->
+                AnalysisBudget.createForDocument()
+                    .runOrRefuse(() -> schema.validateAnalysis(source)))
+        .doesNotThrowAnyException();
+  }
+}

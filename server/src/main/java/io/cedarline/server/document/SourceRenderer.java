@@ -1,0 +1,87 @@
+package io.cedarline.server.document;
+
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.runtime.Cancellation;
+import io.cedarline.common.runtime.Futures;
+import io.cedarline.http.RestRequest;
+import io.cedarline.http.RestResponse;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Renders responses that apply a client's field patterns to sources, at an unknown cost. One that
+ * is too slow for an HTTP thread starts again on a search thread, where it can time out.
+ * Thread-safe.
+ */
+public final class SourceRenderer {
+  private static final Duration HTTP_THREAD_TIMEOUT = Duration.ofMillis(20);
+
+  /** A request's {@code timeout} may be 0, which means not to wait for a shard. */
+  private static final Duration MIN_TIMEOUT = Duration.ofSeconds(1);
+
+  private final Function<Supplier<RestResponse>, CompletableFuture<RestResponse>> searchThreads;
+
+  public SourceRenderer(
+      Function<Supplier<RestResponse>, CompletableFuture<RestResponse>> searchThreads) {
+    this.searchThreads = searchThreads;
+  }
+
+  /**
+   * May call {@code renderer} twice. {@code timeout} starts now, because one slow shard may have
+   * used it up.
+   */
+  CompletableFuture<RestResponse> renderRead(
+      RestRequest request, Duration timeout, Supplier<RestResponse> renderer) {
+    long startNanos = System.nanoTime();
+    try {
+      return Cancellation.callCancellable(
+              () -> findTimeoutError(startNanos, HTTP_THREAD_TIMEOUT), renderer)
+          .toFuture();
+    } catch (CedarlineException e) {
+      if (!e.getType().equals(ErrorType.TIMEOUT)) {
+        throw e;
+      }
+    }
+    Duration effectiveTimeout = timeout.compareTo(MIN_TIMEOUT) < 0 ? MIN_TIMEOUT : timeout;
+    return searchThreads.apply(
+        () ->
+            Cancellation.callCancellable(
+                () ->
+                    request.isClientGone()
+                        ? new CedarlineException(
+                            ErrorType.CANCELLED, "the client has closed the connection")
+                        : findTimeoutError(startNanos, effectiveTimeout),
+                renderer));
+  }
+
+  /**
+   * Like {@link #renderRead}, but the second call fails only with a 504: a 4xx would mean that
+   * nothing was written.
+   */
+  CompletableFuture<RestResponse> renderWrite(
+      RestRequest request, Duration timeout, Supplier<RestResponse> renderer) {
+    return renderRead(request, timeout, renderer)
+        .exceptionally(
+            failure -> {
+              throw new CedarlineException(
+                  ErrorType.OUTCOME_UNKNOWN,
+                  "the request was executed, but its response failed: "
+                      + Futures.unwrap(failure).getMessage(),
+                  failure);
+            });
+  }
+
+  private static @Nullable CedarlineException findTimeoutError(long startNanos, Duration timeout) {
+    return Duration.ofNanos(System.nanoTime() - startNanos).compareTo(timeout) < 0
+        ? null
+        : new CedarlineException(
+            ErrorType.TIMEOUT,
+            "matching the patterns of [_source] or [stored_fields] exceeded the [timeout] of "
+                + timeout.toMillis()
+                + "ms");
+  }
+}
