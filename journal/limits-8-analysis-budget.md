@@ -11,8 +11,9 @@
 - `AnalysisBudget` counts the input of every token filter, the output of every character filter, and the reads of patterns. A token
   is charged before its filter sees it, quadratically unless the filter is known to be linear. The weights are estimates. The
   document above gets a 400 in 0.8 s. Indexing, restores and rollovers have no budget, so stored documents index as before.
-- After 250 ms the request leaves the queue, and is evaluated again when its check ends. That happens once per entry, or updates of
-  a busy document could starve.
+- After 250 ms the request leaves the queue, and is evaluated again when its check ends. That happens once per entry, or new fields of
+  other writes could starve it. Later requests for its documents wait behind it in `OvertakenRequests`. The first version let them
+  overtake too, so that a write that had timed out could replace the client's next one; a review found that.
 
 A time limit was rejected: a busy leader would store a 400 for a document that an idle one accepts. So was a budget in proportion to
 the text, because n-grams rightly take a thousand steps per character.

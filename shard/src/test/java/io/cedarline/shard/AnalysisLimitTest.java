@@ -123,21 +123,25 @@ class AnalysisLimitTest {
   }
 
   @Test
-  void writesOvertakeASlowAnalysisOnceAndAreNotLost() {
-    CompletableFuture<List<WriteOutcome>> slow =
-        startSlowWrite(index("a", "1", createSource("whole", 30_000)));
-    assertThat(describe(cluster.write(index("b", "2", "{}")))).isEqualTo("CREATE v1 #0");
-    assertThat(describe(cluster.nodes.awaitResult(slow).getFirst())).isEqualTo("CREATE v1 #1");
+  void onlyWritesOfOtherDocumentsOvertakeASlowAnalysis() {
+    var slow = startSlowWrite(index("a", "1", createSource("whole", 30_000)));
+    var bulk = cluster.getLeader(ROOT).write(List.of(index("b", "2", "{}"), index("a", "3", "{}")));
+    var afterBulk = cluster.getLeader(ROOT).write(List.of(index("b", "4", "{}")));
 
-    slow = cluster.getLeader(ROOT).write(List.of(update("b", "3", createSource("whole", 30_000))));
-    assertThat(describe(cluster.write(update("b", "4", "{'code':'kept'}"))))
-        .isEqualTo("UPDATE v2 #2");
+    assertThat(describe(cluster.write(index("c", "5", "{}")))).isEqualTo("CREATE v1 #0");
+    assertThat(describe(cluster.nodes.awaitResult(slow).getFirst())).isEqualTo("CREATE v1 #1");
+    assertThat(describe(cluster.nodes.awaitResult(bulk).getLast())).isEqualTo("UPDATE v2 #3");
+    assertThat(describe(cluster.nodes.awaitResult(afterBulk).getFirst())).isEqualTo("UPDATE v2 #4");
+  }
+
+  @Test
+  void writesDoNotOvertakeTheAnalysisThatANewFieldRepeats() {
+    var slow = startSlowWrite(index("a", "1", createSource("whole", 30_000)));
+    assertThat(describe(cluster.write(index("b", "2", "{'added':1}")))).isEqualTo("CREATE v1 #0");
     cluster.nodes.runFor(Duration.ofSeconds(6));
 
-    assertThat(describe(cluster.write(index("c", "5", "{}")))).isEqualTo("CREATE v1 #4");
-    assertThat(describe(cluster.nodes.awaitResult(slow).getFirst())).isEqualTo("UPDATE v3 #3");
-    assertThat(cluster.getSource(cluster.getLeader(ROOT), "b").orElseThrow())
-        .contains("kept", "whole");
+    assertThat(describe(cluster.write(index("c", "3", "{}")))).isEqualTo("CREATE v1 #2");
+    assertThat(describe(cluster.nodes.awaitResult(slow).getFirst())).isEqualTo("CREATE v1 #1");
   }
 
   @Test

@@ -90,7 +90,7 @@ public final class ClientRequest {
 
   /** Refuses the documents that are not logged yet, and answers once the others are applied. */
   void refuseUnlogged(WriteOutcome.Refused refusal, CompletableFuture<Long> applied) {
-    for (DocumentItems items : documents.subList(loggedDocumentCount, documents.size())) {
+    for (DocumentItems items : getUnloggedDocuments()) {
       items.itemIndexes.forEach(index -> outcomes[index] = refusal);
     }
     answerAfter(applied);
@@ -102,6 +102,10 @@ public final class ClientRequest {
 
   List<DocumentItems> getDocuments() {
     return documents;
+  }
+
+  List<DocumentItems> getUnloggedDocuments() {
+    return documents.subList(loggedDocumentCount, documents.size());
   }
 
   int getLoggedDocumentCount() {

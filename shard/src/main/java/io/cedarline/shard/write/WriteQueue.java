@@ -64,13 +64,12 @@ public final class WriteQueue {
   /** Requests that wait for new dynamic fields. They do not delay the others. */
   private final List<ClientItem> awaitingFields = new ArrayList<>();
 
-  /** Requests whose analysis has exceeded {@link #MAX_ANALYSIS_DELAY}. */
-  private final List<ClientItem> awaitingAnalysis = new ArrayList<>();
+  private final OvertakenRequests overtaken = new OvertakenRequests();
 
   private long turnByteCount;
   private boolean drainScheduled;
 
-  /** True while a worker analyses documents of the first item, which no other item may change. */
+  /** True while all items wait for the analysis of one of them. */
   private boolean analyzing;
 
   public WriteQueue(
@@ -167,6 +166,10 @@ public final class WriteQueue {
   }
 
   private int appendClientEntry(ClientItem item) {
+    if (!item.request.isPartlyLogged() && overtaken.tryAddDependent(item.request)) {
+      removeFirstRequest(item.request);
+      return item.request.getDocuments().size();
+    }
     try {
       ClientEntryBuilder builder = evaluateClientEntry(item);
       turnByteCount += builder.getByteCount();
@@ -227,33 +230,38 @@ public final class WriteQueue {
     CompletableFuture<Void> resumed = scope.resume(finished);
     resumed.whenComplete(
         (_, _) -> {
-          if (awaitingAnalysis.remove(item)) {
-            items.add(new ClientItem(item.request, context.getNanoTime()));
-            scheduleDrain();
-          } else {
+          List<ClientRequest> released = overtaken.removeAnalyzed(item.request);
+          if (released.isEmpty()) {
             resumeDrain();
+          } else {
+            prependRequests(released);
+            scheduleDrain();
           }
         });
     scope.schedule(
         MAX_ANALYSIS_DELAY,
         () -> {
           if (!resumed.isDone()) {
-            deferFirstRequest();
+            allowOvertaking(item);
           }
         });
   }
 
   /**
-   * Others can change the source of an update. Its second analysis makes them wait, so it cannot
-   * starve.
+   * Others can change the mappings. They wait for a second analysis, so that it cannot starve.
    */
-  private void deferFirstRequest() {
-    if (items.peekFirst() instanceof ClientItem item && item.request.tryMarkOvertaken()) {
-      items.removeFirst();
-      awaitingAnalysis.add(item);
+  private void allowOvertaking(ClientItem item) {
+    if (item.request.tryMarkOvertaken()) {
+      items.remove(item);
+      overtaken.addAnalyzing(item.request);
       prefetcher.removeChunks(item.request, item.request.getDocuments().size());
       resumeDrain();
     }
+  }
+
+  private void prependRequests(List<ClientRequest> requests) {
+    long now = context.getNanoTime();
+    requests.reversed().forEach(request -> items.addFirst(new ClientItem(request, now)));
   }
 
   private void resumeDrain() {
@@ -311,8 +319,7 @@ public final class WriteQueue {
 
   /** Fails the waiting requests, with {@code cause} if none of their items was appended. */
   public void stop(RuntimeException cause) {
-    items.addAll(awaitingAnalysis);
-    awaitingAnalysis.clear();
+    prependRequests(overtaken.removeAll());
     items.addAll(awaitingFields);
     awaitingFields.clear();
     while (!items.isEmpty()) {
