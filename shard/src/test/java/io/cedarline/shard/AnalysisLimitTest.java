@@ -54,7 +54,9 @@ class AnalysisLimitTest {
   private void defineIndex() {
     IndexDefinition first = cluster.define(1, SETTINGS, MAPPINGS);
     cluster.execute(
-        ROOT, new ShardCommand.UpdateDefinition(first.withSettings(first.settingsJson())));
+        ROOT,
+        new ShardCommand.UpdateDefinition(
+            cluster.compareAndSet(first.withSettings(first.settingsJson())).join()));
   }
 
   private static String createSource(String field, int length) {

@@ -116,6 +116,17 @@ class RpcFuzzTest {
     sendSearch(fixture, SearchRequest.parse(body, 0));
 
     cluster.await(
+        fixture
+            .getProcess()
+            .getSearch()
+            .getPointsInTime()
+            .open(
+                state -> IndexNames.resolveAll(state, INDEX, false),
+                Duration.ofMinutes(5),
+                null,
+                false,
+                Principal.ANONYMOUS));
+    cluster.await(
         fixture.getProcess().getSearch().getPointsInTime().list(true, Principal.ANONYMOUS));
     PullRequest read = new PullRequest(null, null, 5, Duration.ZERO);
     String cursor =

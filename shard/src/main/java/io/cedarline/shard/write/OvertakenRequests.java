@@ -6,7 +6,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-
 /**
  * The requests that have left a {@link WriteQueue} during a slow analysis, and the later requests
  * for their documents, which must not overtake them. The event loop owns an instance.

@@ -247,9 +247,7 @@ public final class WriteQueue {
         });
   }
 
-  /**
-   * Others can change the mappings. They wait for a second analysis, so that it cannot starve.
-   */
+  /** Others can change the mappings. They wait for a second analysis, so that it cannot starve. */
   private void allowOvertaking(ClientItem item) {
     if (item.request.tryMarkOvertaken()) {
       items.remove(item);
