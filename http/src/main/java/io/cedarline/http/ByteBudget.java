@@ -52,7 +52,19 @@ final class ByteBudget {
    * a 413 if the request would not fit even on an idle server.
    */
   void reserve(long byteCount, long heldBytes, Priority priority) {
-    long limit = getLimitBytes(priority);
+    reserveWithin(byteCount, heldBytes, getLimitBytes(priority));
+  }
+
+  /**
+   * Like {@link #reserve}, for the results of a request. Its own {@code bodyBytes} do not reduce
+   * their share, as long as an eighth of the budget remains for small bodies.
+   */
+  void reserveForResults(long byteCount, long heldResultBytes, long bodyBytes) {
+    long limit = Math.min(getLimitBytes(Priority.READ_RESULT) + bodyBytes, maxBytes - maxBytes / 8);
+    reserveWithin(byteCount, heldResultBytes + bodyBytes, limit);
+  }
+
+  private void reserveWithin(long byteCount, long heldBytes, long limit) {
     if (heldBytes + byteCount > limit) {
       throw new CedarlineException(
           ErrorType.CONTENT_TOO_LONG,

@@ -13,7 +13,6 @@ public final class ReadReservation implements MemoryReservation {
   private long reservedBytes;
   private boolean released;
 
-  /** The request holds its {@code bodyBytes} at every attempt, so they count towards a 413. */
   ReadReservation(ByteBudget budget, LongSupplier bodyBytes) {
     this.bodyBytes = bodyBytes;
     this.budget = budget;
@@ -24,8 +23,7 @@ public final class ReadReservation implements MemoryReservation {
     if (released) {
       throw new CedarlineException(ErrorType.REJECTED, "the request has already been answered");
     }
-    budget.reserve(
-        byteCount, reservedBytes + bodyBytes.getAsLong(), ByteBudget.Priority.READ_RESULT);
+    budget.reserveForResults(byteCount, reservedBytes, bodyBytes.getAsLong());
     reservedBytes += byteCount;
   }
 

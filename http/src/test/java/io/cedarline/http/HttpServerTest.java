@@ -414,9 +414,24 @@ class HttpServerTest {
   }
 
   @Test
+  void largeBodyShedsOnlyTheResultsOfOtherRequests() {
+    ByteBudget budget = new ByteBudget(2000);
+    RequestMemory memory = new RequestMemory(budget);
+    memory.reserveForBody(1500);
+
+    memory.openReadReservation().reserve(250);
+
+    assertThatThrownBy(() -> new RequestMemory(budget).openReadReservation().reserve(1))
+        .isInstanceOfSatisfying(
+            CedarlineException.class, error -> assertThat(error.getType().status()).isEqualTo(429));
+    new RequestMemory(budget).reserveForBody(250);
+    assertThat(budget.getUsedBytes()).isEqualTo(2000);
+  }
+
+  @Test
   void resultsThatNeverFitBesideTheirOwnBodyAreTooLarge() {
     RequestMemory memory = new RequestMemory(new ByteBudget(2000));
-    memory.reserveForBody(600);
+    memory.reserveForBody(1200);
 
     assertThatThrownBy(() -> memory.openReadReservation().reserve(600))
         .isInstanceOfSatisfying(
