@@ -30,21 +30,26 @@ saved partly unindexed. Metering the filter's reads does not work either: it sca
 **Cost.** `html_strip` copies its value and passes over it twice more. A tag or token that spans a split is analysed differently than
 by 596f9e9, so replicas can differ on such a document until it is written again or the index is rolled over.
 
-## Underscores
+## Underscores and zero-width joiners
 
 Linear but slow text remained: underscores took the `standard` tokenizer about 1.5 s per million characters, and by
 reading more with a higher `max_token_length`.
 
 **Cause.** A word may start with underscores, so from each one the scanner reads `max_token_length` characters, fails, and skips one.
 
-**Fix.** `UnderscoreRunFilter` replaces with spaces the underscores that are further than that from any character that could join
-them. No token changes, so replicas of both releases agree, and nothing is refused.
+The same holds for other connectors, also between combining marks, and for the joiners that may start an emoji.
 
-**Test.** `LinearAnalysisTest` compares all token attributes with Lucene's on seeded texts, for four maximum lengths and four languages.
+**First fix.** A filter blanked the underscores that were further than that from any character that could join them. It missed the other
+characters, and a run next to a dash or after a word of the maximum length stayed quadratic. No rule on the text alone knows where a scan starts.
 
-**Cost.** The `standard` tokenizer's input is copied once more. That was not measured.
+**Fix.** `StandardScannerInput` sees that in the buffer that the scanner asks it to fill. It passes on 16 connectors at a time, and
+once a scan starts at one, blanks those that can reach no word. No token changes. That does not work for joiners, which the
+lookahead after `a.` or `#` reads before any scan starts at one. So every 65th of a run becomes U+2060.
 
-**Not covered.** The grammar rescans other prefixes too: zero-width joiners, other connectors, and underscores between combining marks.
-`joiners_delay_indexing.py` shows the first. A run that ends at a non-ASCII character keeps its last `max_token_length` underscores,
-and `uax_url_email` is unchanged. Restarting the scanner behind a run was considered and not built: the language analyzers create
-Lucene's final tokenizer themselves. The [analysis budget](limits-8-analysis-budget.md) cannot see a rescan either.
+**Test.** `LinearAnalysisTest` analyses eight kinds of run beside four neighbours under a timeout, and compares all token attributes with Lucene's on
+seeded texts. It fails if a later Lucene uses its buffer differently. It also found [analysis-1](analysis-1-cut-character.md).
+
+**Cost.** A token with over 64 consecutive joiners differs from that of 596f9e9. One more pass over the text, not measured.
+
+**Not covered.** `uax_url_email` scans for an `@` from each word or sign of a long text without spaces: `url_tokenizer_delays_indexing.py`.
+A split as for `classic` would change the tokens of long URLs, and was not built.

@@ -1,6 +1,6 @@
 """limits-2 (B1): two documents of a million underscores delay the indexing of later writes.
 
-The index has the standard analyzer with max_token_length 4096. --control writes words of the same
+The index has the standard tokenizer with max_token_length 4096. --control writes words of the same
 total length.
 """
 
@@ -11,7 +11,7 @@ from limits_support import try_request
 from cluster import CONTROL, Cluster, run_reproduction, send_checked
 
 
-def main(unit="_" * 10):
+def main(unit="_" * 10, tokenizer="standard"):
     with Cluster(1, memory="3gb", cores=2) as cluster:
         url = cluster.urls[0]
         send_checked(
@@ -21,7 +21,8 @@ def main(unit="_" * 10):
             {
                 "settings": {
                     "analysis": {
-                        "analyzer": {"default": {"type": "standard", "max_token_length": 4096}}
+                        "tokenizer": {"long": {"type": tokenizer, "max_token_length": 4096}},
+                        "analyzer": {"default": {"tokenizer": "long", "filter": "lowercase"}},
                     }
                 },
                 "mappings": {"properties": {"text": {"type": "text"}}},

@@ -49,13 +49,10 @@ final class AnalysisChain extends Analyzer {
     for (Filter filter : filters) {
       stream = filter.wrapper().apply(stream);
     }
-    if (tokenizer instanceof StandardTokenizer standard) {
-      return new TokenStreamComponents(
-          reader ->
-              standard.setReader(new UnderscoreRunFilter(reader, standard.getMaxTokenLength())),
-          stream);
-    }
-    return new TokenStreamComponents(tokenizer, stream);
+    TokenStreamComponents components = new TokenStreamComponents(tokenizer, stream);
+    return tokenizer instanceof StandardTokenizer
+        ? StandardScannerInput.wrapSource(components)
+        : components;
   }
 
   @Override

@@ -134,7 +134,11 @@ final class ComponentResolver {
                     LetterTokenizer::new,
                     List.of(new Filter(Effect.NORMALIZING, LowerCaseFilter::new)))
                 : new Tokenization(
-                    type.equals("classic") ? List.of(WordChainSplitter::new) : List.of(),
+                    switch (type) {
+                      case "classic" -> List.of(WordChainSplitter::new, FinalSurrogateFilter::new);
+                      case "uax_url_email" -> List.of(FinalSurrogateFilter::new);
+                      default -> List.of();
+                    },
                     Tokenizers.create(type, parameters, settings),
                     List.of()));
   }

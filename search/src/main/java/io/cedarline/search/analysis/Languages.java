@@ -120,7 +120,9 @@ final class Languages {
     }
     Analyzer analyzer =
         language.factory().apply(readStopWords(parameters, "_" + name + "_"), parameters);
-    return analyzer instanceof ThaiAnalyzer ? analyzer : UnderscoreRunFilter.wrapAnalyzer(analyzer);
+    return analyzer instanceof ThaiAnalyzer
+        ? analyzer
+        : StandardScannerInput.wrapAnalyzer(analyzer);
   }
 
   /** Reads {@code stopwords}: words, lists such as {@code _english_}, or {@code _none_}. */

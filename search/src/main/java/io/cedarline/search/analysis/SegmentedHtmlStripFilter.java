@@ -37,7 +37,9 @@ final class SegmentedHtmlStripFilter extends BaseCharFilter {
       segmentEnd = HtmlScans.findSegmentEnd(text, segmentStart);
       segmentOutputLength = 0;
       segment =
-          new HTMLStripCharFilter(Reader.of(text.substring(segmentStart, segmentEnd)), escapedTags);
+          new HTMLStripCharFilter(
+              new FinalSurrogateFilter(Reader.of(text.substring(segmentStart, segmentEnd))),
+              escapedTags);
     }
     return count;
   }

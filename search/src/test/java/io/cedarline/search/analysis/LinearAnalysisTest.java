@@ -160,18 +160,35 @@ class LinearAnalysisTest {
     }
   }
 
-  @Test
+  @ParameterizedTest
   @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-  void runOfUnderscoresIsScannedOnce() throws IOException {
-    assertThat(
-            analyzeText(
-                "{'tokenizer': {'type': 'standard', 'max_token_length': 1000000}}",
-                "first " + "_".repeat(2_000_000) + " last"))
-        .containsExactly("first", "last");
+  @ValueSource(
+      strings = {
+        "_",
+        "\uff3f",
+        "\u202f",
+        "\u200d",
+        "_\u0301",
+        "_\u200d",
+        "_\u0e31",
+        "_\udb40\udd00"
+      })
+  void runOfConnectorsOrJoinersTakesLinearTime(String unit) throws IOException {
+    String definition = "{'tokenizer': {'type': 'standard', 'max_token_length': 1000000}}";
+    for (String neighbor : List.of(" ", "\u2014", "a.", "a".repeat(1_000_000))) {
+      for (int length : new int[] {900_000, 2_500_000}) {
+        String run = unit.repeat(length / unit.length());
+
+        List<String> terms =
+            analyzeText(definition, "first " + neighbor + run + neighbor + " last");
+
+        assertThat(List.of(terms.getFirst(), terms.getLast())).containsExactly("first", "last");
+      }
+    }
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {2, 3, 7, 255})
+  @ValueSource(ints = {2, 3, 7, 18, 40, 255})
   void standardTokenizerKeepsLucenesTokensAroundUnderscores(int maxTokenLength) throws IOException {
     StandardAnalyzer expected = new StandardAnalyzer();
     expected.setMaxTokenLength(maxTokenLength);
@@ -183,6 +200,24 @@ class LinearAnalysisTest {
         IndexAnalyzers.of(IndexSettings.DEFAULT).createTransientAnalyzer(parseJson(definition)),
         expected,
         maxTokenLength);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'tokenizer': 'standard'}",
+        "{'tokenizer': 'classic'}",
+        "{'tokenizer': 'uax_url_email'}",
+        "{'tokenizer': 'letter', 'char_filter': 'html_strip'}"
+      })
+  void textThatEndsInHalfOfACharacterKeepsItsWords(String definition) throws IOException {
+    for (int length = 0; length < 600; length++) {
+      String text = " ".repeat(length) + "oak \ud835\udc00 table";
+
+      assertThat(analyzeText(definition, text + "\ud83d"))
+          .isEqualTo(analyzeText(definition, text))
+          .contains("oak", "table");
+    }
   }
 
   @Test
@@ -201,14 +236,24 @@ class LinearAnalysisTest {
         "a1'\". \u05d0\u30a2\u4e2d\u0e01\u0e31\u0301\u200c\u200d\u203f\uff3f\u20e3\ud835\udc00\ud83d\ude00"
             .codePoints()
             .toArray();
+    int[] runCodePoints =
+        "___\u202f\u203f\u2040\u2054\ufe33\ufe34\ufe4d\ufe4e\ufe4f\uff3f\u0301\u0e31\u200c\u200d\ufe0f\ud83c\udffb\udb40\udd00"
+            .codePoints()
+            .toArray();
     RandomGenerator random = new SplittableRandom(1);
     for (int i = 0; i < 100_000 / (maxTokenLength + 10); i++) {
       StringBuilder text = new StringBuilder();
       for (int part = 0; part < 20; part++) {
-        switch (random.nextInt(8)) {
+        switch (random.nextInt(10)) {
           case 0 -> text.repeat('_', random.nextInt(3 * maxTokenLength));
           case 1 -> text.repeat('_', random.nextInt(1, 3) * maxTokenLength + random.nextInt(-2, 3));
           case 2 -> text.appendCodePoint(random.nextInt(128));
+          case 3 ->
+              random
+                  .ints(random.nextInt(3 * maxTokenLength), 0, runCodePoints.length)
+                  .forEach(index -> text.appendCodePoint(runCodePoints[index]));
+          case 4 -> text.appendCodePoint(random.nextInt(Character.MIN_SURROGATE));
+          case 5 -> text.appendCodePoint(random.nextInt(Character.MAX_SURROGATE + 1, 0x20000));
           default -> text.appendCodePoint(codePoints[random.nextInt(codePoints.length)]);
         }
       }
