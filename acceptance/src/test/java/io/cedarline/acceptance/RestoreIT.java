@@ -2,6 +2,7 @@ package io.cedarline.acceptance;
 
 import static io.cedarline.acceptance.fixture.ApiAssertions.assertError;
 import static io.cedarline.acceptance.fixture.ApiAssertions.assertStatus;
+import static io.cedarline.acceptance.fixture.Polling.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -559,6 +560,30 @@ class RestoreIT {
           .containsExactlyInAnyOrderElementsOf(eventIds)
           .endsWith(eventIds.getLast());
     }
+  }
+
+  @Test
+  void sinkFromBeforeTheBackupIsRefusedWithoutRestoredEvents() throws Exception {
+    putInSource("/drained", "{'settings':{'number_of_shards':1}}");
+    FeedReader topic = FeedReader.createPushConsumer(source, "drained", "{\"index\":\"drained\"}");
+    putInSource("/drained/_doc/1", "{}");
+    topic.awaitEvents(1);
+    String sink = "{'type':'queue','url':'" + source.getQueue().getUrl() + "','topic':";
+    putInSource("/_feed/drained/_sink", sink + "'drained-newer'}");
+    putInSource("/drained/_doc/2", "{}");
+    FeedReader.ofTopic(source, "drained-newer").awaitEvents(2);
+    waitUntil(
+        "the acknowledgement", () -> readFeed(source, "drained", "{}").path("events").isEmpty());
+    copyIndices("drained");
+
+    send(target, "PUT", "/_feed/drained/_sink", sink + "'drained'}").checkSuccess();
+    send(target, "POST", "/_feed/drained/_resume", null).checkSuccess();
+
+    waitUntil(
+        "the refusal",
+        () -> target.getClient().get("/_feed/drained").getText().contains("\"failed\""));
+    assertThat(target.getClient().get("/_feed/drained").getText())
+        .contains("the sink lacks events");
   }
 
   @Test

@@ -1,11 +1,7 @@
 package io.cedarline.feed.push;
 
-import io.cedarline.common.error.CedarlineException;
-import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.RangePositions;
 import io.cedarline.common.runtime.EventLoop;
-import io.cedarline.common.runtime.Futures;
-import io.cedarline.common.sink.AppendRequest;
 import io.cedarline.common.sink.SinkBatch;
 import io.cedarline.common.sink.SinkProtocol;
 import io.cedarline.feed.ConsumerConfig;
@@ -13,15 +9,11 @@ import io.cedarline.feed.EventFilter;
 import io.cedarline.feed.EventScan;
 import io.cedarline.feed.FeedErrors;
 import io.cedarline.feed.FeedEvent;
-import io.cedarline.feed.FormerCursors;
 import io.cedarline.feed.RenderingPage;
-import io.cedarline.feed.SinkClient;
-import io.cedarline.feed.SinkConfig;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -42,7 +34,6 @@ final class BatchCollector {
 
   private final ConsumerConfig consumer;
   private final RenderingPage.Source pages;
-  private final SinkClient sinkClient;
   private final EventLoop loop;
   private final Executor renderer;
   private final Queue<Item> candidates;
@@ -56,7 +47,6 @@ final class BatchCollector {
   BatchCollector(
       ConsumerConfig consumer,
       RenderingPage.Source pages,
-      SinkClient sinkClient,
       EventLoop loop,
       Executor renderer,
       List<Item> candidates,
@@ -65,7 +55,6 @@ final class BatchCollector {
     remainingBytes = byteBudget;
     this.consumer = consumer;
     this.pages = pages;
-    this.sinkClient = sinkClient;
     this.loop = loop;
     this.renderer = renderer;
     this.candidates = new ArrayDeque<>(candidates);
@@ -106,11 +95,12 @@ final class BatchCollector {
         && items.size() < SinkProtocol.MAX_BATCH_COUNT) {
       int share = Math.max(remainingBytes / candidates.size(), MIN_BATCH_BYTES);
       Item candidate = candidates.remove();
-      if (candidate.delivery().isConfirmed()) {
+      if (!candidate.delivery().isConfirmed()) {
+        items.add(candidate);
+      } else if (!candidate.delivery().needsFormerCursors(consumer)) {
         fillBatch(candidate, Math.min(share, remainingBytes));
         return;
       }
-      items.add(candidate);
     }
     completion.complete(this);
   }
@@ -119,29 +109,20 @@ final class BatchCollector {
     ShardDelivery delivery = candidate.delivery();
     SinkBatch empty = candidate.batch();
     RangePositions positions = RangePositions.of(empty.range(), empty.from());
-    delivery
-        .loadFormerCursors(consumer.formerFeeds().size(), () -> queryFormerCursors(empty.range()))
-        .thenApply(formerCursors -> new EventFilter(consumer, positions, formerCursors))
-        .thenCompose(
-            filter ->
-                new EventScan(
-                        pages,
-                        delivery.getReplica(),
-                        filter,
-                        MAX_BATCH_EVENT_COUNT,
-                        maxByteCount,
-                        renderer)
-                    .start())
+    EventFilter filter = new EventFilter(consumer, positions, delivery.getFormerCursors());
+    CompletableFuture.completedFuture(
+            new EventScan(
+                pages,
+                delivery.getReplica(),
+                filter,
+                MAX_BATCH_EVENT_COUNT,
+                maxByteCount,
+                renderer))
+        .thenCompose(EventScan::start)
         .whenComplete(
             (scan, failure) ->
                 loop.execute(
                     () -> {
-                      boolean hasGap =
-                          failure != null
-                              && Futures.unwrap(failure) instanceof CedarlineException error
-                              && error.getType().equals(FeedErrors.HISTORY_TRIMMED);
-                      delivery.setFormerCursorProblem(
-                          hasGap ? FeedErrors.describeFailure(failure) : null);
                       if (failure == null) {
                         addBatch(candidate, scan);
                         backlogged |= scan.truncated();
@@ -150,45 +131,6 @@ final class BatchCollector {
                       }
                       collectBatches();
                     }));
-  }
-
-  /** The sink may have received restored events from their former index, after the backup. */
-  private CompletableFuture<FormerCursors> queryFormerCursors(HashRange range) {
-    SinkConfig sink = Objects.requireNonNull(consumer.sink());
-    // With [from] above [start], a sink without that cursor refuses the batch and stores none.
-    List<SinkBatch> query = List.of(new SinkBatch(range, 0, 1, 1, List.of()));
-    CompletableFuture<FormerCursors> cursors =
-        CompletableFuture.completedFuture(FormerCursors.EMPTY);
-    for (ConsumerConfig.KeyedFeed feed : consumer.formerFeeds()) {
-      cursors =
-          cursors.thenCompose(
-              known ->
-                  sinkClient
-                      .append(sink, new AppendRequest(feed.id(), query))
-                      .thenApply(
-                          results ->
-                              known.withCursor(
-                                  feed.id(),
-                                  requireRestoredEvents(feed, results.getFirst().cursor()))));
-    }
-    return cursors;
-  }
-
-  /**
-   * Returns {@code cursor}. Position 0 is that of a new sink, which starts with the restored
-   * events.
-   */
-  private static RangePositions requireRestoredEvents(
-      ConsumerConfig.KeyedFeed feed, RangePositions cursor) {
-    if (feed.lacksEventsFrom(
-        new RangePositions(
-            cursor.entries().stream().filter(entry -> entry.position() > 0).toList()))) {
-      throw new CedarlineException(
-          FeedErrors.HISTORY_TRIMMED,
-          "the sink lacks events that it had at the cluster's backup; restore a newer backup of the"
-              + " sink, or create the consumer again and accept the gap");
-    }
-    return cursor;
   }
 
   private void addBatch(Item candidate, EventScan.Result scan) {

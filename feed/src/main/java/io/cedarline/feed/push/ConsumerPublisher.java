@@ -131,7 +131,12 @@ final class ConsumerPublisher {
     if (busy || consumer.paused()) {
       return;
     }
-    if (!findCandidates(List.of()).isEmpty()) {
+    List<ShardDelivery> blockedDeliveries =
+        deliveries.values().stream().filter(each -> each.needsFormerCursors(consumer)).toList();
+    if (!blockedDeliveries.isEmpty()) {
+      busy = true;
+      queryFormerCursors(blockedDeliveries);
+    } else if (!findCandidates(List.of()).isEmpty()) {
       busy = true;
       requestRound = rounds.getCurrentRound();
       if (budget.tryReserve()) {
@@ -140,6 +145,27 @@ final class ConsumerPublisher {
         smallRequestBudget.reserve(this::startSmallRequest);
       }
     }
+  }
+
+  /** It holds no reservation, so a slow sink delays no other consumer. */
+  private void queryFormerCursors(List<ShardDelivery> blockedDeliveries) {
+    FormerCursorQuery query = new FormerCursorQuery(consumer);
+    query
+        .fetchCursors(sinkClient)
+        .whenCompleteAsync(
+            (cursors, failure) -> {
+              for (ShardDelivery delivery : blockedDeliveries) {
+                if (failure != null) {
+                  delivery.suspend(FeedErrors.describeFailure(failure));
+                } else if (query.hasGap(cursors, delivery.getReplica().getShardId().range())) {
+                  delivery.refuseFormerCursors();
+                } else {
+                  delivery.acceptFormerCursors(cursors);
+                }
+              }
+              resumeAfter(Duration.ZERO);
+            },
+            loop);
   }
 
   private void startRequest() {
@@ -164,7 +190,7 @@ final class ConsumerPublisher {
   /** Reduces the reservation in {@code source} to the result's, which the caller must release. */
   private CompletableFuture<BatchCollector> collectBatches(
       List<Item> candidates, RequestBudget source, int byteBudget) {
-    return new BatchCollector(consumer, rounds, sinkClient, loop, renderer, candidates, byteBudget)
+    return new BatchCollector(consumer, rounds, loop, renderer, candidates, byteBudget)
         .start()
         .thenApply(
             collector -> {

@@ -7,6 +7,7 @@ import io.cedarline.common.id.RangePositions;
 import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.sink.BatchResult;
 import io.cedarline.common.sink.SinkBatch;
+import io.cedarline.feed.ConsumerConfig;
 import io.cedarline.feed.FormerCursors;
 import io.cedarline.feed.SinkConfig;
 import io.cedarline.shard.ShardReplica;
@@ -18,10 +19,7 @@ import io.cedarline.shard.consumer.RefusedCursor;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Future;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,8 +45,7 @@ final class ShardDelivery {
   private RangePositions delivered = RangePositions.EMPTY;
 
   /** The sink's cursors for the consumer's former feeds; empty until they are queried. */
-  private CompletableFuture<FormerCursors> formerCursors =
-      CompletableFuture.completedFuture(FormerCursors.EMPTY);
+  private FormerCursors formerCursors = FormerCursors.EMPTY;
 
   /** False if the sink may have moved since, so that the next batch only queries its cursor. */
   private boolean confirmed;
@@ -98,10 +95,6 @@ final class ShardDelivery {
     return replica;
   }
 
-  void setFormerCursorProblem(@Nullable String problem) {
-    formerCursorProblem = problem;
-  }
-
   DeliveryProgress getProgress() {
     if (formerCursorProblem != null) {
       return new DeliveryProgress(delivered, formerCursorProblem, true);
@@ -145,14 +138,25 @@ final class ShardDelivery {
     return closed;
   }
 
-  /** Runs {@code query} unless an earlier one has returned {@code feedCount} cursors. */
-  CompletableFuture<FormerCursors> loadFormerCursors(
-      int feedCount, Supplier<CompletableFuture<FormerCursors>> query) {
-    if (formerCursors.state() != Future.State.SUCCESS
-        || formerCursors.resultNow().entries().size() != feedCount) {
-      formerCursors = query.get();
-    }
+  /** Returns whether the next batch with events must wait for a {@link FormerCursorQuery}. */
+  boolean needsFormerCursors(ConsumerConfig consumer) {
+    return confirmed && formerCursors.entries().size() != consumer.formerFeeds().size();
+  }
+
+  FormerCursors getFormerCursors() {
     return formerCursors;
+  }
+
+  void acceptFormerCursors(FormerCursors cursors) {
+    formerCursors = cursors.restrictTo(range);
+    formerCursorProblem = null;
+  }
+
+  void refuseFormerCursors() {
+    suspend(
+        "the sink lacks events that it had at the cluster's backup; restore a newer backup of the"
+            + " sink, or create the consumer again and accept the gap");
+    formerCursorProblem = error;
   }
 
   /** A query has no token, so that a sink without tokens can answer it. */
@@ -170,7 +174,7 @@ final class ShardDelivery {
 
   void handleResult(BatchResult result, Executor loop) {
     if (!result.accepted()) {
-      formerCursors = CompletableFuture.completedFuture(FormerCursors.EMPTY);
+      formerCursors = FormerCursors.EMPTY;
     }
     RangePositions cursor = result.cursor();
     long position = cursor.findMaximum().orElseThrow();
@@ -366,12 +370,14 @@ final class ShardDelivery {
 
   /** Records a request without an answer, which the sink may or may not have appended. */
   void handleUnknownOutcome() {
+    // The sink may return from a backup.
+    formerCursors = FormerCursors.EMPTY;
     confirmed = false;
   }
 
   /** Leaves this shard out of requests until the next tick, and then queries the cursor again. */
   void suspend(String reason) {
-    if (!reason.equals(error)) {
+    if (!reason.equals(error) && !reason.equals(formerCursorProblem)) {
       logger.warn("cannot deliver to consumer [{}]: {}", consumerUuid, reason);
     }
     error = reason;

@@ -1,0 +1,99 @@
+package io.cedarline.feed.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cedarline.common.id.HashRange;
+import io.cedarline.common.id.RangePositions;
+import io.cedarline.common.sink.FeedId;
+import io.cedarline.feed.ConsumerConfig;
+import io.cedarline.feed.ConsumerConfig.KeyedFeed;
+import io.cedarline.shard.event.Origin;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Push delivery after two restores, at each of which the consumer had acknowledged position 10. */
+class RestoredConsumerTest {
+  private static final KeyedFeed FIRST_FEED = createFeed(1);
+  private static final KeyedFeed SECOND_FEED = createFeed(2);
+
+  private final ModelCluster cluster = new ModelCluster(1, 2);
+
+  private static KeyedFeed createFeed(int number) {
+    UUID uuid = new UUID(9, number);
+    return new KeyedFeed(new FeedId(uuid, uuid), uuid, RangePositions.of(HashRange.ALL, 10));
+  }
+
+  private ConsumerConfig addRestoredConsumer(String name) {
+    ConsumerConfig consumer =
+        cluster
+            .addConsumer(name, true, Origin.CLIENT)
+            .withFormerFeeds(List.of(FIRST_FEED, SECOND_FEED));
+    cluster.updateConsumer(consumer);
+    return consumer;
+  }
+
+  private void setCursor(KeyedFeed feed, HashRange range, long position) {
+    cluster.sink.getTopic("pricing").editCursor(feed.id(), RangePositions.of(range, position));
+  }
+
+  private List<Boolean> listFailuresByShard(ConsumerConfig consumer) {
+    cluster.scheduler.runFor(Duration.ofSeconds(5));
+    return cluster.getShards().stream()
+        .map(shard -> cluster.getProgress(consumer, shard).stopped())
+        .toList();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0", "0, 10", "10, 10", "12, 15"})
+  void sinkWithoutAGapIsAccepted(long firstPosition, long secondPosition) {
+    setCursor(FIRST_FEED, HashRange.ALL, firstPosition);
+    setCursor(SECOND_FEED, HashRange.ALL, secondPosition);
+    ConsumerConfig consumer = addRestoredConsumer("pricing");
+    cluster.commitWrites(20);
+
+    cluster.assertDeliveredExactly(consumer);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, 0", "10, 9", "9, 10", "0, 9"})
+  void sinkWithAGapIsRefusedUntilItIsReplaced(long firstPosition, long secondPosition) {
+    setCursor(FIRST_FEED, HashRange.ALL, firstPosition);
+    setCursor(SECOND_FEED, HashRange.ALL, secondPosition);
+    ConsumerConfig consumer = addRestoredConsumer("pricing");
+    cluster.commitWrites(20);
+
+    assertThat(listFailuresByShard(consumer)).containsExactly(true, true);
+    assertThat(cluster.sink.getTopic("pricing").getEvents()).isEmpty();
+
+    setCursor(FIRST_FEED, HashRange.ALL, 10);
+    setCursor(SECOND_FEED, HashRange.ALL, 10);
+    assertThat(listFailuresByShard(consumer)).containsExactly(false, false);
+    cluster.assertDeliveredExactly(consumer);
+  }
+
+  @Test
+  void idleShardRefusesASinkThatHasReceivedOnlyAnotherShard() {
+    setCursor(SECOND_FEED, cluster.getShards().getFirst().range(), 10);
+
+    assertThat(listFailuresByShard(addRestoredConsumer("pricing"))).containsExactly(false, true);
+  }
+
+  @Test
+  void queriesOfASlowSinkDoNotDelayAFastSink() {
+    cluster.addConsumer("fast", true, Origin.CLIENT);
+    for (int i = 0; i < 32; i++) {
+      cluster.sink.getTopic("slow-" + i).setRequestDelay(Duration.ofMillis(900));
+      addRestoredConsumer("slow-" + i);
+    }
+
+    for (int eventCount = 1; eventCount <= 20; eventCount++) {
+      cluster.commitWrites(1);
+      cluster.scheduler.runFor(Duration.ofMillis(300));
+      assertThat(cluster.sink.getTopic("fast").getEventCount()).isEqualTo(eventCount);
+    }
+  }
+}
