@@ -24,20 +24,27 @@ record AliasBackup(JsonNode selectedIndices, ObjectNode allMembers) {
     if (indexExpression.equals("*")) {
       return new AliasBackup(selectedIndices, selectedIndices.deepCopy());
     }
+    ObjectNode previousMembers = null;
     for (int i = 0; i < MAX_ATTEMPT_COUNT; i++) {
       ObjectNode allMembers = readMembers(transfer, selectedIndices);
       JsonNode latest = transfer.sendRequest("GET", path, null);
-      if (latest.equals(selectedIndices)) {
+      // After a failover, one read of the members can precede the new node's confirmation.
+      if (latest.equals(selectedIndices) && allMembers.equals(previousMembers)) {
         return new AliasBackup(selectedIndices, allMembers);
       }
       selectedIndices = latest;
+      previousMembers = allMembers;
     }
     throw new IOException(
         "the aliases of [%s] changed during each of %d attempts to read them; repeat the backup"
             .formatted(indexExpression, MAX_ATTEMPT_COUNT));
   }
 
-  /** Requests each alias by its name, because a listing needs a metadata majority. */
+  /**
+   * Reads the node's own state, so that the other members need not be available. The node has
+   * confirmed that state for {@code selectedIndices}, and a change of an alias fences all its
+   * members.
+   */
   private static ObjectNode readMembers(Transfer transfer, JsonNode selectedIndices)
       throws IOException {
     Set<String> aliases = new TreeSet<>();
@@ -45,7 +52,8 @@ record AliasBackup(JsonNode selectedIndices, ObjectNode allMembers) {
         index -> index.path("aliases").fieldNames().forEachRemaining(aliases::add));
     ObjectNode members = selectedIndices.deepCopy();
     for (String alias : aliases) {
-      String path = "/" + ApiClient.encodeComponent(alias) + "/_alias?ignore_unavailable=true";
+      String path =
+          "/" + ApiClient.encodeComponent(alias) + "/_alias?ignore_unavailable=true&local=true";
       transfer.sendRequest("GET", path, null).forEachEntry(members::putIfAbsent);
     }
     return members;

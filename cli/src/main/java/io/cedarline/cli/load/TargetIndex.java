@@ -190,7 +190,9 @@ final class TargetIndex {
 
   /** Returns whether {@code alias} has only {@code index}, and writes to it. */
   boolean isWriteIndex(Description index, String alias) throws IOException {
-    ApiResponse response = sendRequest("GET", "/_alias/" + ApiClient.encodeComponent(alias), null);
+    // Unlike [/_alias/NAME], which selects all indices, this needs no metadata majority.
+    ApiResponse response =
+        sendRequest("GET", "/" + ApiClient.encodeComponent(alias) + "/_alias", null);
     if (response.status() == 404) {
       return false;
     }
