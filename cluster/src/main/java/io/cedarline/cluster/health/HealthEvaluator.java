@@ -13,6 +13,7 @@ import io.cedarline.common.id.NodeId;
 import io.cedarline.common.id.ReplicaId;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.raft.Membership;
+import io.cedarline.replication.FollowerStatus;
 import io.cedarline.replication.ReplicaState;
 import io.cedarline.replication.ReplicaStatus;
 import io.cedarline.shard.ShardStatus;
@@ -56,8 +57,9 @@ final class HealthEvaluator {
   }
 
   /**
-   * Evaluates only the red shards of {@code previous} again, because in a reshard some shard may be
-   * splitting at every moment. Leaves out the indices that {@code latestState} no longer has.
+   * Evaluates only the shards of {@code previous} that are red or await a voter again, because in a
+   * reshard some shard may be splitting at every moment. Leaves out the indices that {@code
+   * latestState} no longer has.
    */
   ClusterHealth reevaluate(ClusterHealth previous, ClusterState latestState) {
     List<ShardHealth> shards = new ArrayList<>();
@@ -67,18 +69,39 @@ final class HealthEvaluator {
           .ifPresent(
               index ->
                   shards.addAll(
-                      shard.status() == HealthStatus.RED
+                      shard.status() == HealthStatus.RED || isYellowWithAllCopies(shard)
                           ? evaluateRange(index, shard.shardId().range())
                           : List.of(shard)));
     }
     return createHealth(shards);
   }
 
-  /** Returns whether a group that is red in this evaluator's {@code health} should recover soon. */
+  /**
+   * Returns whether a group in this evaluator's {@code health} should recover soon: it is red, or a
+   * follower lags, as each does until it has answered a new leader.
+   */
   boolean expectsRecovery(ClusterHealth health) {
     return (health.metadataLeader() == null && canRecover(ShardId.METADATA))
-        || health.shards().stream()
-            .anyMatch(shard -> shard.status() == HealthStatus.RED && canRecover(shard.shardId()));
+        || health.shards().stream().anyMatch(this::expectsRecovery);
+  }
+
+  private boolean expectsRecovery(ShardHealth shard) {
+    return shard.status() == HealthStatus.RED
+        ? canRecover(shard.shardId())
+        : isYellowWithAllCopies(shard) && !listLaggingFollowers(shard.shardId()).isEmpty();
+  }
+
+  private static boolean isYellowWithAllCopies(ShardHealth shard) {
+    return shard.status() == HealthStatus.YELLOW
+        && shard.copies().stream().allMatch(copy -> copy.state() == State.STARTED);
+  }
+
+  private List<ReplicaId> listLaggingFollowers(ShardId shardId) {
+    return groups.findLeader(shardId).stream()
+        .flatMap(leader -> leader.replica().followers().stream())
+        .filter(follower -> !follower.current())
+        .map(FollowerStatus::replicaId)
+        .toList();
   }
 
   /** A reachable voter without a replica counts, because it may be about to split or create it. */
@@ -117,7 +140,7 @@ final class HealthEvaluator {
         state,
         reachableNodes,
         leader == null ? null : leader.replicaId().node(),
-        leader == null ? explainNoLeader(route) : findMetadataProblem(route, leader),
+        leader == null ? explainNoLeader(route) : findMetadataProblem(route),
         shards,
         List.of());
   }
@@ -130,12 +153,11 @@ final class HealthEvaluator {
   }
 
   /** Green tells an operator that the next node may stop, so it must cover the metadata voters. */
-  private @Nullable String findMetadataProblem(ShardRoute route, ReplicaStatus leader) {
+  private @Nullable String findMetadataProblem(ShardRoute route) {
     List<NodeId> lagging =
-        leader.followers().stream()
-            .filter(
-                follower -> !follower.current() && route.membership().isVoter(follower.replicaId()))
-            .map(follower -> follower.replicaId().node())
+        listLaggingFollowers(ShardId.METADATA).stream()
+            .filter(route.membership()::isVoter)
+            .map(ReplicaId::node)
             .filter(reachableNodes::contains)
             .toList();
     if (!lagging.isEmpty()) {
@@ -159,7 +181,15 @@ final class HealthEvaluator {
   }
 
   private long countAvailable(ShardRoute route, List<ReplicaId> voters) {
-    return voters.stream().filter(voter -> findProblem(route, voter).isEmpty()).count();
+    return voters.stream().filter(voter -> findQuorumProblem(route, voter).isEmpty()).count();
+  }
+
+  /** Returns why {@code voter} does not help its current leader to commit. */
+  private Optional<String> findQuorumProblem(ShardRoute route, ReplicaId voter) {
+    Optional<String> problem = findProblem(route, voter);
+    return problem.isEmpty() && listLaggingFollowers(route.shardId()).contains(voter)
+        ? Optional.of("node [" + voter.node() + "] does not keep up with the leader")
+        : problem;
   }
 
   private String explainNoSpareVoter(ShardRoute route) {
@@ -167,7 +197,7 @@ final class HealthEvaluator {
     List<String> problems = new ArrayList<>();
     for (ReplicaId member : membership.getMembers()) {
       if (streamVoterSets(membership).allMatch(voters -> voters.contains(member))) {
-        findProblem(route, member).ifPresent(problems::add);
+        findQuorumProblem(route, member).ifPresent(problems::add);
       } else {
         problems.add("node [" + member.node() + "] has yet to become a voter");
       }

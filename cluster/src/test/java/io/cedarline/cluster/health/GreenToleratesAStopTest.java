@@ -10,6 +10,8 @@ import io.cedarline.cluster.state.ShardRoute;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.id.ShardId;
 import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -103,6 +105,33 @@ class GreenToleratesAStopTest {
     assertThat(health.state().routes().get(route.shardId()).getVoterNodes()).hasSize(4);
     assertThat(shard.status()).isEqualTo(HealthStatus.YELLOW);
     assertThat(shard.problem()).contains("[" + deadNode + "] is unreachable");
+    cluster.awaitStatus(HealthStatus.GREEN);
+  }
+
+  @Test
+  void voterThatIsCutFromItsLeaderIsYellowWhileItsSearchLeaseLasts() {
+    SimulatedCluster cluster = SimulatedCluster.start(1, 3);
+    cluster.createIndex(
+        "items", "{\"settings\": {\"number_of_shards\": 3, \"search.max_staleness\": \"10m\"}}");
+    cluster.runFor(Duration.ofSeconds(30));
+    NodeId observer =
+        Objects.requireNonNull(cluster.awaitStatus(HealthStatus.GREEN).metadataLeader());
+    List<NodeId> others =
+        cluster.getNodes().stream()
+            .map(SimulatedNode::getId)
+            .filter(node -> !node.equals(observer))
+            .toList();
+    cluster.getNetwork().partition(others.subList(0, 1), others.subList(1, 2));
+    cluster.runFor(Duration.ofSeconds(10));
+
+    ClusterHealth health =
+        cluster.await(cluster.getNode(observer).getProcess().getHealth().getHealth("items"));
+
+    assertThat(health.getStatus()).isEqualTo(HealthStatus.YELLOW);
+    assertThat(health.shards())
+        .anySatisfy(
+            shard -> assertThat(shard.problem()).contains("does not keep up with the leader"));
+    cluster.getNetwork().heal();
     cluster.awaitStatus(HealthStatus.GREEN);
   }
 }
