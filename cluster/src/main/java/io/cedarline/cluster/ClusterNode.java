@@ -245,7 +245,8 @@ public final class ClusterNode {
     segments = new SegmentService(transport, metadata, shards);
     tasks = new TaskService(clock, timers, editor);
     metadataGroup.addController(new WriteHistoryAger(clock, metadata));
-    metadataGroup.addController(new TaskController(clusterClock, controlLoop, metadata, router));
+    metadataGroup.addController(
+        new TaskController(clusterClock, controlLoop, metadata, router, refreshes::refresh));
     placement =
         new PlacementService(
             clock, transport, metadata, replication, ports.logStore(), shards, config.placement());

@@ -12,6 +12,7 @@ import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** The metadata commands that end pending fences. */
@@ -32,24 +33,21 @@ public final class FenceCommands {
   public record CompleteFence(UUID indexUuid, long version) implements ControllerCommand {
     @Override
     public ClusterState apply(ClusterState state, long epochMillis) {
-      PendingFence fence = state.pendingFences().get(indexUuid);
-      if (fence == null) {
-        return state;
-      }
-      List<PendingFence.Change> remaining =
-          fence.changes().stream().filter(change -> change.stateVersion() > version).toList();
-      ClusterStateBuilder builder = state.toBuilder().removePendingFence(indexUuid);
-      if (fence.deletedIndex() != null
-          && remaining.stream()
-              .noneMatch(change -> change.type() == PendingFence.Type.INDEX_DELETION)) {
-        // No state that passes the fence of the deletion names the index, so later changes hold
-        // too.
-        builder.removeShards(indexUuid);
-      } else if (!remaining.isEmpty()) {
-        builder.putPendingFence(
-            indexUuid, new PendingFence(fence.indexName(), fence.deletedIndex(), remaining));
-      }
-      return builder.build();
+      return removeChanges(state, indexUuid, change -> change.stateVersion() <= version);
+    }
+  }
+
+  /**
+   * Records that every shard of an index has logged the fence {@code version}, which completes the
+   * changes that await no search lease. Needs feature level 2.
+   */
+  public record CompleteLoggedChanges(UUID indexUuid, long version) implements ControllerCommand {
+    @Override
+    public ClusterState apply(ClusterState state, long epochMillis) {
+      return removeChanges(
+          state,
+          indexUuid,
+          change -> change.stateVersion() <= version && !change.awaitsSearchLeases());
     }
   }
 
@@ -93,9 +91,32 @@ public final class FenceCommands {
     }
   }
 
+  private static ClusterState removeChanges(
+      ClusterState state, UUID indexUuid, Predicate<PendingFence.Change> isComplete) {
+    PendingFence fence = state.pendingFences().get(indexUuid);
+    if (fence == null) {
+      return state;
+    }
+    List<PendingFence.Change> remaining =
+        fence.changes().stream().filter(isComplete.negate()).toList();
+    ClusterStateBuilder builder = state.toBuilder().removePendingFence(indexUuid);
+    if (fence.deletedIndex() != null
+        && remaining.stream()
+            .noneMatch(change -> change.type() == PendingFence.Type.INDEX_DELETION)) {
+      // No state that passes the fence of the deletion names the index, so later changes hold
+      // too.
+      builder.removeShards(indexUuid);
+    } else if (!remaining.isEmpty()) {
+      builder.putPendingFence(
+          indexUuid, new PendingFence(fence.indexName(), fence.deletedIndex(), remaining));
+    }
+    return builder.build();
+  }
+
   static void registerAll(MetadataClient metadata) {
     metadata.registerCommand(PublicationBarrier.class);
     metadata.registerCommand(CompleteFence.class);
+    metadata.registerCommand(CompleteLoggedChanges.class);
     metadata.registerCommand(OverrideFence.class);
   }
 }

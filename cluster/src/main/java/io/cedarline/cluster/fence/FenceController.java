@@ -10,6 +10,7 @@ import io.cedarline.common.id.HashRange;
 import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.common.runtime.Clock;
 import io.cedarline.common.runtime.EventLoop;
+import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.runtime.Futures;
 import io.cedarline.shard.command.ShardCommand;
 import java.time.Duration;
@@ -68,7 +69,7 @@ public final class FenceController {
       IndexMetadata index =
           Objects.requireNonNullElseGet(
               fence.deletedIndex(), () -> state.findIndex(entry.getKey()).orElseThrow());
-      CompletableFuture.allOf(barrier, fenceIndex(index, fence))
+      CompletableFuture.allOf(barrier, fenceIndex(index, fence, barrier))
           .thenCompose(_ -> metadata.submit(completion, TIMEOUT))
           .whenCompleteAsync(
               (_, failure) -> {
@@ -86,19 +87,21 @@ public final class FenceController {
   }
 
   /** The refresh ends every view lease and cached result of a replica that lacks the fence. */
-  private CompletableFuture<?> fenceIndex(IndexMetadata index, PendingFence fence) {
+  private CompletableFuture<?> fenceIndex(
+      IndexMetadata index, PendingFence fence, CompletableFuture<?> barrier) {
     CompletableFuture<Void> logged =
         logDefinitions(index, fence)
             .thenCompose(_ -> logCommand(index, new ShardCommand.Fence(fence.getVersion())));
-    boolean affectsSearches =
-        fence.changes().stream()
-            .anyMatch(
-                change ->
-                    change.type() != PendingFence.Type.CONSUMER
-                        && change.type() != PendingFence.Type.DEFINITION);
-    return affectsSearches
-        ? logged.thenCompose(_ -> refresher.apply(index, Deadline.after(clock, TIMEOUT)))
-        : logged;
+    if (fence.changes().stream().noneMatch(PendingFence.Change::awaitsSearchLeases)) {
+      return logged;
+    }
+    if (!fence.changes().stream().allMatch(PendingFence.Change::awaitsSearchLeases)
+        && metadata.getState().featureLevel() >= FeatureLevel.SECOND) {
+      var completion = new FenceCommands.CompleteLoggedChanges(index.uuid(), fence.getVersion());
+      CompletableFuture.allOf(barrier, logged)
+          .thenCompose(_ -> metadata.submit(completion, TIMEOUT));
+    }
+    return logged.thenCompose(_ -> refresher.apply(index, Deadline.after(clock, TIMEOUT)));
   }
 
   private CompletableFuture<?> logDefinitions(IndexMetadata index, PendingFence fence) {

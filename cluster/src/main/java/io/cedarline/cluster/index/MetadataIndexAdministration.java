@@ -24,6 +24,7 @@ import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.common.index.IndexSettings;
 import io.cedarline.common.json.Json;
 import io.cedarline.common.runtime.Clock;
+import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.runtime.Futures;
 import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.search.parse.JsonOptions;
@@ -255,13 +256,19 @@ public final class MetadataIndexAdministration implements IndexAdministration {
       ClusterState state, IndexMetadata index, boolean refreshes, Deadline deadline) {
     ShardCommand fence =
         new ShardCommand.Fence(state.fenceVersions().getOrDefault(index.uuid(), 0L));
+    // From feature level 2, the state shows a lowered bound, also to a repeated request.
+    boolean awaitsLeases =
+        refreshes
+            && (state.featureLevel() < FeatureLevel.SECOND
+                || state.hasPendingChange(
+                    change -> change.matches(PendingFence.Type.MAX_STALENESS, index.name())));
     // During a rollover, a shard may enforce either generation, or both.
     IndexDefinition pending = index.pendingDefinition();
     return logInShards(index.definition(), deadline)
         .thenCompose(_ -> pending == null ? completedFuture(null) : logInShards(pending, deadline))
         .thenCompose(
             _ -> router.executeCommand(index.uuid(), HashRange.ALL, fence, deadline.getRemaining()))
-        .thenCompose(_ -> refreshes ? refresher.apply(index, deadline) : completedFuture(0))
+        .thenCompose(_ -> awaitsLeases ? refresher.apply(index, deadline) : completedFuture(0))
         // The change holds by now, so a timeout of this wait only leaves it listed as pending.
         .thenCompose(
             _ ->

@@ -7,10 +7,8 @@ import io.cedarline.cluster.state.Credential;
 import io.cedarline.cluster.state.IndexMetadata;
 import io.cedarline.cluster.state.PendingFence;
 import io.cedarline.cluster.state.PendingFence.Change;
-import io.cedarline.common.index.IndexSettings;
 import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.feed.ConsumerConfig;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -73,18 +71,14 @@ final class FencePlanner {
     }
     if (isRequested && !next.definition().equals(index.definition())) {
       addChangeFromSecondLevel(index.name(), PendingFence.Type.DEFINITION, index.name());
+      if (next.computeLongestStaleness().compareTo(index.computeLongestStaleness()) < 0) {
+        addChangeFromSecondLevel(index.name(), PendingFence.Type.MAX_STALENESS, index.name());
+      }
     }
     if (!next.definition().settingsJson().equals(index.definition().settingsJson())) {
       // Coordinators enforce some settings. A request logs this fence with the new definition.
       changesByIndex.putIfAbsent(index.name(), new ArrayList<>());
-      if (isRequested && !getMaxStaleness(next).equals(getMaxStaleness(index))) {
-        addChangeFromSecondLevel(index.name(), PendingFence.Type.MAX_STALENESS, index.name());
-      }
     }
-  }
-
-  private static Duration getMaxStaleness(IndexMetadata index) {
-    return IndexSettings.fromJson(index.definition().settingsJson()).getMaxStaleness();
   }
 
   /**

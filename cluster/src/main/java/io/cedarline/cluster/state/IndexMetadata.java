@@ -6,6 +6,7 @@ import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.common.index.IndexSettings;
 import io.cedarline.shard.state.RetentionClock;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -77,6 +78,18 @@ public record IndexMetadata(
   public boolean retainsOutcomes(long ageMillis) {
     return ageMillis < RetentionClock.GENERATED_KEY_RETENTION.toMillis()
         || ageMillis < parseSettings().getIdempotencyRetention().toMillis();
+  }
+
+  /**
+   * Returns the longest {@code index.search.max_staleness} that a shard may apply. After the switch
+   * of a rollover, each applies that of the old generation until it has finished.
+   */
+  public Duration computeLongestStaleness() {
+    return getDefinitions().stream()
+        .filter(each -> each.generation() <= definition.generation())
+        .map(each -> IndexSettings.fromJson(each.settingsJson()).getMaxStaleness())
+        .max(Duration::compareTo)
+        .orElseThrow();
   }
 
   /** Returns the active or pending definition of {@code generation}. */

@@ -24,7 +24,7 @@ public record PendingFence(
     CREDENTIAL,
     /** A request changed the mappings or settings, or added an alias. From feature level 2. */
     DEFINITION,
-    /** A request changed the duration of search leases. From feature level 2. */
+    /** A request lowered the duration of search leases. From feature level 2. */
     MAX_STALENESS;
 
     public String getApiName() {
@@ -37,6 +37,11 @@ public record PendingFence(
     /** Returns whether {@code name} is that of an index or an alias. */
     public boolean affectsName() {
       return type == Type.INDEX_DELETION || type == Type.WRITE_ALIAS || type == Type.ALIAS;
+    }
+
+    /** Returns whether this change holds only once older search leases have ended. */
+    public boolean awaitsSearchLeases() {
+      return type != Type.CONSUMER && type != Type.DEFINITION;
     }
 
     public boolean matches(Type expectedType, String expectedName) {

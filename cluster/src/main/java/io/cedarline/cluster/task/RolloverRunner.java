@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,7 @@ final class RolloverRunner implements TaskRunner {
   private static final Duration SWITCH_GRACE_PERIOD = Duration.ofSeconds(3);
 
   private static final Duration ABORT_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration REFRESH_TIMEOUT = Duration.ofSeconds(30);
 
   /** The share of the build in the task's progress. */
   private static final double BUILD_WEIGHT = 0.9;
@@ -38,14 +40,21 @@ final class RolloverRunner implements TaskRunner {
 
   private final Clock clock;
   private final ShardRouter router;
+  private final BiFunction<IndexMetadata, Deadline, CompletableFuture<Integer>> refresher;
   private final CommandPacer pacer;
 
   private @Nullable Deadline gracePeriodEnd;
   private @Nullable CompletableFuture<Void> abort;
+  private @Nullable CompletableFuture<Integer> refresh;
 
-  RolloverRunner(Clock clock, ShardRouter router, CommandPacer pacer) {
+  RolloverRunner(
+      Clock clock,
+      ShardRouter router,
+      CommandPacer pacer,
+      BiFunction<IndexMetadata, Deadline, CompletableFuture<Integer>> refresher) {
     this.clock = clock;
     this.router = router;
+    this.refresher = refresher;
     this.pacer = pacer;
   }
 
@@ -57,7 +66,7 @@ final class RolloverRunner implements TaskRunner {
       return abortShards(task, routes.size());
     }
     return index.definition().generation() == task.target()
-        ? finishShards(task, index.definition(), routes, reports)
+        ? finishShards(task, index, routes, reports)
         : buildShards(task, Objects.requireNonNull(index.pendingDefinition()), routes, reports);
   }
 
@@ -120,7 +129,7 @@ final class RolloverRunner implements TaskRunner {
   }
 
   private Step finishShards(
-      Task task, IndexDefinition definition, List<ShardRoute> routes, GroupReports reports) {
+      Task task, IndexMetadata index, List<ShardRoute> routes, GroupReports reports) {
     if (gracePeriodEnd == null) {
       gracePeriodEnd = Deadline.after(clock, SWITCH_GRACE_PERIOD);
     }
@@ -137,7 +146,7 @@ final class RolloverRunner implements TaskRunner {
         pacer.sendInOrder(
             shardId,
             List.of(
-                new ShardCommand.UpdateDefinition(definition),
+                new ShardCommand.UpdateDefinition(index.definition()),
                 new ShardCommand.FinishRollover((int) task.target())));
       } else if (!leader.cleanupPending()) {
         finishedCount++;
@@ -147,9 +156,23 @@ final class RolloverRunner implements TaskRunner {
     }
     double fraction = BUILD_WEIGHT + (1 - BUILD_WEIGHT) * finishedCount / routes.size();
     String phase = waitsForDisk ? DISK_WAIT_PHASE : "switching";
-    return finishedCount < routes.size()
+    return finishedCount < routes.size() || !haveLongerLeasesEnded(index)
         ? Step.continueAt(Task.Progress.of(phase, fraction, finishedCount, routes.size()))
         : Step.complete(task, Task.Progress.of("done", 1, finishedCount, routes.size()));
+  }
+
+  /**
+   * A replica that has missed the finish holds a lease under the old generation's staleness bound.
+   * If the rollover lowers that bound, a refresh replaces the lease or waits until it has expired.
+   */
+  private boolean haveLongerLeasesEnded(IndexMetadata index) {
+    if (index.computeLongestStaleness().equals(index.parseSettings().getMaxStaleness())) {
+      return true;
+    }
+    if (refresh == null || refresh.isCompletedExceptionally()) {
+      refresh = refresher.apply(index, Deadline.after(clock, REFRESH_TIMEOUT));
+    }
+    return refresh.state() == CompletableFuture.State.SUCCESS;
   }
 
   /** Reports cannot show that a late begin command is fenced off, so every shard must answer. */

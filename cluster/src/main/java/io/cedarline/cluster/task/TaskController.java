@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 
 /**
  * Runs every unfinished task, stores its progress, and starts repairs on their schedule. A command
@@ -38,7 +39,7 @@ public final class TaskController implements ClusterController {
       runner =
           switch (type) {
             case RESHARD -> new ReshardRunner(pacer);
-            case ROLLOVER -> new RolloverRunner(clock, router, pacer);
+            case ROLLOVER -> new RolloverRunner(clock, router, pacer, refresher);
             case REPAIR -> new RepairRunner(pacer);
           };
     }
@@ -63,16 +64,23 @@ public final class TaskController implements ClusterController {
   private final EventLoop loop;
   private final MetadataClient metadata;
   private final ShardRouter router;
+  private final BiFunction<IndexMetadata, Deadline, CompletableFuture<Integer>> refresher;
   private final Map<String, Execution> executions = new HashMap<>();
 
   private long term;
   private Deadline nextScheduleCheck;
 
-  public TaskController(Clock clock, EventLoop loop, MetadataClient metadata, ShardRouter router) {
+  public TaskController(
+      Clock clock,
+      EventLoop loop,
+      MetadataClient metadata,
+      ShardRouter router,
+      BiFunction<IndexMetadata, Deadline, CompletableFuture<Integer>> refresher) {
     this.clock = clock;
     this.loop = loop;
     this.metadata = metadata;
     this.router = router;
+    this.refresher = refresher;
     nextScheduleCheck = Deadline.after(clock, Duration.ZERO);
   }
 
