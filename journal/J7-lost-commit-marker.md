@@ -13,7 +13,7 @@
   two more keys and a header, which a released relay ignores. Past 4,096 unstable ranges, the relay waits like its readers.
 - **Wrong first version.** It stored offsets without the topic's id, and would have waited for them for ever in a recreated topic.
   That was noticed by reading.
-- **Not fixed.** The repair needs `Read` on the event topic, and the aborted records must still be in the log.
+- **Limit.** The repair needs `Read` on the event topic, and the aborted records must still be in the log.
 
 | Rejected on paper | Why |
 |---|---|
@@ -24,13 +24,26 @@
   A stopped process cannot exit by itself, so a signal from outside is the guess; its output was not kept. The next run passed, and
   a relay that was not paused survived the same outage with 3,000 of 3,000 events.
 
-## The remaining cases
+## Where no repair is possible
 
-A second review, by reasoning only, found no change that is better than the bug. Nothing was built.
+A review, by reasoning only, had concluded that expired or unreadable records look the same whether they were committed or discarded, so
+that any stop would also follow ordinary kills and outages. That was wrong: the relay can look before an abort hides the difference.
 
-| Case | Why it stays |
+After each commit it waits until the coordinator has sent its markers, and reads the last stable offsets. If a range is not stable, it
+commits a transaction without events that lists the range as `earlier`. Only such a range can be discarded later.
+
+| Case | Now |
 |---|---|
-| No `Read` on the event topic | Only a fetch shows whether records were aborted; the last stable offset passes them either way. Refusing to start would stop every relay with the released minimum of permissions, and stopping after an aborted transaction would stop it after most kills. |
-| The discarded records have expired | A range below the log's start looks the same whether it was committed or discarded. Writing it again would repeat events after every long outage. |
-| A deposed broker answers `DescribeProducers` or `ListOffsets` | Only a write proves that a broker leads, and the relay has no record to write to each event partition. |
-| Brokers before 2.5 | They have no conditional increment of the epoch; [clients-4](clients-4-late-commit-request.md) has the alternatives. |
+| An `earlier` range has expired or was compacted, or an open one has expired | Exit code 1 with the offsets, at every start until an operator accepts the loss. The events are gone: the feed has released them. |
+| No `Read`, and an `earlier` range | Exit code 1; with the permission, the next start repairs it. |
+| No `Read`, and a lost abort marker | The session does not start while a stable offset is stuck at an unknown record. |
+| The cursor's marker is lost, and its events are unreadable | A record outside any transaction (`CONSUMER/committed`) confirms the cursor. |
+
+- **Tests.** `KafkaLostCommitIT` has four more cases, with expiry and with ACLs. The lost abort marker without `Read`, and compaction, have no test.
+- **Changed tests.** That class and `relay_loses_events_after_lost_commit_marker.py` killed the relay at its next commit, which can now be
+  the one without events. They now wait for a commit with new events, so that the abort still discards records.
+- **Cost.** At least four more round trips for each page; not measured. If transactional producers share the topic, their open transactions look
+  like lost markers: pages take a second transaction, a restart can need `Read`, and one after the retention can stop although nothing was lost.
+- **Limit.** Brokers before 3.0 cannot show that the cursor's marker is lost, so it gets no confirmation there. None was run.
+- **Rejected on paper.** Requiring `Read` at every start stops all relays with the released minimum of permissions. Copies of unstable
+  events do not fit the cursor topic's limit of 1 MiB.

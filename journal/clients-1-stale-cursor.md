@@ -12,5 +12,9 @@
   lengthened the time between fencing and claiming, in which the fenced relay starts a new epoch.
 - **Failed attempt.** The first run of the reproduction ended with "no relay session within 150 s". Its checkout had been rebuilt during
   the run, and the relay's log was not kept, so the cause is unknown. The read timeout was 2 minutes in total then, and is now 30 s without progress.
-- **Not fixed.** `Topics.hasRecords` and the search for lost markers can still get a deposed leader's answer. Each needs a second
-  fault: a missing cursor, or a lost marker.
+- **The search for lost markers** could still get a deposed leader's answer, so that the next commit included aborted records. Before a session's
+  first commit in a partition, `checkTransactionStart` now requires a broker to report the current epoch with the expected first offset,
+  which only one that has the new records can. A range that was reported as open, and becomes stable without a commit, ends the session.
+  `CommitRecoveryIT.aTransactionMustNotIncludeUnknownRecords` tests the first check; both faults together were not run. It costs two requests.
+- **Not fixed.** `Topics.hasRecords` can get a deposed leader's answer. That needs a deleted cursor, and leaders of all partitions that were
+  deposed before their first record.

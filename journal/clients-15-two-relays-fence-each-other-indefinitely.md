@@ -7,4 +7,7 @@ trigger, and a cause that was read in the code but not confirmed.
 - **Fix.** It waits for up to 30 s, for as long as the coordinator shows a new epoch or an open transaction.
 - **Test.** `KafkaRelayRestartIT.aFencedRelayWaitsForASlowSuccessor` and `two_relays_fence_each_other_indefinitely.py`.
 - **Cost.** Delivery pauses for up to 30 s if the successor dies while it starts, and after any fencing on brokers before 3.0.
-- **Limit.** Relays can still take turns while a transaction of one record needs over 30 s.
+- **Second fix.** Relays still took turns if a transaction of one record needed over 30 s. `TakeoverTimer` now waits without a deadline while
+  the successor's transaction is open, and doubles its timeout, up to 16 minutes, if none begins. A relay also counts as superseded once it has
+  committed its session record, not only after its claim; otherwise two starting relays could fence each other between those steps.
+  `TakeoverTimerTest` covers the timer. Repeated deaths of a starting successor, or repeated fencing on brokers before 3.0, lengthen the pause.

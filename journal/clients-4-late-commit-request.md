@@ -10,7 +10,11 @@
 - **Test.** `KafkaStaleRequestIT.aLateCommitRequestDoesNotCommitTheNextCursorWithoutItsEvents`. It also guards against a client
   version that behaves differently.
 - **Cost.** Below version 2, one more request and coordinator write for each page; not measured. From version 2 on, no request.
-  Brokers before 2.5 cannot increment conditionally, and stay exposed. Only Kafka 4.4.0 with version 0 was run.
+  Only Kafka 4.4.0 with version 0 was run.
+- **Brokers before 2.5** cannot increment conditionally, so a partial commit remains possible. The relay now waits for the cursor's
+  acknowledgement before it sends events, and writes the offsets last. A committed cursor without offsets is then a partial commit, and the
+  relay exits with code 1. It cannot repair it, because compaction may have removed the previous cursor.
+  `CommitRecoveryIT.aCursorThatWasCommittedWithoutItsEventsIsRefused` builds that state on 4.4.0. It costs a round trip for each page.
 
 | Rejected on paper | Why |
 |---|---|

@@ -13,19 +13,22 @@ from kafka_support import Kafka, KafkaProxy, compare_events, write_documents
 
 from cluster import BASE_PORT, CONTROL, Cluster, run_reproduction, send_checked, wait_until
 
-END_TXN, WRITE_TXN_MARKERS = 26, 27
+PRODUCE, END_TXN, WRITE_TXN_MARKERS = 0, 26, 27
 
 
 def main(expires_records=False):
     kills_broker, kills_relay = threading.Event(), threading.Event()
+    has_new_events = threading.Event()
 
     def kill_relay_before_commit(api_key, *_):
-        if api_key == END_TXN and kills_relay.is_set():
+        if api_key == END_TXN and kills_relay.is_set() and has_new_events.is_set():
             kills_relay.clear()
             relay.kill()
             raise ConnectionResetError
 
     def kill_broker_before_marker(api_key, *_):
+        if api_key == PRODUCE and kills_relay.is_set():
+            has_new_events.set()
         if api_key == WRITE_TXN_MARKERS and kills_broker.is_set():
             kills_broker.clear()
             kafka.stop_node(2)

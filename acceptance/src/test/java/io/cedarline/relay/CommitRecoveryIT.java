@@ -1,59 +1,103 @@
 package io.cedarline.relay;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cedarline.acceptance.client.KafkaBroker;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
-import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 class CommitRecoveryIT {
-  private static final String TOPIC = "events";
+  private static final CursorRecord CURSOR = CursorRecord.of("uuid", "relay", "cursor");
 
   @RegisterExtension static final KafkaBroker broker = new KafkaBroker();
 
-  @Test
-  void aStaleOpenTransactionDoesNotMakeAnAbortedPageCommitted() throws Exception {
-    RelayConfig config =
+  private RelayConfig config;
+  private CursorLog cursors;
+  private LostMarkerRecovery markerRecovery;
+  @AutoClose private Producer<byte[], byte[]> producer;
+
+  @BeforeEach
+  void beginTransaction(TestInfo test) throws Exception {
+    String topic = test.getTestMethod().orElseThrow().getName();
+    config =
         new RelayConfig(
-            Map.of("bootstrap.servers", broker.getAddress()), TOPIC, 1, false, false, null);
-    broker
-        .getAdmin()
+            Map.of("bootstrap.servers", broker.getAddress()), topic, 1, false, false, null);
+    Admin admin = broker.getAdmin();
+    admin
         .createTopics(
-            Stream.of(TOPIC, config.getCursorTopic())
+            Stream.of(topic, config.getCursorTopic())
                 .map(name -> new NewTopic(name, 1, (short) 1))
                 .toList())
         .all()
         .get();
-    CursorLog cursors = new CursorLog(config, "consumer");
-    CursorRecord cursor = CursorRecord.of("uuid", "relay", "aborted");
-    long sessionOffset;
-    try (Producer<byte[], byte[]> producer =
-        KafkaClients.createProducer(config, "consumer", 1 << 20, Duration.ofMinutes(5))) {
-      producer.initTransactions();
-      producer.beginTransaction();
-      producer.send(cursors.createCursorRecord(cursor, CursorLog.NO_OFFSET, 1)).get();
-      RecordMetadata event =
-          producer.send(new ProducerRecord<>(TOPIC, new byte[1], new byte[1])).get();
-      producer
-          .send(cursors.createOffsetsRecord(EventOffsets.of("id", List.of(), List.of(event))))
-          .get();
-      producer.abortTransaction();
-      producer.beginTransaction();
-      sessionOffset = producer.send(cursors.createSessionRecord(cursor)).get().offset();
-      producer.commitTransaction();
-    }
-    Map<TopicPartition, Long> staleOpenOffsets = Map.of(new TopicPartition(TOPIC, 0), 0L);
-    try (CommitRecovery recovery = new CommitRecovery(config, "id", staleOpenOffsets)) {
-      assertThat(recovery.recoverState(cursors, sessionOffset).cursor()).isNull();
+    cursors = new CursorLog(config, "consumer");
+    markerRecovery = new LostMarkerRecovery(admin, new Topics(admin, config), config, "consumer");
+    producer = KafkaClients.createProducer(config, "consumer", 1 << 20, Duration.ofMinutes(5));
+    // These calls wait until the broker knows the topics.
+    producer.partitionsFor(topic);
+    producer.partitionsFor(config.getCursorTopic());
+    markerRecovery.initTransactions(producer);
+    producer.beginTransaction();
+    producer.send(cursors.createCursorRecord(CURSOR, CursorLog.NO_OFFSET, 1)).get();
+  }
+
+  @Test
+  void aStaleOpenTransactionDoesNotMakeAnAbortedPageCommitted() throws Exception {
+    producer
+        .send(cursors.createOffsetsRecord(EventOffsets.of("id", List.of(), List.of(writeEvent()))))
+        .get();
+    producer.abortTransaction();
+    assertThat(recoverState().cursor()).isNull();
+  }
+
+  @Test
+  void aCursorThatWasCommittedWithoutItsEventsIsRefused() {
+    producer.commitTransaction();
+    assertThatThrownBy(this::recoverState)
+        .hasMessageContaining("without the rest of its transaction");
+  }
+
+  /** The first event stands for an aborted one whose lost marker a deposed leader has hidden. */
+  @Test
+  void aTransactionMustNotIncludeUnknownRecords() throws Exception {
+    long firstOffset = writeEvent().offset();
+    long secondOffset = writeEvent().offset();
+    UnstableRanges ranges =
+        new UnstableRanges(
+            new Topics(broker.getAdmin(), config), cursors, markerRecovery, List.of());
+    ranges.checkCommit(createOffsets(firstOffset));
+    assertThatThrownBy(() -> ranges.checkCommit(createOffsets(secondOffset)))
+        .hasMessageContaining("do not confirm");
+  }
+
+  private static EventOffsets createOffsets(long offset) {
+    return new EventOffsets(
+        1, "id", List.of(), List.of(new EventOffsets.Range(0, offset, offset + 1)));
+  }
+
+  private RecordMetadata writeEvent() throws Exception {
+    return producer.send(new ProducerRecord<>(config.topic(), new byte[1], new byte[1])).get();
+  }
+
+  private CommitRecovery.State recoverState() throws Exception {
+    producer.beginTransaction();
+    long sessionOffset = producer.send(cursors.createSessionRecord(CURSOR)).get().offset();
+    producer.commitTransaction();
+    try (CommitRecovery recovery = new CommitRecovery(config, "id", _ -> true)) {
+      return recovery.recoverState(cursors, sessionOffset);
     }
   }
 }

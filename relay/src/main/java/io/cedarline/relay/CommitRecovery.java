@@ -5,8 +5,8 @@ import io.cedarline.relay.EventOffsets.Range;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
@@ -26,59 +26,60 @@ final class CommitRecovery implements AutoCloseable {
   /**
    * The state from which a session continues.
    *
-   * @param openRanges committed events that still lack their marker
+   * @param unstableRanges committed events that may still lack their marker
    * @param discardedEvents committed events that must be written again before any other
    */
   record State(
       @Nullable CursorRecord cursor,
       long cursorOffset,
       int partitionCount,
-      List<Range> openRanges,
+      List<Range> unstableRanges,
       List<ProducerRecord<byte[], byte[]>> discardedEvents) {}
 
   private final String topic;
   private final String topicId;
-  private final Map<TopicPartition, Long> openOffsets;
+  private final Predicate<Range> openRangeFilter;
   private final PartitionReader committedReader;
   private final PartitionReader uncommittedReader;
 
-  /** {@code openOffsets} has the start of each committed transaction that lacks its marker. */
-  CommitRecovery(RelayConfig config, String topicId, Map<TopicPartition, Long> openOffsets) {
+  /** {@code openRangeFilter} accepts the ranges that a broker has reported as open. */
+  CommitRecovery(RelayConfig config, String topicId, Predicate<Range> openRangeFilter) {
     topic = config.topic();
     this.topicId = topicId;
-    this.openOffsets = openOffsets;
+    this.openRangeFilter = openRangeFilter;
     committedReader = new PartitionReader(config, IsolationLevel.READ_COMMITTED);
     uncommittedReader = new PartitionReader(config, IsolationLevel.READ_UNCOMMITTED);
   }
 
   State recoverState(CursorLog cursors, long sessionOffset) throws RelayException {
     Entry latest = cursors.readLatest(sessionOffset);
-    List<Entry> aborted = cursors.readAborted(latest, sessionOffset);
-    for (Entry entry : aborted) {
-      if (entry.cursor().offset() == aborted.getLast().getPreviousOffset()) {
+    CursorLog.Tail tail = cursors.readTail(latest, sessionOffset);
+    for (Entry entry : tail.entries()) {
+      if (entry.cursor().offset() == tail.committedOffset()
+          || (entry.equals(tail.entries().getLast())
+              && isCommitted(entry.decodeOffsets(topicId).current()))) {
         latest = entry;
       }
     }
-    List<Range> openRanges = new ArrayList<>();
-    List<ProducerRecord<byte[], byte[]>> discardedEvents = new ArrayList<>();
+    if (latest != null && latest.isIncomplete()) {
+      throw cursors.createLossError(
+          ("Kafka committed the cursor at offset %d of topic [%s] without the rest of its"
+                  + " transaction, as a late commit request can on brokers older than 2.5")
+              .formatted(latest.cursor().offset(), latest.cursor().topic()));
+    }
+    EventOffsets offsets = latest == null ? EventOffsets.NONE : latest.decodeOffsets(topicId);
+    List<Range> unstableRanges = offsets.listRanges().stream().filter(this::isOpen).toList();
+    List<ProducerRecord<byte[], byte[]>> discardedEvents = List.of();
     try {
-      if (!aborted.isEmpty() && isCommitted(aborted.getLast().decodeOffsets(topicId).current())) {
-        latest = aborted.getLast();
-      }
-      List<Range> ranges =
-          (latest == null ? EventOffsets.NONE : latest.decodeOffsets(topicId)).listRanges();
-      Set<Range> visibleRanges =
-          findVisibleRanges(ranges.stream().filter(range -> !isOpen(range)).toList());
-      for (Range range : ranges) {
-        if (isOpen(range)) {
-          openRanges.add(range);
-        } else if (!visibleRanges.contains(range)) {
-          copyEvents(range, discardedEvents);
-        }
-      }
+      discardedEvents = readDiscardedEvents(offsets, cursors);
     } catch (TopicAuthorizationException _) {
-      LOGGER.warn(
-          "cannot check topic [{}] for discarded events without the [Read] permission", topic);
+      if (!offsets.earlier().isEmpty()) {
+        throw cursors.createLossError(
+            offsets.earlier().getFirst(),
+            "may have lost their commit marker; grant the relay [Read] on the topic, so that it can"
+                + " check and repair them");
+      }
+      unstableRanges = offsets.current();
     }
     if (!discardedEvents.isEmpty()) {
       LOGGER.warn(
@@ -87,17 +88,38 @@ final class CommitRecovery implements AutoCloseable {
           topic);
     }
     return latest == null
-        ? new State(null, CursorLog.NO_OFFSET, 0, openRanges, discardedEvents)
+        ? new State(null, CursorLog.NO_OFFSET, 0, unstableRanges, discardedEvents)
         : new State(
             latest.decodeCursor(),
             latest.cursor().offset(),
             latest.getPartitionCount(),
-            openRanges,
+            unstableRanges,
             discardedEvents);
   }
 
+  private List<ProducerRecord<byte[], byte[]>> readDiscardedEvents(
+      EventOffsets offsets, CursorLog cursors) throws RelayException {
+    List<Range> ranges = new ArrayList<>(offsets.listRanges());
+    ranges.removeIf(this::isOpen);
+    ranges.removeAll(findVisibleRanges(ranges));
+    List<ProducerRecord<byte[], byte[]>> events = new ArrayList<>();
+    for (Range range : ranges) {
+      int previousCount = events.size();
+      copyEvents(range, events);
+      int copiedCount = events.size() - previousCount;
+      if (copiedCount < range.end() - range.start()
+          && (copiedCount > 0 || offsets.earlier().contains(range))) {
+        throw cursors.createLossError(
+            range,
+            "were not readable when the relay last checked, and retention or compaction has removed"
+                + " them since");
+      }
+    }
+    return events;
+  }
+
   private boolean isOpen(Range range) {
-    return range.start() >= openOffsets.getOrDefault(getPartition(range), Long.MAX_VALUE);
+    return openRangeFilter.test(range);
   }
 
   /** The records of a range share their outcome, but compaction may have removed some. */
@@ -112,8 +134,13 @@ final class CommitRecovery implements AutoCloseable {
    * leader reports an older transaction as open. Open ranges come last, because they can block.
    */
   private boolean isCommitted(List<Range> ranges) {
-    return !findVisibleRanges(ranges.stream().filter(range -> !isOpen(range)).toList()).isEmpty()
-        || !findVisibleRanges(ranges.stream().filter(this::isOpen).toList()).isEmpty();
+    try {
+      return !findVisibleRanges(ranges.stream().filter(range -> !isOpen(range)).toList()).isEmpty()
+          || !findVisibleRanges(ranges.stream().filter(this::isOpen).toList()).isEmpty();
+    } catch (TopicAuthorizationException _) {
+      // A committed cursor without its marker has a confirmation.
+      return false;
+    }
   }
 
   private void copyEvents(Range range, List<ProducerRecord<byte[], byte[]>> events) {

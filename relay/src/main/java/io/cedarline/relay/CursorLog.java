@@ -7,7 +7,9 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
@@ -20,7 +22,8 @@ import org.slf4j.LoggerFactory;
  * One consumer's records in the cursor topic, which the relays into one topic share. A session
  * begins with a record under the key {@code CONSUMER/session}. Each later transaction has a {@link
  * CursorRecord} under {@code CONSUMER}, and then {@link EventOffsets} under {@code
- * CONSUMER/offsets}.
+ * CONSUMER/offsets}. A record under {@code CONSUMER/committed} confirms a cursor that lacks its
+ * commit marker.
  */
 final class CursorLog {
   static final long NO_OFFSET = -1;
@@ -35,8 +38,12 @@ final class CursorLog {
       ConsumerRecord<byte[], byte[]> cursor, @Nullable ConsumerRecord<byte[], byte[]> offsets) {
     /** Returns the offset of the committed cursor from which this transaction continued. */
     long getPreviousOffset() {
-      Header header = cursor.headers().lastHeader(PREVIOUS_OFFSET_HEADER);
-      return header == null ? NO_OFFSET : ByteBuffer.wrap(header.value()).getLong();
+      return readPreviousOffset(cursor);
+    }
+
+    /** Returns whether the transaction ended before its last record. */
+    boolean isIncomplete() {
+      return offsets == null && cursor.headers().lastHeader(PREVIOUS_OFFSET_HEADER) != null;
     }
 
     /**
@@ -71,11 +78,19 @@ final class CursorLog {
     }
   }
 
+  /**
+   * The entries that the partition regards as aborted, after the last one that it does not.
+   *
+   * @param committedOffset of the latest cursor that a later record proves to be committed
+   */
+  record Tail(List<Entry> entries, long committedOffset) {}
+
   private final RelayConfig config;
   private final TopicPartition partition;
   private final byte[] cursorKey;
   private final byte[] sessionKey;
   private final byte[] offsetsKey;
+  private final byte[] confirmationKey;
 
   CursorLog(RelayConfig config, String consumerName) {
     this.config = config;
@@ -83,6 +98,7 @@ final class CursorLog {
     cursorKey = consumerName.getBytes(UTF_8);
     sessionKey = (consumerName + "/session").getBytes(UTF_8);
     offsetsKey = (consumerName + "/offsets").getBytes(UTF_8);
+    confirmationKey = (consumerName + "/committed").getBytes(UTF_8);
   }
 
   ProducerRecord<byte[], byte[]> createSessionRecord(CursorRecord owner) {
@@ -92,8 +108,7 @@ final class CursorLog {
   ProducerRecord<byte[], byte[]> createCursorRecord(
       CursorRecord cursor, long previousOffset, int partitionCount) {
     ProducerRecord<byte[], byte[]> record = createRecord(cursorKey, cursor.encode());
-    byte[] offset = ByteBuffer.allocate(Long.BYTES).putLong(previousOffset).array();
-    record.headers().add(PREVIOUS_OFFSET_HEADER, offset);
+    addPreviousOffset(record, previousOffset);
     record
         .headers()
         .add(
@@ -104,6 +119,39 @@ final class CursorLog {
 
   ProducerRecord<byte[], byte[]> createOffsetsRecord(EventOffsets offsets) {
     return createRecord(offsetsKey, offsets.encode());
+  }
+
+  /** Records the commit of a cursor outside any transaction, so that no abort can hide it. */
+  void writeConfirmation(long cursorOffset) throws InterruptedException {
+    ProducerRecord<byte[], byte[]> record = createRecord(confirmationKey, new byte[0]);
+    addPreviousOffset(record, cursorOffset);
+    try (Producer<byte[], byte[]> producer = KafkaClients.createNonTransactionalProducer(config)) {
+      Topics.await(producer.send(record));
+    }
+  }
+
+  private static void addPreviousOffset(ProducerRecord<?, ?> record, long offset) {
+    record
+        .headers()
+        .add(PREVIOUS_OFFSET_HEADER, ByteBuffer.allocate(Long.BYTES).putLong(offset).array());
+  }
+
+  private static long readPreviousOffset(ConsumerRecord<?, ?> record) {
+    Header header = record.headers().lastHeader(PREVIOUS_OFFSET_HEADER);
+    return header == null ? NO_OFFSET : ByteBuffer.wrap(header.value()).getLong();
+  }
+
+  RelayException createLossError(EventOffsets.Range range, String problem) {
+    return createLossError(
+        "the committed events at offsets %d to %d of partition [%s-%d] %s"
+            .formatted(range.start(), range.end() - 1, config.topic(), range.partition(), problem));
+  }
+
+  RelayException createLossError(String problem) {
+    return new RelayException(
+        ("%s. To continue although events may be missing or repeated, write a null value for the"
+                + " key [%s] to topic [%s]")
+            .formatted(problem, new String(offsetsKey, UTF_8), partition.topic()));
   }
 
   private ProducerRecord<byte[], byte[]> createRecord(byte[] key, byte[] value) {
@@ -135,14 +183,45 @@ final class CursorLog {
     return entries.isEmpty() ? null : entries.getLast();
   }
 
-  /** Returns the entries after {@code latest}, all of which the partition regards as aborted. */
-  List<Entry> readAborted(@Nullable Entry latest, long sessionOffset) {
-    List<Entry> entries = new ArrayList<>();
+  Tail readTail(@Nullable Entry latest, long sessionOffset) throws RelayException {
+    List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
+    long latestOffset = latest == null ? NO_OFFSET : latest.cursor().offset();
     try (PartitionReader reader = new PartitionReader(config, IsolationLevel.READ_UNCOMMITTED)) {
-      long startOffset = latest == null ? 0 : latest.cursor().offset() + 1;
-      reader.readRange(partition, startOffset, sessionOffset, record -> addRecord(entries, record));
+      reader.readRange(
+          partition,
+          latestOffset + 1,
+          sessionOffset,
+          record -> {
+            if (Stream.of(cursorKey, offsetsKey, confirmationKey)
+                .anyMatch(key -> Arrays.equals(key, record.key()))) {
+              records.add(record);
+            }
+          });
     }
-    return entries;
+    List<Entry> entries = new ArrayList<>();
+    long committedOffset = latestOffset;
+    boolean isCursorMissing = false;
+    for (ConsumerRecord<byte[], byte[]> record : records) {
+      long previousOffset = readPreviousOffset(record);
+      if (previousOffset > committedOffset) {
+        committedOffset = previousOffset;
+        isCursorMissing =
+            entries.stream().noneMatch(entry -> entry.cursor().offset() == previousOffset);
+      }
+      if (Arrays.equals(record.key(), offsetsKey) && record.value() == null) {
+        // An operator has accepted a loss.
+        entries.replaceAll(entry -> new Entry(entry.cursor(), record));
+        isCursorMissing = false;
+      } else {
+        addRecord(entries, record);
+      }
+    }
+    if (isCursorMissing) {
+      throw createLossError(
+          "Kafka discarded the committed cursor at offset %d of partition [%s]"
+              .formatted(committedOffset, partition));
+    }
+    return new Tail(entries, committedOffset);
   }
 
   private void addRecord(List<Entry> entries, ConsumerRecord<byte[], byte[]> record) {

@@ -16,8 +16,10 @@ import org.apache.kafka.clients.producer.RecordMetadata;
  * transaction stores them as UTF-8 JSON in the cursor topic.
  *
  * @param topicId tells a topic from a later one with its name
- * @param earlier the records of earlier transactions, all of which have committed
- * @param current the records of the transaction itself
+ * @param earlier committed records that were not stable once their markers were due, so that an
+ *     abort may have discarded them
+ * @param current the records of the transaction itself. No event follows them until they are
+ *     stable, or are stored as {@code earlier}.
  */
 record EventOffsets(
     int version,

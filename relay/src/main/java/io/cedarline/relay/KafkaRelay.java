@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.IntConsumer;
@@ -18,11 +17,11 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.InvalidProducerEpochException;
+import org.apache.kafka.common.errors.InvalidTxnStateException;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
@@ -39,9 +38,6 @@ import org.slf4j.LoggerFactory;
 public final class KafkaRelay {
   private static final Logger LOGGER = LoggerFactory.getLogger(KafkaRelay.class);
 
-  /** How long a fenced relay waits for a newer one to commit its session record. */
-  private static final Duration TAKEOVER_TIMEOUT = Duration.ofSeconds(30);
-
   private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
 
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
@@ -52,6 +48,10 @@ public final class KafkaRelay {
           InvalidConfigurationException.class,
           PolicyViolationException.class,
           RecordTooLargeException.class);
+
+  private interface StartTransaction {
+    void run() throws RelayException, InterruptedException;
+  }
 
   private final FeedConsumer consumer;
   private final RelayConfig config;
@@ -64,7 +64,7 @@ public final class KafkaRelay {
   private List<String> formerConsumerUuids = List.of();
 
   /** The offset of this relay's last committed session record. */
-  private long sessionOffset;
+  private long sessionOffset = CursorLog.NO_OFFSET;
 
   /** {@code eventCountListener} receives the number of events of each committed transaction. */
   public KafkaRelay(FeedConsumer consumer, RelayConfig config, IntConsumer eventCountListener) {
@@ -85,12 +85,12 @@ public final class KafkaRelay {
       LostMarkerRecovery recovery =
           new LostMarkerRecovery(admin, topics, config, consumer.getName());
       ApiException feedFailure = null;
-      long takeoverDeadlineNanos = System.nanoTime();
+      TakeoverTimer takeover = new TakeoverTimer();
       while (true) {
         try {
-          // A new epoch would fence a newer relay that has not committed its session record yet.
           boolean awaitsTakeover =
-              takeoverDeadlineNanos - System.nanoTime() > 0 && recovery.mayHaveActiveProducer();
+              takeover.isFenced()
+                  && takeover.continueWaiting(recovery.fetchTransactionState(), System.nanoTime());
           if (isSuperseded(cursors, consumerUuid)) {
             return;
           }
@@ -106,7 +106,7 @@ public final class KafkaRelay {
           checkRetryable(e);
           LOGGER.warn("{}: {}; retrying", config, describeFailure(e));
           if (isFencing(e)) {
-            takeoverDeadlineNanos = System.nanoTime() + TAKEOVER_TIMEOUT.toNanos();
+            takeover.recordFencing(System.nanoTime());
           }
           Thread.sleep(RETRY_DELAY);
         }
@@ -149,7 +149,7 @@ public final class KafkaRelay {
 
   /** Kafka reports a newer relay and an expired transaction alike; the cursor's writer differs. */
   private boolean isSuperseded(CursorLog cursors, String consumerUuid) throws RelayException {
-    return hasClaimedCursor
+    return sessionOffset != CursorLog.NO_OFFSET
         && cursors.hasNewerOwner(CursorRecord.of(consumerUuid, relayId, null), sessionOffset);
   }
 
@@ -167,12 +167,12 @@ public final class KafkaRelay {
         KafkaClients.createProducer(
             config, consumer.getName(), maxMessageBytes, limits.getTimeout());
     try {
-      Map<TopicPartition, Long> openOffsets = recovery.initTransactions(producer);
+      recovery.initTransactions(producer);
       SessionProducer session = new SessionProducer(producer, config);
-      commitSessionRecord(session, cursors, consumerUuid);
+      runStartTransaction(() -> commitSessionRecord(session, cursors, consumerUuid));
       String topicId = topics.fetchTopicId();
       CommitRecovery.State state;
-      try (CommitRecovery commits = new CommitRecovery(config, topicId, openOffsets)) {
+      try (CommitRecovery commits = new CommitRecovery(config, topicId, recovery::wasOpenAtStart)) {
         state = commits.recoverState(cursors, sessionOffset);
       }
       String cursor = findStartCursor(topics, state.cursor(), consumerUuid);
@@ -182,8 +182,9 @@ public final class KafkaRelay {
                   RetryPolicy.withoutTimeout(problem -> LOGGER.warn("{}; retrying", problem))),
               session,
               cursors,
+              recovery,
               topicId,
-              new UnstableRanges(topics),
+              new UnstableRanges(topics, cursors, recovery, state.unstableRanges()),
               new EventEncoder(
                   config,
                   maxMessageBytes,
@@ -192,7 +193,7 @@ public final class KafkaRelay {
               CursorRecord.of(consumerUuid, relayId, cursor),
               limits,
               eventCountListener);
-      store.claimCursor(state);
+      runStartTransaction(() -> store.claimCursor(state));
       hasClaimedCursor = true;
       LOGGER.info("relaying consumer [{}] to topic [{}]", consumer.getName(), config.topic());
       new FeedProcessor(
@@ -210,6 +211,20 @@ public final class KafkaRelay {
       throw e;
     } finally {
       producer.close(CLOSE_TIMEOUT);
+    }
+  }
+
+  /** Such a transaction cannot shrink, so it gets a longer timeout if it expires. */
+  private void runStartTransaction(StartTransaction transaction)
+      throws RelayException, InterruptedException {
+    long startNanos = System.nanoTime();
+    try {
+      transaction.run();
+    } catch (KafkaException e) {
+      if (isFencing(e) || streamCauses(e).anyMatch(InvalidTxnStateException.class::isInstance)) {
+        limits.recordFailure(1, Duration.ofNanos(System.nanoTime() - startNanos));
+      }
+      throw e;
     }
   }
 

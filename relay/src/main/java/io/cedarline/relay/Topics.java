@@ -1,12 +1,12 @@
 package io.cedarline.relay;
 
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
@@ -18,7 +18,6 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.config.ConfigResource;
@@ -108,10 +107,7 @@ final class Topics {
 
   /** Returns whether the event topic has ever been written. */
   boolean hasRecords() throws InterruptedException {
-    return await(requestEndOffsets(listPartitions(config.topic()), IsolationLevel.READ_UNCOMMITTED))
-        .values()
-        .stream()
-        .anyMatch(offset -> offset > 0);
+    return fetchEndOffsets().values().stream().anyMatch(offset -> offset > 0);
   }
 
   List<TopicPartition> listPartitions(String topic) throws InterruptedException {
@@ -120,30 +116,40 @@ final class Topics {
         .toList();
   }
 
-  /** Requests the last stable offsets of {@code partitions} of the event topic. */
-  KafkaFuture<Map<Integer, Long>> requestStableOffsets(List<Integer> partitions) {
-    return requestEndOffsets(
-        partitions.stream()
-            .map(partition -> new TopicPartition(config.topic(), partition))
-            .toList(),
-        IsolationLevel.READ_COMMITTED);
+  /** Returns the high watermark of each partition of the event topic. */
+  Map<Integer, Long> fetchEndOffsets() throws InterruptedException {
+    return fetchOffsets(
+        fetchPartitions(config.topic()).stream().map(TopicPartitionInfo::partition).toList(),
+        OffsetSpec.latest(),
+        IsolationLevel.READ_UNCOMMITTED);
   }
 
-  private KafkaFuture<Map<Integer, Long>> requestEndOffsets(
-      List<TopicPartition> partitions, IsolationLevel isolationLevel) {
-    Map<TopicPartition, OffsetSpec> request =
-        partitions.stream()
-            .collect(Collectors.toMap(Function.identity(), _ -> OffsetSpec.latest()));
-    return admin
-        .listOffsets(request, new ListOffsetsOptions(isolationLevel))
-        .all()
-        .thenApply(
-            results ->
-                results.entrySet().stream()
-                    .collect(
-                        Collectors.toMap(
-                            result -> result.getKey().partition(),
-                            result -> result.getValue().offset())));
+  /** Returns the last stable offsets of {@code partitions} of the event topic. */
+  Map<Integer, Long> fetchStableOffsets(Collection<Integer> partitions)
+      throws InterruptedException {
+    return fetchOffsets(partitions, OffsetSpec.latest(), IsolationLevel.READ_COMMITTED);
+  }
+
+  /** Returns the first offsets that retention has left in {@code partitions} of the event topic. */
+  Map<Integer, Long> fetchStartOffsets(Collection<Integer> partitions) throws InterruptedException {
+    return fetchOffsets(partitions, OffsetSpec.earliest(), IsolationLevel.READ_UNCOMMITTED);
+  }
+
+  private Map<Integer, Long> fetchOffsets(
+      Collection<Integer> partitions, OffsetSpec spec, IsolationLevel isolationLevel)
+      throws InterruptedException {
+    if (partitions.isEmpty()) {
+      return Map.of();
+    }
+    Map<TopicPartition, OffsetSpec> request = new HashMap<>();
+    partitions.forEach(
+        partition -> request.put(new TopicPartition(config.topic(), partition), spec));
+    return await(admin.listOffsets(request, new ListOffsetsOptions(isolationLevel)).all())
+        .entrySet()
+        .stream()
+        .collect(
+            Collectors.toMap(
+                result -> result.getKey().partition(), result -> result.getValue().offset()));
   }
 
   private boolean exists(String topic) throws InterruptedException {

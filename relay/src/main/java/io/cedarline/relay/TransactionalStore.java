@@ -5,11 +5,9 @@ import io.cedarline.client.feed.FeedPage;
 import io.cedarline.client.feed.FeedStore;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.InterruptException;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +21,7 @@ final class TransactionalStore implements FeedStore<IOException> {
   private final FeedConsumer consumer;
   private final SessionProducer producer;
   private final CursorLog cursors;
+  private final LostMarkerRecovery recovery;
   private final String topicId;
   private final UnstableRanges unstableRanges;
   private final EventEncoder encoder;
@@ -35,6 +34,7 @@ final class TransactionalStore implements FeedStore<IOException> {
       FeedConsumer consumer,
       SessionProducer producer,
       CursorLog cursors,
+      LostMarkerRecovery recovery,
       String topicId,
       UnstableRanges unstableRanges,
       EventEncoder encoder,
@@ -44,6 +44,7 @@ final class TransactionalStore implements FeedStore<IOException> {
     this.consumer = consumer;
     this.producer = producer;
     this.cursors = cursors;
+    this.recovery = recovery;
     this.topicId = topicId;
     this.unstableRanges = unstableRanges;
     this.encoder = encoder;
@@ -53,14 +54,14 @@ final class TransactionalStore implements FeedStore<IOException> {
   }
 
   /** Rewrites the cursor under this relay's id, together with the events that Kafka discarded. */
-  void claimCursor(CommitRecovery.State state) {
+  void claimCursor(CommitRecovery.State state) throws RelayException, InterruptedException {
     cursorOffset = state.cursorOffset();
-    unstableRanges.setRanges(state.openRanges());
+    unstableRanges.pruneRanges();
+    recovery.checkUndescribedPartitions(unstableRanges.getRanges());
     // The cursor of a restored consumer's predecessor stays valid if the restore is repeated.
     CursorRecord issuer = state.cursor() == null || start.cursor() == null ? start : state.cursor();
-    commitTransaction(
-        state.discardedEvents(),
-        CursorRecord.of(issuer.consumerUuid(), start.relayId(), start.cursor()));
+    CursorRecord cursor = CursorRecord.of(issuer.consumerUuid(), start.relayId(), start.cursor());
+    checkMarkers(commitTransaction(state.discardedEvents(), cursor), cursor);
   }
 
   @Override
@@ -80,30 +81,57 @@ final class TransactionalStore implements FeedStore<IOException> {
     }
     int eventCount = page.events().size();
     long startNanos = System.nanoTime();
+    CursorRecord cursor = start.withCursor(page.endCursor());
+    EventOffsets offsets;
     try {
-      commitTransaction(encoder.encodeEvents(page.events()), start.withCursor(page.endCursor()));
+      offsets = commitTransaction(encoder.encodeEvents(page.events()), cursor);
     } catch (KafkaException e) {
       limits.recordFailure(eventCount, Duration.ofNanos(System.nanoTime() - startNanos));
       throw e;
     }
     limits.recordCommit(eventCount, Duration.ofNanos(System.nanoTime() - startNanos));
     eventCountListener.accept(eventCount);
+    checkMarkers(offsets, cursor);
   }
 
-  private void commitTransaction(List<ProducerRecord<byte[], byte[]>> events, CursorRecord cursor) {
-    List<ProducerRecord<byte[], byte[]>> records = new ArrayList<>(events.size() + 1);
-    records.add(cursors.createCursorRecord(cursor, cursorOffset, encoder.getPartitionCount()));
-    records.addAll(events);
+  /** Records which markers of a commit may be lost, before an abort could take their effect. */
+  private void checkMarkers(EventOffsets offsets, CursorRecord cursor) throws RelayException {
     try {
-      List<EventOffsets.Range> earlierRanges = unstableRanges.pruneRanges();
+      for (EventOffsets stored = offsets; ; stored = commitTransaction(List.of(), cursor)) {
+        if (!recovery.awaitCommitMarkers()) {
+          cursors.writeConfirmation(cursorOffset);
+        }
+        unstableRanges.pruneRanges();
+        if (unstableRanges.getRanges().equals(stored.earlier())) {
+          return;
+        }
+      }
+    } catch (InterruptedException e) {
+      throw new InterruptException(e);
+    }
+  }
+
+  private EventOffsets commitTransaction(
+      List<ProducerRecord<byte[], byte[]>> events, CursorRecord cursor) {
+    try {
       producer.beginTransaction();
-      List<RecordMetadata> written = producer.writeRecords(records);
+      // With the cursor first and the offsets last, a session can detect a partial commit.
+      long newCursorOffset =
+          producer
+              .writeRecords(
+                  List.of(
+                      cursors.createCursorRecord(
+                          cursor, cursorOffset, encoder.getPartitionCount())))
+              .getFirst()
+              .offset();
       EventOffsets offsets =
-          EventOffsets.of(topicId, earlierRanges, written.subList(1, written.size()));
+          EventOffsets.of(topicId, unstableRanges.getRanges(), producer.writeRecords(events));
+      unstableRanges.checkCommit(offsets);
       producer.writeRecords(List.of(cursors.createOffsetsRecord(offsets)));
       producer.commitTransaction();
-      cursorOffset = written.getFirst().offset();
-      unstableRanges.setRanges(offsets.listRanges());
+      cursorOffset = newCursorOffset;
+      unstableRanges.recordCommit(offsets);
+      return offsets;
     } catch (InterruptedException e) {
       throw new InterruptException(e);
     }

@@ -2,9 +2,12 @@ package io.cedarline.relay;
 
 import io.cedarline.relay.EventOffsets.Range;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import org.apache.kafka.common.KafkaFuture;
+import java.util.Set;
+import org.apache.kafka.common.KafkaException;
 
 /**
  * A session's committed records that are not yet below their partition's last stable offset, and so
@@ -17,40 +20,81 @@ final class UnstableRanges {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
   private final Topics topics;
-  private List<Range> ranges = List.of();
-  private KafkaFuture<Map<Integer, Long>> stableOffsets = KafkaFuture.completedFuture(Map.of());
+  private final CursorLog cursors;
+  private final LostMarkerRecovery recovery;
 
-  UnstableRanges(Topics topics) {
+  /** The partitions in which this session has committed events. */
+  private final Set<Integer> writtenPartitions = new HashSet<>();
+
+  private List<Range> ranges;
+
+  UnstableRanges(
+      Topics topics, CursorLog cursors, LostMarkerRecovery recovery, List<Range> ranges) {
     this.topics = topics;
+    this.cursors = cursors;
+    this.recovery = recovery;
+    this.ranges = ranges;
   }
 
-  void setRanges(List<Range> newRanges) {
-    ranges = newRanges;
+  List<Range> getRanges() {
+    return ranges;
+  }
+
+  /** Throws if a commit of {@code offsets} could include records of an aborted session. */
+  void checkCommit(EventOffsets offsets) throws InterruptedException {
+    Map<Integer, Long> firstOffsets = new HashMap<>();
+    offsets.current().forEach(range -> firstOffsets.putIfAbsent(range.partition(), range.start()));
+    firstOffsets.keySet().removeAll(writtenPartitions);
+    if (!firstOffsets.isEmpty()) {
+      recovery.checkTransactionStart(firstOffsets, ranges);
+    }
+  }
+
+  void recordCommit(EventOffsets offsets) {
+    offsets.current().forEach(range -> writtenPartitions.add(range.partition()));
+    ranges = offsets.listRanges();
   }
 
   /**
-   * Returns the ranges that the next transaction has to store. An abort also makes records stable,
-   * but then that transaction cannot commit. This blocks only while there are too many ranges, as
-   * behind another producer's open transaction.
+   * Removes the ranges that have a marker. An abort also writes one, but then this session cannot
+   * commit again. This blocks while there are too many ranges, as behind another producer's open
+   * transaction.
    */
-  List<Range> pruneRanges() throws InterruptedException {
-    if (stableOffsets.isDone()) {
-      removeStableRanges();
-    }
+  void pruneRanges() throws RelayException, InterruptedException {
+    removeStableRanges();
     while (ranges.size() > MAX_RANGE_COUNT) {
       Thread.sleep(POLL_INTERVAL);
       removeStableRanges();
     }
-    return ranges;
   }
 
-  private void removeStableRanges() throws InterruptedException {
-    Map<Integer, Long> offsets = Topics.await(stableOffsets);
+  private void removeStableRanges() throws RelayException, InterruptedException {
+    Map<Integer, Long> stableOffsets = topics.fetchStableOffsets(listPartitions());
     ranges =
         ranges.stream()
-            .filter(range -> range.end() > offsets.getOrDefault(range.partition(), 0L))
+            .filter(range -> isReportedOpen(range) || !isStable(range, stableOffsets))
             .toList();
-    stableOffsets =
-        topics.requestStableOffsets(ranges.stream().map(Range::partition).distinct().toList());
+    Map<Integer, Long> startOffsets = topics.fetchStartOffsets(listPartitions());
+    for (Range range : ranges) {
+      if (range.start() < startOffsets.getOrDefault(range.partition(), 0L)) {
+        throw cursors.createLossError(range, "were deleted before they became readable");
+      }
+      if (isStable(range, stableOffsets)) {
+        throw new KafkaException("a broker reported " + range + " as open, but it has a marker");
+      }
+    }
+  }
+
+  private boolean isReportedOpen(Range range) {
+    return !writtenPartitions.contains(range.partition()) && recovery.wasOpenAtStart(range);
+  }
+
+  /** The marker has an offset too. Retention alone advances the stable offset to a range's end. */
+  private static boolean isStable(Range range, Map<Integer, Long> stableOffsets) {
+    return stableOffsets.getOrDefault(range.partition(), 0L) > range.end();
+  }
+
+  private List<Integer> listPartitions() {
+    return ranges.stream().map(Range::partition).distinct().toList();
   }
 }

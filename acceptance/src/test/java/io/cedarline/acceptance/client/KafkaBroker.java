@@ -14,13 +14,25 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.acl.AccessControlEntry;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.ResourcePattern;
+import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.apache.lucene.util.IOUtils;
@@ -102,6 +114,8 @@ public final class KafkaBroker implements BeforeAllCallback, AfterAllCallback {
     controller.listener.names=CONTROLLER
     controller.quorum.voters=1@127.0.0.1:%d
     log.dirs=%s
+    authorizer.class.name=org.apache.kafka.metadata.authorizer.StandardAuthorizer
+    allow.everyone.if.no.acl.found=true
     auto.create.topics.enable=false
     log.cleaner.dedupe.buffer.size=4194304
     transaction.state.log.replication.factor=1
@@ -201,6 +215,60 @@ public final class KafkaBroker implements BeforeAllCallback, AfterAllCallback {
         createProperties(Map.of("transactional.id", transactionalId)),
         new StringSerializer(),
         new StringSerializer());
+  }
+
+  void writeTombstone(String topic, String key) throws Exception {
+    try (KafkaProducer<String, String> producer =
+        new KafkaProducer<>(
+            createProperties(Map.of()), new StringSerializer(), new StringSerializer())) {
+      producer.send(new ProducerRecord<>(topic, key, null)).get();
+    }
+  }
+
+  /** Deletes the records of the first partition, as retention does. */
+  void deleteRecords(String topic) throws Exception {
+    admin
+        .deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(-1)))
+        .all()
+        .get();
+  }
+
+  void setReadPermission(String topic, boolean isAllowed) throws Exception {
+    ResourcePattern pattern = new ResourcePattern(ResourceType.TOPIC, topic, PatternType.LITERAL);
+    List<AclBinding> bindings =
+        Stream.of(AclOperation.WRITE, AclOperation.DESCRIBE_CONFIGS)
+            .map(
+                operation ->
+                    new AclBinding(
+                        pattern,
+                        new AccessControlEntry("User:*", "*", operation, AclPermissionType.ALLOW)))
+            .toList();
+    if (isAllowed) {
+      admin.deleteAcls(bindings.stream().map(AclBinding::toFilter).toList()).all().get();
+    } else {
+      admin.createAcls(bindings).all().get();
+    }
+    Polling.waitUntil("the leader has applied the ACLs", () -> canRead(topic) == isAllowed);
+  }
+
+  private boolean canRead(String topic) throws InterruptedException {
+    try {
+      hasOpenTransaction(topic);
+      return true;
+    } catch (ExecutionException e) {
+      assertThat(e).hasCauseInstanceOf(TopicAuthorizationException.class);
+      return false;
+    }
+  }
+
+  /** Returns the high watermark of the first partition, which needs no Read permission. */
+  long fetchEndOffset(String topic) throws Exception {
+    TopicPartition partition = new TopicPartition(topic, 0);
+    return admin
+        .listOffsets(Map.of(partition, OffsetSpec.latest()))
+        .partitionResult(partition)
+        .get()
+        .offset();
   }
 
   /** Returns whether a partition of {@code topic} has records of an open transaction. */
