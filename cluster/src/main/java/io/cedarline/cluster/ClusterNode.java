@@ -167,7 +167,7 @@ public final class ClusterNode {
             ports.disk(),
             ports.documentStores(),
             ports.searchIndexStore(),
-            new MetadataMappingRegistry(metadata),
+            new MetadataMappingRegistry(metadata, runtime.getExecutor(WorkerPool.PREFETCH)),
             clusterClock,
             config.shards(),
             config.maxInFlightWriteBytes());

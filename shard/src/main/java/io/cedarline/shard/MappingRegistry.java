@@ -14,7 +14,8 @@ public interface MappingRegistry {
    * metadata group has no leader or the generation no longer exists.
    *
    * @param extender adds the fields of the same documents to the other generation of a rollover,
-   *     which is stored in the same change; any thread may call it
+   *     which is stored in the same change. It can also add them to a definition that has changed
+   *     meanwhile. Any thread may call it.
    */
   CompletableFuture<IndexDefinition> compareAndSet(
       IndexDefinition proposed, UnaryOperator<IndexDefinition> extender);

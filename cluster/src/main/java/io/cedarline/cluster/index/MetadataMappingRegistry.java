@@ -11,13 +11,24 @@ import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.shard.MappingRegistry;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.UnaryOperator;
 
-/** Stores new dynamic fields in the metadata group. Thread-safe. */
-public record MetadataMappingRegistry(MetadataClient metadata) implements MappingRegistry {
+/**
+ * Stores new dynamic fields in the metadata group. The proposals that arrive during one change of a
+ * generation share the next one, so that the changes grow with the nodes instead of the fields.
+ * Thread-safe.
+ */
+public final class MetadataMappingRegistry implements MappingRegistry {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
   /**
@@ -26,31 +37,132 @@ public record MetadataMappingRegistry(MetadataClient metadata) implements Mappin
    */
   private static final Duration TIMEOUT_WITHOUT_LEASE = Duration.ofMillis(2500);
 
+  private record GenerationId(UUID indexUuid, int generation) {}
+
+  private record Proposal(
+      IndexDefinition definition,
+      UnaryOperator<IndexDefinition> extender,
+      CompletableFuture<IndexDefinition> result) {}
+
+  private final MetadataClient metadata;
+  private final Executor executor;
+
+  /** Has an entry for each generation with a change in progress. Guarded by {@code this}. */
+  private final Map<GenerationId, List<Proposal>> waitingProposals = new HashMap<>();
+
+  /** {@code executor} maps the documents of the proposals. */
+  public MetadataMappingRegistry(MetadataClient metadata, Executor executor) {
+    this.metadata = metadata;
+    this.executor = executor;
+  }
+
   @Override
   public CompletableFuture<IndexDefinition> compareAndSet(
       IndexDefinition proposed, UnaryOperator<IndexDefinition> extender) {
-    List<IndexDefinition> known = listDefinitions(proposed.uuid());
-    for (IndexDefinition current : known) {
-      if (current.generation() == proposed.generation()
-          && current.version() >= proposed.version()) {
-        return completedFuture(current);
-      }
+    GenerationId id = new GenerationId(proposed.uuid(), proposed.generation());
+    Proposal proposal = new Proposal(proposed, extender, new CompletableFuture<>());
+    if (!tryEnqueue(id, proposal)) {
+      startBatch(id, List.of(proposal));
     }
+    return proposal.result;
+  }
+
+  /** Returns false if no change is in progress; the caller must then start one. */
+  private synchronized boolean tryEnqueue(GenerationId id, Proposal proposal) {
+    List<Proposal> waiting = waitingProposals.putIfAbsent(id, new ArrayList<>());
+    return waiting != null && waiting.add(proposal);
+  }
+
+  /** Returns the highest version first. Unless the result is empty, the caller must finish it. */
+  private synchronized List<Proposal> takeNextBatch(GenerationId id) {
+    List<Proposal> batch = Objects.requireNonNull(waitingProposals.remove(id));
+    if (!batch.isEmpty()) {
+      waitingProposals.put(id, new ArrayList<>());
+    }
+    batch.sort(Comparator.comparingLong(proposal -> -proposal.definition.version()));
+    return batch;
+  }
+
+  private void startBatch(GenerationId id, List<Proposal> batch) {
+    completedFuture(batch)
+        .thenComposeAsync(this::storeBatch, executor)
+        .whenComplete(
+            (current, failure) -> {
+              if (failure != null) {
+                // The waiting proposals fail too, because a second timeout would exceed their
+                // requests' own.
+                for (List<Proposal> failed = batch; !failed.isEmpty(); failed = takeNextBatch(id)) {
+                  failed.forEach(proposal -> failProposal(proposal, failure));
+                }
+                return;
+              }
+              batch.forEach(proposal -> proposal.result.complete(current));
+              List<Proposal> next = takeNextBatch(id);
+              if (!next.isEmpty()) {
+                startBatch(id, next);
+              }
+            });
+  }
+
+  /** A later definition may have the fields that some of the proposal's documents need. */
+  private void failProposal(Proposal proposal, Throwable failure) {
+    findSuccessor(listDefinitions(proposal.definition.uuid()), proposal.definition)
+        .ifPresentOrElse(
+            proposal.result::complete, () -> proposal.result.completeExceptionally(failure));
+  }
+
+  private static Optional<IndexDefinition> findSuccessor(
+      List<IndexDefinition> known, IndexDefinition proposed) {
+    return known.stream()
+        .filter(
+            current ->
+                current.generation() == proposed.generation()
+                    && current.version() >= proposed.version())
+        .findFirst();
+  }
+
+  private static IndexDefinition addFields(List<Proposal> batch, IndexDefinition definition) {
+    IndexDefinition extended = definition;
+    for (Proposal proposal : batch) {
+      extended = proposal.extender.apply(extended);
+    }
+    return extended;
+  }
+
+  private CompletableFuture<IndexDefinition> storeBatch(List<Proposal> batch) {
+    IndexDefinition first = batch.getFirst().definition;
+    List<IndexDefinition> known = listDefinitions(first.uuid());
+    Optional<IndexDefinition> successor = findSuccessor(known, first);
+    IndexDefinition base = successor.orElse(first);
+    IndexDefinition extended = addFields(batch, base);
+    if (successor.isPresent() && extended.equals(base)) {
+      return completedFuture(base);
+    }
+    IndexDefinition proposed =
+        new IndexDefinition(
+            base.name(),
+            base.uuid(),
+            successor.isPresent() ? base.version() + 1 : base.version(),
+            base.generation(),
+            base.settingsJson(),
+            extended.mappingsJson());
     return metadata
         .submit(
-            new ReplaceDefinitions(extendGenerations(known, proposed, extender), false),
+            new ReplaceDefinitions(
+                extendGenerations(known, proposed, other -> addFields(batch, other)), false),
             metadata.isStateCurrent() ? TIMEOUT : TIMEOUT_WITHOUT_LEASE)
         .exceptionallyCompose(
             failure ->
                 Failures.hasType(failure, ReplaceDefinitions.OUTDATED)
                     ? completedFuture(metadata.getState())
                     : failedFuture(createError(Failures.toCedarlineException(failure).getReason())))
-        .thenCompose(
+        .thenComposeAsync(
             _ ->
                 listDefinitions(proposed.uuid()).equals(known)
                     ? failedFuture(
                         createError("generation " + proposed.generation() + " has ended"))
-                    : compareAndSet(proposed, extender));
+                    : storeBatch(batch),
+            executor);
   }
 
   /** Returns the active definition first, or none for an unknown index. */

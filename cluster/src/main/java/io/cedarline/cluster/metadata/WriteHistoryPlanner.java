@@ -88,14 +88,26 @@ record WriteHistoryPlanner(ClusterState before, ClusterState after, long epochMi
         after.featureLevel() >= FeatureLevel.SECOND
             && keyTimeFloor > 0
             && !after.containsName(name)
-            && (history.removedAlias()
-                || !history.formerIndices().isEmpty()
-                || before.aliases().containsKey(name))
+            && wasAlias(name, history)
             && !before.indices().containsKey(name);
     // An unused name keeps its floor, because an alias can take it in a later request.
-    return retained.isEmpty() && after.indices().containsKey(name)
+    return retained.isEmpty()
+            && after.indices().containsKey(name)
+            && !keepsFloorOfAlias(name, history)
         ? new WriteHistory(List.of(), 0, false, hadConsumers(name))
         : new WriteHistory(retained, keyTimeFloor, isRemovedAlias, hadConsumers(name));
+  }
+
+  private boolean wasAlias(String name, WriteHistory history) {
+    return history.removedAlias()
+        || !history.formerIndices().isEmpty()
+        || before.aliases().containsKey(name);
+  }
+
+  /** A re-created index starts without a floor, so that of an existing index is from an alias. */
+  private boolean keepsFloorOfAlias(String name, WriteHistory history) {
+    return after.featureLevel() >= FeatureLevel.SECOND
+        && (wasAlias(name, history) || before.indices().containsKey(name));
   }
 
   /** The mark lasts until an open index has the name. */

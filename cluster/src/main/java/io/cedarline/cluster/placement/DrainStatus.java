@@ -7,6 +7,7 @@ import io.cedarline.common.id.NodeId;
 import io.cedarline.common.id.ShardId;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +57,7 @@ public record DrainStatus(
     return node.draining()
         ? findLeaderProblem(state, node.id(), leaderlessShards)
             .or(() -> findCapacityProblem(state, node))
+            .or(() -> findDeletionProblem(state, node.id()))
         : Optional.empty();
   }
 
@@ -71,6 +73,19 @@ public record DrainStatus(
         : Optional.of(
             "the drain of node [%s] waits: %d of its replicas belong to shards without a leader; start the nodes that [cedarline status] names for them, or delete their indices"
                 .formatted(node, blockedCount));
+  }
+
+  /** The replicas of a deleted index stay until each of its shards has logged the fence. */
+  private static Optional<String> findDeletionProblem(ClusterState state, NodeId node) {
+    return state.routes().values().stream()
+        .filter(route -> route.getNodes().contains(node))
+        .flatMap(route -> Stream.ofNullable(state.pendingFences().get(route.shardId().indexUuid())))
+        .filter(fence -> fence.deletedIndex() != null)
+        .findFirst()
+        .map(
+            fence ->
+                "the drain of node [%s] waits for the deletion of index [%s], which needs a majority of each shard; start its stopped nodes or, if they are gone for good, send [DELETE /_cluster/fences/%s?accept_data_loss=true]"
+                    .formatted(node, fence.indexName(), fence.indexName()));
   }
 
   private static Optional<String> findCapacityProblem(ClusterState state, NodeMetadata node) {

@@ -265,6 +265,23 @@ class AliasSwitchTest {
         .isEqualTo(200);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void indexThatReplacesAnAliasRefusesKeysThatDateFromIt(boolean deletesFirst) {
+    String key = createDatedKey();
+    assertThat(getStatus(awaitWrite("a", key))).isEqualTo(200);
+    updateAlias(AliasAction.Type.REMOVE, "first", ALIAS);
+    cluster.await(
+        node.getIndices().deleteIndices(deletesFirst ? "first" : "third", false, TIMEOUT));
+    cluster.createIndex(ALIAS, 1);
+    cluster.await(
+        node.getIndices().deleteIndices(deletesFirst ? "third" : "first", false, TIMEOUT));
+
+    assertThat(getStatus(awaitWrite("a", key))).isEqualTo(422);
+    assertThat(countWrites("a")).isZero();
+    assertThat(getStatus(awaitWrite("a", createDatedKey()))).isEqualTo(200);
+  }
+
   @Test
   void onlyANewWriteCreatesAnIndexUnderARemovedAlias() {
     List<WriteItem> items = new ArrayList<>(List.of(createIndexItem(ALIAS, "a", "{}", null)));

@@ -69,6 +69,35 @@ class DrainTest {
         .containsExactly(problem);
   }
 
+  @Test
+  void drainOfADeadNodeReportsAPendingDeletion() {
+    PlacementFixture fixture = new PlacementFixture(1, 4, 4, 0);
+    String index = "scratch";
+    fixture.cluster.await(
+        fixture
+            .cluster
+            .getProcess(0)
+            .getIndices()
+            .createIndex(
+                index,
+                SimulatedCluster.parseJson(
+                    "{\"settings\": {\"number_of_shards\": 4, \"number_of_replicas\": 0}}"),
+                SimulatedCluster.TIMEOUT));
+    fixture.cluster.awaitStatus(HealthStatus.GREEN);
+    fixture.cluster.getNode(DRAINED_NODE).kill();
+    fixture.startDrain(DRAINED_NODE);
+
+    fixture.cluster.await(
+        fixture
+            .cluster
+            .getProcess(0)
+            .getIndices()
+            .deleteIndices(index, false, SimulatedCluster.TIMEOUT));
+
+    assertThat(getDrainStatus(fixture).problem())
+        .contains("node [n1]", "/_cluster/fences/" + index);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"n0", "n1", "n2"})
   void drainCompletesWhileTheDiskOfOneVoterIsFull(String fullNodeName) {

@@ -16,8 +16,10 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -42,6 +44,9 @@ public final class WriteQueue {
 
   private static final int BYTES_PER_TURN = 512 << 10;
 
+  /** Limits the concurrent proposals of new fields, each of which holds parsed documents. */
+  private static final long MAX_PROPOSED_BYTES = 1 << 20;
+
   private sealed interface Item {
     long admittedNanos();
   }
@@ -61,11 +66,15 @@ public final class WriteQueue {
   private final Prefetcher prefetcher;
   private final Deque<Item> items = new ArrayDeque<>();
 
-  /** Requests that wait for new dynamic fields. They do not delay the others. */
+  /** Requests that have proposed new dynamic fields. They do not delay the others. */
+  private final Set<ClientItem> proposingFields = new LinkedHashSet<>();
+
+  /** Requests with new fields that wait until a proposal ends. */
   private final List<ClientItem> awaitingFields = new ArrayList<>();
 
   private final OvertakenRequests overtaken = new OvertakenRequests();
 
+  private long proposedByteCount;
   private long turnByteCount;
   private boolean drainScheduled;
 
@@ -193,7 +202,7 @@ public final class WriteQueue {
     Optional<IndexDefinition> extended = builder.findExtendedDefinition();
     if (extended.isPresent()) {
       removeFirstRequest(request);
-      awaitFields(item, extended.get(), builder.createExtender());
+      awaitFields(item, extended.get(), builder);
     } else if (request.getAnalysisChecks().hasPending()) {
       startAnalysis(item);
     } else {
@@ -267,15 +276,21 @@ public final class WriteQueue {
     scope.execute(this::drain);
   }
 
-  private void awaitFields(
-      ClientItem item, IndexDefinition extended, UnaryOperator<IndexDefinition> extender) {
-    awaitingFields.add(item);
-    if (awaitingFields.size() > 1) {
+  private void awaitFields(ClientItem item, IndexDefinition extended, ClientEntryBuilder builder) {
+    if (proposedByteCount >= MAX_PROPOSED_BYTES) {
+      awaitingFields.add(item);
       return;
     }
-    extendDefinition(extended, extender)
+    long byteCount = builder.getByteCount();
+    proposedByteCount += byteCount;
+    proposingFields.add(item);
+    extendDefinition(extended, builder.createExtender())
         .whenComplete(
             (_, failure) -> {
+              proposedByteCount -= byteCount;
+              if (proposingFields.remove(item)) {
+                awaitingFields.addFirst(item);
+              }
               for (ClientItem waiting : awaitingFields) {
                 if (failure != null) {
                   waiting.request.refuseNewFields(
@@ -318,6 +333,8 @@ public final class WriteQueue {
   /** Fails the waiting requests, with {@code cause} if none of their items was appended. */
   public void stop(RuntimeException cause) {
     prependRequests(overtaken.removeAll());
+    items.addAll(proposingFields);
+    proposingFields.clear();
     items.addAll(awaitingFields);
     awaitingFields.clear();
     while (!items.isEmpty()) {
