@@ -5,12 +5,12 @@
 
 import time
 
-from core_support import SmallDisks, enter_mount_namespace, try_request
+from core_support import SmallDisks, enter_mount_namespace, generate_text, try_request
 
 from cluster import CONTROL, Cluster, run_reproduction, send_checked
 
 
-def main():
+def main(backlog_mib=0):
     with (
         Cluster(3, memory="3gb", cores=3) as cluster,
         SmallDisks(cluster, cluster.nodes[2:], 2048) as disks,
@@ -18,6 +18,12 @@ def main():
         url = cluster.urls[0]
         send_checked(url, "PUT", "/listings/_doc/L1", {})
         cluster.wait_for_green()
+        if backlog_mib:
+            send_checked(url, "PUT", "/_feed/audit", {"index": "listings"})
+            send_checked(url, "PUT", "/listings/_mapping", {"dynamic": False})
+        for _ in range(backlog_mib):
+            send_checked(url, "PUT", "/listings/_doc/L2", {"text": generate_text(1 << 20)})
+            send_checked(url, "DELETE", "/listings/_doc/L2")
         disks.set_usable_space(cluster.nodes[2], 1024 if CONTROL else 100)
         time.sleep(30)
         status, response = try_request(url, "PUT", "/listings/_doc/L2", {})
@@ -27,5 +33,6 @@ def main():
             )
 
 
-enter_mount_namespace()
-run_reproduction(main)
+if __name__ == "__main__":
+    enter_mount_namespace()
+    run_reproduction(main)

@@ -14,7 +14,7 @@ from cluster import CONTROL, Cluster, run_reproduction, send_checked
 MAX_CLIENT_COUNT = 0 if CONTROL else 6000
 
 
-def main():
+def main(search_path="/listings/_search"):
     max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (MAX_CLIENT_COUNT + 2000, max_file_count))
     with Cluster(1, memory="1gb", cores=2) as cluster, ExitStack() as connections:
@@ -34,10 +34,11 @@ def main():
             raise RuntimeError(f"the node accepted {MAX_CLIENT_COUNT} connections")
         refused_count = 0
         for _ in range(100):
-            refused_count += is_refused("/listings/_search")
+            refused_count += is_refused(search_path)
             time.sleep(0.05)
         if refused_count and send_checked(url, "GET", "/_cluster/health")["status"] == "green":
             return f"{refused_count} of 100 searches got 429, and health is green"
 
 
-run_reproduction(main)
+if __name__ == "__main__":
+    run_reproduction(main)

@@ -10,7 +10,7 @@ from operations_support import Deployment, call_api, call_checked, read_feed, ru
 from cluster import CONTROL, run_reproduction
 
 
-def main():
+def main(restores_twice=False):
     with Deployment() as deployment:
         url = deployment.form_cluster(1)[0].url
         backup_directory = deployment.directory / "backup"
@@ -28,6 +28,10 @@ def main():
             call_checked(url, "DELETE", "/listings-1")
             run_checked("restore", backup_directory, "--url", url)
         else:
+            if restores_twice:
+                run_checked("restore", backup_directory, "--url", url, "--as", "intermediate")
+                backup_directory = deployment.directory / "second-backup"
+                run_checked("backup", backup_directory, "--url", url, "--index", "intermediate")
             run_checked("restore", backup_directory, "--url", url, "--as", "listings-2")
             call_checked(
                 url,
@@ -52,4 +56,5 @@ def main():
             )
 
 
-run_reproduction(main)
+if __name__ == "__main__":
+    run_reproduction(main)

@@ -7,7 +7,14 @@ The control leaves out the backup and the restore, and retries in the original c
 import time
 import uuid
 
-from operations_support import Deployment, call_api, call_checked, read_feed, run_checked
+from operations_support import (
+    CURRENT_EXECUTABLE,
+    Deployment,
+    call_api,
+    call_checked,
+    read_feed,
+    run_checked,
+)
 
 from cluster import CONTROL, run_reproduction
 
@@ -17,9 +24,9 @@ def create_uuid_v7():
     return f"{timestamp[:8]}-{timestamp[8:]}-7{random[:3]}-8{random[3:6]}-{random[20:]}"
 
 
-def main():
+def main(source_executable=CURRENT_EXECUTABLE):
     with Deployment() as deployment:
-        nodes = deployment.form_cluster(3)
+        nodes = deployment.form_cluster(3, executable=source_executable)
         url = nodes[0].url
         call_checked(url, "PUT", "/listings-1", {"aliases": {"listings": {}}})
         call_checked(url, "PUT", "/listings-2")
@@ -41,7 +48,13 @@ def main():
             url, "PUT", "/listings/_doc/L1", {"price": 200}, {"Idempotency-Key": create_uuid_v7()}
         )
         if not CONTROL:
-            run_checked("backup", deployment.directory / "backup", "--url", url)
+            run_checked(
+                "backup",
+                deployment.directory / "backup",
+                "--url",
+                url,
+                executable=source_executable,
+            )
             for node in nodes:
                 node.kill()
             url = deployment.form_cluster(3, first_slot=10, directory_prefix="restored-")[0].url
@@ -63,4 +76,5 @@ def main():
             )
 
 
-run_reproduction(main)
+if __name__ == "__main__":
+    run_reproduction(main)

@@ -28,7 +28,7 @@ MOVE = {
 }
 
 
-def main() -> str | None:
+def main(level=2) -> str | None:
     with Deployment() as deployment:
         (node,) = deployment.form_cluster(1, executable=os.environ["OLD_CEDARLINE"])
         url = node.url
@@ -39,8 +39,8 @@ def main() -> str | None:
         node.stop()
         node.executable = CURRENT_EXECUTABLE
         wait_for_green([node.start()])
-        level_path = "/_cluster/feature_level?level=2"
-        wait_until(lambda: call_api(url, "PUT", level_path)[0] == 200, 20, "feature level 2")
+        level_path = f"/_cluster/feature_level?level={level}"
+        wait_until(lambda: call_api(url, "PUT", level_path)[0] == 200, 20, f"feature level {level}")
         if CONTROL:
             call_checked(url, "PUT", "/_feed/pricing", {"index": "listings"})
         if (status := call_api(url, "POST", "/_aliases", MOVE)[0]) != 409:
@@ -64,4 +64,5 @@ def main() -> str | None:
     return None
 
 
-run_reproduction(main)
+if __name__ == "__main__":
+    run_reproduction(main)

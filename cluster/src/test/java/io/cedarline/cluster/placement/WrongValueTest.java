@@ -193,6 +193,34 @@ class WrongValueTest {
 
   @Test
   void healthyVoterIsNotRemovedUntilARebuiltReplicaIsCompared() {
+    rebuildReplicaWithDisputedKey();
+    setReplicaCount(fixture, 0);
+    cluster.runFor(Duration.ofMinutes(1));
+    assertThat(getMembership().voters()).hasSize(3);
+
+    writeDisputedDocument();
+    fixture.writeUntil(() -> getMembership().voters().size() == 1);
+  }
+
+  @Test
+  @KnownIssue(id = "operations-18", message = "problem of the waiting drain")
+  void drainReportsAnUnresolvedKey() {
+    rebuildReplicaWithDisputedKey();
+    addNodes(cluster, 1);
+    fixture.startDrain(leader.getId());
+    cluster.runFor(Duration.ofMinutes(1));
+
+    DrainStatus status =
+        cluster.await(
+            fixture
+                .getProcess()
+                .getPlacement()
+                .getDrainStatus(leader.getId(), SimulatedCluster.TIMEOUT));
+    assertThat(status.isCompleted()).isFalse();
+    assertThat(status.problem()).as("problem of the waiting drain").isNotNull();
+  }
+
+  private void rebuildReplicaWithDisputedKey() {
     SimulatedNode third =
         cluster.getNodes().stream()
             .filter(node -> !node.equals(leader) && !node.equals(follower))
@@ -203,12 +231,6 @@ class WrongValueTest {
     addNodes(cluster, 1);
     follower.kill();
     fixture.writeUntil(() -> !fixture.getRoutes().getFirst().getNodes().contains(follower.getId()));
-    setReplicaCount(fixture, 0);
-    cluster.runFor(Duration.ofMinutes(1));
-    assertThat(getMembership().voters()).hasSize(3);
-
-    writeDisputedDocument();
-    fixture.writeUntil(() -> getMembership().voters().size() == 1);
   }
 
   private void writeDisputedDocument() {
