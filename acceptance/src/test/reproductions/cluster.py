@@ -12,6 +12,7 @@ import re
 import shutil
 import signal
 import socket
+import ssl
 import subprocess
 import sys
 import tempfile
@@ -27,19 +28,33 @@ NETWORK_ERRORS = (OSError, http.client.HTTPException)
 _thread_state = threading.local()
 
 
+def create_connection(url):
+    scheme, address = urlsplit(url)[:2]
+    if scheme == "http":
+        return http.client.HTTPConnection(address)
+    context = ssl.create_default_context(cafile=os.environ["CEDARLINE_CA_CERTIFICATE"])
+    return http.client.HTTPSConnection(address, context=context)
+
+
+def create_default_headers(url):
+    headers = {"Content-Type": "application/json"}
+    if urlsplit(url).scheme == "https":
+        api_key = Path(os.environ["CEDARLINE_API_KEY_FILE"]).read_text().strip()
+        headers["Authorization"] = f"ApiKey {api_key}"
+    return headers
+
+
 def send_request(url, method, path, body=None, headers=None, timeout=30):
     """Returns (status, parsed body) over a per-thread keep-alive connection."""
     connections = _thread_state.__dict__.setdefault("connections", {})
-    connection = connections.pop(url, None) or http.client.HTTPConnection(urlsplit(url).netloc)
+    connection = connections.pop(url, None) or create_connection(url)
     connection.timeout = timeout
     if connection.sock:
         connection.sock.settimeout(timeout)
     if body is not None and not isinstance(body, bytes):
         body = json.dumps(body).encode()
     try:
-        connection.request(
-            method, path, body, {"Content-Type": "application/json", **(headers or {})}
-        )
+        connection.request(method, path, body, {**create_default_headers(url), **(headers or {})})
         response = connection.getresponse()
         payload = response.read()
     except NETWORK_ERRORS:

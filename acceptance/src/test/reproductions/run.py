@@ -21,7 +21,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 ROOT = Path(__file__).resolve().parent
-MODULE_DIRECTORIES = [ROOT, ROOT / "core", ROOT / "operations"]
+MODULE_DIRECTORIES = [ROOT, ROOT / "clients", ROOT / "core", ROOT / "operations"]
 PORTS_PER_JOB = 100
 TIMEOUT_SECONDS = 1200
 PASSING_CI_SCRIPTS = [
@@ -149,7 +149,7 @@ def create_parser():
         default=max(1, os.cpu_count() // 4),
         help=f"each needs up to 4 cores, 6 GB of memory and {PORTS_PER_JOB} ports",
     )
-    parser.add_argument("--base-port", type=int, default=os.environ.get("BASE_PORT", "26000"))
+    parser.add_argument("--base-port", type=int, default=os.environ.get("BASE_PORT", "8100"))
     parser.add_argument("--output", type=Path, default="target/reproductions", help="for logs")
     return parser
 

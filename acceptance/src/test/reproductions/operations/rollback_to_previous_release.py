@@ -1,11 +1,14 @@
 """O8: until the feature level is raised, the previous release reads all that this build writes.
 
-Three nodes are upgraded and rolled back, one at a time. Each mix of releases changes metadata,
-writes, delivers events and runs tasks. A format that changes without a feature level makes a node
-of the previous release exit or a request fail. PREVIOUS_CEDARLINE is that release's launcher.
+Three secured nodes are upgraded and rolled back, one at a time. Each mix of releases changes
+metadata and credentials, writes, delivers events and runs tasks. Each release copies replicas from
+the other, and the previous one restores a backup of this build. A format that changes without a
+feature level makes a node of the previous release exit or a request fail. PREVIOUS_CEDARLINE is
+that release's launcher.
 """
 
 import os
+import shutil
 import traceback
 
 from operations_support import (
@@ -14,6 +17,7 @@ from operations_support import (
     call_api,
     get_health,
     read_feed,
+    run_checked,
     wait_for_green,
     write_documents,
 )
@@ -63,24 +67,51 @@ def exercise_cluster(url, queue_url, name):
         call_with_retries(url, "POST", f"/{name}/{task}?wait_for_completion=true", body, [400, 409])
 
 
+def check_documents(url, name):
+    call_with_retries(url, "POST", f"/{name}/_refresh")
+    hits = call_with_retries(url, "POST", f"/{name}/_search", {"size": 100})["hits"]["hits"]
+    if (ids := sorted(hit["_id"] for hit in hits)) != DOCUMENT_IDS:
+        raise RuntimeError(f"index {name} has the documents {ids}")
+
+
 def check_index(url, queue_url, name):
     def read_topic():
         events = call_api(queue_url, "GET", f"/topics/{name}/events")[1].get("events", [])
         return events if len(events) > len(DOCUMENT_IDS) else None
 
-    call_with_retries(url, "POST", f"/{name}/_refresh")
-    hits = call_with_retries(url, "POST", f"/{name}/_search", {"size": 100})["hits"]["hits"]
-    if (ids := sorted(hit["_id"] for hit in hits)) != DOCUMENT_IDS:
-        raise RuntimeError(f"index {name} has the documents {ids}")
+    check_documents(url, name)
     for events in read_feed(url, f"{name}-pull")[0], wait_until(read_topic, 120, "delivery"):
         if (ids := sorted(event["id"] for event in events)) != [*DOCUMENT_IDS, "expired"]:
             raise RuntimeError(f"a feed of index {name} has events for {ids}")
+
+
+def change_credentials(url, name):
+    user = {"password": "a long test password", "roles": ["read"]}
+    call_with_retries(url, "PUT", f"/_security/users/{name}", user)
+    call_with_retries(url, "PUT", f"/_security/api_keys/{name}-key", {"roles": ["read"]}, [409])
+    call_with_retries(url, "DELETE", f"/_security/api_keys/{name}-key", None, [404])
+
+
+def rebuild_node(node, nodes):
+    """Makes node copy all its replicas from the others."""
+    wait_for_green(nodes)
+    node.kill()
+    shutil.rmtree(node.data_directory)
+    node.start().wait_for_port()
+    wait_for_green(nodes)
+
+
+def restore_with_previous_release(url, directory, executable):
+    run_checked("restore", directory, "--url", url, "--as", "restored", executable=executable)
+    check_documents(url, "restored")
 
 
 def main():
     previous_executable = os.environ["PREVIOUS_CEDARLINE"]
     with Deployment() as deployment:
         queue_url = deployment.start_queue(9, previous_executable).url
+        deployment.enable_security(["n0", "n1", "n2"])
+        backup_directory = deployment.directory / "backup"
         nodes = deployment.form_cluster(3, executable=previous_executable)
         steps = {
             "two-upgraded": (nodes[:2], CURRENT_EXECUTABLE),
@@ -98,6 +129,13 @@ def main():
                     node.start().wait_for_port()
                 wait_for_green(nodes)
                 exercise_cluster(nodes[0].url, queue_url, name)
+                change_credentials(nodes[0].url, name)
+                if nodes[2].executable != nodes[0].executable:
+                    rebuild_node(nodes[2], nodes)
+                elif executable == CURRENT_EXECUTABLE:
+                    run_checked("backup", backup_directory, "--url", nodes[0].url, "--index", name)
+                else:
+                    restore_with_previous_release(nodes[0].url, backup_directory, executable)
             for index_name in steps:
                 check_index(nodes[0].url, queue_url, index_name)
         except (RuntimeError, TimeoutError) as error:
