@@ -33,6 +33,9 @@ def main():
         status = call_api(node.url, "POST", "/listings/_update/L1", {"doc": {"price": 2}})[0]
         if status != 200:
             return f"an update of another field got {status}"
+        task = call_checked(node.url, "POST", "/listings/_rollover?wait_for_completion=true", {})
+        if task.get("error"):
+            return f"a rollover without changes failed: {task['error']}"
 
 
 run_reproduction(main)

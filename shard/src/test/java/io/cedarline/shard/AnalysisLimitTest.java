@@ -111,6 +111,26 @@ class AnalysisLimitTest {
         .contains("[long]", "immense term");
   }
 
+  @Test
+  void rolloverFailsOnADocumentThatExceedsTheBudgetOfItsAnalyzer() {
+    cluster.write(index("long", "1", createSource("folded", 200_000)));
+
+    cluster.execute(ROOT, new ShardCommand.BeginRollover(cluster.define(2, SETTINGS, MAPPINGS)));
+    cluster.nodes.runFor(Duration.ofSeconds(5));
+
+    assertThat(cluster.getLeader(ROOT).getStatus().rollover().failure())
+        .contains("[long]", "steps");
+  }
+
+  @Test
+  void updateIsRefusedForTextThatWasStoredBeforeItsFieldWasMapped() {
+    cluster.putMappings("{'dynamic': false}");
+    cluster.write(index("a", "1", createSource("whole", 40_000)));
+    cluster.putMappings("{'properties': {'whole': {'type': 'text', 'analyzer': 'keyword'}}}");
+
+    assertThat(describe(cluster.write(update("a", "2", "{'price': 1}")))).startsWith("400");
+  }
+
   /** Starts {@code mutation} on a leader whose analysis checks take 5 s each. */
   private CompletableFuture<List<WriteOutcome>> startSlowWrite(ClientMutation mutation) {
     defineIndex();

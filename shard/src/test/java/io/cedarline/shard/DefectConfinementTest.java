@@ -13,10 +13,14 @@ import io.cedarline.shard.host.ShardHost;
 import io.cedarline.shard.mutation.ClientMutation;
 import io.cedarline.shard.task.Job;
 import io.cedarline.shard.write.Leadership;
+import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.platform.commons.support.ReflectionSupport;
@@ -118,9 +122,7 @@ class DefectConfinementTest {
   @Test
   void defectInAnIndexingCallbackStopsOnlyItsReplica() throws Exception {
     TestNode<ShardHost> node = cluster.nodes.awaitLeader(ROOT);
-    Map<?, ?> maintainers =
-        (Map<?, ?>) readField(readField(readField(leader, "machine"), "views"), "maintainers");
-    Object worker = readField(maintainers.get(1), "worker");
+    Object worker = getIndexWorker();
     ReflectionSupport.makeAccessible(worker.getClass().getDeclaredField("idleListener"))
         .set(worker, null);
     ClientMutation mutation = index("a", "k", "{}");
@@ -130,6 +132,36 @@ class DefectConfinementTest {
 
     assertThat(defects).isNotEmpty().hasOnlyElementsOfType(NullPointerException.class);
     assertThat(describe(cluster.write(mutation))).isEqualTo("CREATE v1 #0");
+  }
+
+  @Test
+  void stackOverflowInAnIndexingStepFailsOnlyThatStep() throws Exception {
+    Object worker = getIndexWorker();
+    Method isIdle = worker.getClass().getDeclaredMethod("isIdle");
+    Method getProgress = worker.getClass().getDeclaredMethod("getProgress");
+    BooleanSupplier isOpen =
+        () ->
+            Boolean.TRUE.equals(ReflectionSupport.invokeMethod(isIdle, worker))
+                && ReflectionSupport.invokeMethod(getProgress, worker) != null;
+    Consumer<Object> step =
+        _ -> {
+          throw new StackOverflowError();
+        };
+    cluster.waitUntil(isOpen);
+
+    CompletableFuture<?> result =
+        (CompletableFuture<?>)
+            ReflectionSupport.invokeMethod(
+                worker.getClass().getDeclaredMethod("run", Consumer.class), worker, step);
+    cluster.waitUntil(isOpen);
+
+    assertThat(result.exceptionNow()).hasCauseInstanceOf(StackOverflowError.class);
+  }
+
+  private Object getIndexWorker() throws Exception {
+    Map<?, ?> maintainers =
+        (Map<?, ?>) readField(readField(readField(leader, "machine"), "views"), "maintainers");
+    return readField(maintainers.get(1), "worker");
   }
 
   /** No input is known that causes a defect in these places. */

@@ -15,6 +15,7 @@ import java.util.function.Supplier;
 public final class AnalysisBudget {
   private static final ScopedValue<AnalysisBudget> CURRENT = ScopedValue.newInstance();
   private static final long MAX_DOCUMENT_STEPS = 1 << 28;
+  private static final long MAX_DEFINITION_STEPS = 1 << 30;
   private static final long MAX_REQUEST_STEPS = 1 << 26;
 
   /** A character filter's output can become one token, so its length has a lower limit. */
@@ -25,6 +26,11 @@ public final class AnalysisBudget {
 
   private AnalysisBudget(long maxStepCount) {
     this.maxStepCount = maxStepCount;
+  }
+
+  /** Returns the budget for compiling the synonyms of new settings. */
+  public static AnalysisBudget createForDefinition() {
+    return new AnalysisBudget(MAX_DEFINITION_STEPS);
   }
 
   public static AnalysisBudget createForDocument() {
@@ -65,7 +71,7 @@ public final class AnalysisBudget {
     budget.stepCount += addedCount;
     if (budget.stepCount > budget.maxStepCount) {
       throw createError(
-          "the analysis takes more than %d steps; shorten the text or its tokens, or use filters that multiply it less"
+          "the analysis takes more than %d steps; shorten the text, its tokens or the synonym rules, or use filters that multiply it less"
               .formatted(budget.maxStepCount));
     }
     Cancellation.countWork(addedCount);
@@ -80,7 +86,7 @@ public final class AnalysisBudget {
     }
   }
 
-  private static AbortedException createError(String reason) {
+  static AbortedException createError(String reason) {
     return new AbortedException(new CedarlineException(ErrorType.ILLEGAL_ARGUMENT, reason));
   }
 }

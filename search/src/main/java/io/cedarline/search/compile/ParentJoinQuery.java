@@ -15,6 +15,7 @@ import org.apache.lucene.search.Scorer;
 import org.apache.lucene.search.ScorerSupplier;
 import org.apache.lucene.search.Weight;
 import org.apache.lucene.search.join.ToParentBlockJoinQuery;
+import org.apache.lucene.util.Accountable;
 import org.apache.lucene.util.Bits;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * {@code must_not}: it then drops children or reads outside the window. It also cannot skip by a
  * sort field.
  */
-public final class ParentJoinQuery extends ScoreWrapperQuery {
+public final class ParentJoinQuery extends ScoreWrapperQuery implements Accountable {
   private final Query childQuery;
   private final String parentLevel;
   private final QueryNode.NestedScoreMode joinScoreMode;
@@ -49,6 +50,11 @@ public final class ParentJoinQuery extends ScoreWrapperQuery {
 
   public QueryNode.NestedScoreMode getJoinScoreMode() {
     return joinScoreMode;
+  }
+
+  @Override
+  public long ramBytesUsed() {
+    return QuerySizeVisitor.estimateBytes(this);
   }
 
   @Override

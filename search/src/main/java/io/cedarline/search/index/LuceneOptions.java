@@ -31,6 +31,11 @@ public record LuceneOptions(
     }
   }
 
+  /** Returns the heap that the buffers of all indices share: as much as 16 full ones. */
+  long getTotalBufferBytes() {
+    return (long) (16 * ramBufferMegabytes * (1 << 20));
+  }
+
   /** Returns the heap that all indices share for small segments: as much as four buffers. */
   int getSegmentCacheBytes() {
     return (int) (4 * ramBufferMegabytes * (1 << 20));

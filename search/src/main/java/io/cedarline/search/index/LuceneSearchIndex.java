@@ -52,6 +52,7 @@ final class LuceneSearchIndex implements SearchIndex {
   private final Path path;
   private final Lock commitLock;
   private final IndexWriter writer;
+  private final BufferBudget bufferBudget;
   private final ReaderManager readers;
   private final TaskExecutor helpers;
   private final Supplier<SegmentWarmer> warmer;
@@ -70,6 +71,7 @@ final class LuceneSearchIndex implements SearchIndex {
       Path path,
       Lock commitLock,
       IndexWriter writer,
+      BufferBudget bufferBudget,
       Executor helperPool,
       Supplier<SegmentWarmer> warmer,
       CommitData lastCommit)
@@ -78,6 +80,7 @@ final class LuceneSearchIndex implements SearchIndex {
     this.path = path;
     this.commitLock = commitLock;
     this.writer = writer;
+    this.bufferBudget = bufferBudget;
     this.helpers = new TaskExecutor(helperPool);
     this.warmer = warmer;
     this.lastCommit = lastCommit;
@@ -91,6 +94,7 @@ final class LuceneSearchIndex implements SearchIndex {
       LuceneOptions options,
       MergeLimiter mergeLimiter,
       Semaphore freeCacheBytes,
+      BufferBudget bufferBudget,
       Lock commitLock,
       Supplier<SegmentWarmer> warmer)
       throws IOException {
@@ -106,7 +110,7 @@ final class LuceneSearchIndex implements SearchIndex {
               : CommitData.NONE;
       writer = new IndexWriter(directory, createConfig(options, mergeLimiter));
       return new LuceneSearchIndex(
-          id, path, commitLock, writer, options.helperPool(), warmer, lastCommit);
+          id, path, commitLock, writer, bufferBudget, options.helperPool(), warmer, lastCommit);
     } catch (IOException | RuntimeException | InternalError e) {
       IOUtils.closeWhileHandlingException(writer, directory);
       throw e;
@@ -171,7 +175,14 @@ final class LuceneSearchIndex implements SearchIndex {
             return true;
           });
     }
-    LuceneCalls.run(id, () -> helpers.invokeAll(tasks));
+    LuceneCalls.run(
+        id,
+        () -> {
+          helpers.invokeAll(tasks);
+          if (!bufferBudget.tryResize(id, writer.ramBytesUsed())) {
+            writer.flush();
+          }
+        });
   }
 
   private int computeThreadCount(int documentCount) {
@@ -189,6 +200,7 @@ final class LuceneSearchIndex implements SearchIndex {
       helpers.invokeAll(
           Collections.<Callable<Boolean>>nCopies(bufferCount, writer::flushNextBuffer));
     }
+    bufferBudget.release(id);
     bufferCount = 0;
     lastFlushDocumentCount = bufferedDocumentCount;
     bufferedDocumentCount = 0;
@@ -345,6 +357,7 @@ final class LuceneSearchIndex implements SearchIndex {
 
   @Override
   public void close() {
+    bufferBudget.release(id);
     LuceneCalls.run(
         id, () -> IOUtils.close(this::endGenerationWarmUp, readers, writer, writer.getDirectory()));
   }

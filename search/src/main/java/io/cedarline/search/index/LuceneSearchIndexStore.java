@@ -36,6 +36,7 @@ public final class LuceneSearchIndexStore implements SearchIndexStore {
   private final LuceneOptions options;
   private final MergeLimiter mergeLimiter;
   private final Semaphore freeCacheBytes;
+  private final BufferBudget bufferBudget;
   private volatile SegmentWarmer warmer = (_, _, _) -> {};
 
   /** Shared by whatever removes a commit's files; exclusive while another thread reads them. */
@@ -53,6 +54,7 @@ public final class LuceneSearchIndexStore implements SearchIndexStore {
     this.options = options;
     mergeLimiter = new MergeLimiter(options);
     freeCacheBytes = new Semaphore(options.getSegmentCacheBytes());
+    bufferBudget = new BufferBudget(options.getTotalBufferBytes());
     LuceneCalls.run(root, this::prepareRoot);
   }
 
@@ -129,6 +131,7 @@ public final class LuceneSearchIndexStore implements SearchIndexStore {
               options,
               mergeLimiter,
               freeCacheBytes,
+              bufferBudget,
               commitFilesLock.readLock(),
               () -> warmer);
         });

@@ -7,7 +7,9 @@ import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.common.index.IndexSettings;
 import io.cedarline.common.json.Json;
+import io.cedarline.common.runtime.AbortedException;
 import io.cedarline.common.text.Utf8;
+import io.cedarline.search.analysis.AnalysisBudget;
 import io.cedarline.search.analysis.IndexAnalyzers;
 import io.cedarline.search.analysis.PatternLimits;
 import java.util.ArrayList;
@@ -43,7 +45,7 @@ record DefinitionValidator(@Nullable IndexSchema previous) {
     validateExpressions(
         findTemplateExpressions(stored),
         schema -> findTemplateExpressions(schema.parseMappingsJson()));
-    MappingParser parser = new MappingParser(IndexAnalyzers.of(settings));
+    MappingParser parser = new MappingParser(buildAnalyzers(settings));
     ParsedMappings parsed = ParsedMappings.parse(stored, parser);
     validateNullValues(parsed.fields().values());
     List<ObjectNode> templateMappings = parsed.dynamicRules().getConstantMappings();
@@ -56,6 +58,17 @@ record DefinitionValidator(@Nullable IndexSchema previous) {
     }
     settings.getExpiryField().ifPresent(field -> validateExpiryField(field, parsed));
     return mappingsJson;
+  }
+
+  private IndexAnalyzers buildAnalyzers(IndexSettings settings) {
+    if (previous != null && previous.getSettings().getAnalysis().equals(settings.getAnalysis())) {
+      return IndexAnalyzers.of(settings);
+    }
+    try {
+      return AnalysisBudget.createForDefinition().callMetered(() -> IndexAnalyzers.of(settings));
+    } catch (AbortedException e) {
+      throw e.getError();
+    }
   }
 
   /** Shards store a definition in UTF-8, which would replace an unpaired surrogate. */

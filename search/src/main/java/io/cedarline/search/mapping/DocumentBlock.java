@@ -74,10 +74,8 @@ final class DocumentBlock implements SourceWalker.Visitor {
     return documents;
   }
 
-  /**
-   * Like {@link #finish}, but analyses the text, and throws a 400 unless all of it can be indexed.
-   */
-  void validateAnalysis() {
+  /** Like {@link #finish}, but analyses the text, and returns what cannot be indexed. */
+  AnalysisLosses findLosses() {
     for (List<IndexableField> document : finish()) {
       for (IndexableField field : document) {
         if (field instanceof AnalyzedField text) {
@@ -85,6 +83,6 @@ final class DocumentBlock implements SourceWalker.Visitor {
         }
       }
     }
-    root.requireNoLoss();
+    return root.getLosses();
   }
 }

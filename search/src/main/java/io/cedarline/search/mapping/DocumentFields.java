@@ -39,10 +39,9 @@ final class DocumentFields {
     return normalizedBudget;
   }
 
-  /** Throws a 400 if the analysis so far, here or in a sibling, has left out any text. */
-  void requireNoLoss() {
-    textBudget.requireNoLoss();
-    normalizedBudget.requireNoLoss();
+  /** Returns what the analysis so far, here or in a sibling, has left out. */
+  AnalysisLosses getLosses() {
+    return textBudget.getLosses().mergeWith(normalizedBudget.getLosses());
   }
 
   void add(FieldType type, IndexableField field) {

@@ -270,7 +270,8 @@ public final class IndexSchema {
    *
    * @param costListener receives the work, even of a failure, in multiples of that for a short
    *     number
-   * @param longTextListener runs if the source has enough text to need {@link #validateAnalysis}
+   * @param longTextListener runs if the source has enough text to need {@link
+   *     MappedSource#validateAnalysis}
    */
   public Optional<String> validate(
       ObjectNode source, LongConsumer costListener, Runnable longTextListener) {
@@ -295,11 +296,10 @@ public final class IndexSchema {
     return validator.getExtendedMappings().map(this::validateMappings);
   }
 
-  /** Throws a 400 unless all text of {@code source} can be indexed. Too slow for an event loop. */
-  public void validateAnalysis(ObjectNode source) {
+  AnalysisLosses findAnalysisLosses(ObjectNode source) {
     DocumentBlock block = new DocumentBlock();
     SourceWalker.walk(mappings.root(), source, block);
-    block.validateAnalysis();
+    return block.findLosses();
   }
 
   /**

@@ -1,9 +1,10 @@
 package io.cedarline.search.mapping;
 
 import io.cedarline.search.analysis.TokenBound;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.function.IntFunction;
 import org.apache.lucene.index.IndexWriter;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the terms of one document over all its fields, because Lucene buffers a whole document and
@@ -15,7 +16,9 @@ final class TermBudget {
 
   private int termCount;
   private long termBytes;
-  private @Nullable String firstLoss;
+
+  /** The first loss of each field, by its name. */
+  private final Map<String, String> lossReasons = new LinkedHashMap<>();
 
   /**
    * Returns the share of {@link #MAX_TERM_COUNT} to charge for each character, so that a document
@@ -52,16 +55,12 @@ final class TermBudget {
 
   /** Notes that some text of {@code type} is not indexed. */
   void recordLoss(FieldType type, String reason) {
-    if (firstLoss == null) {
-      firstLoss = "failed to analyze field [%s]: %s".formatted(type.getName(), reason);
-    }
+    lossReasons.computeIfAbsent(
+        type.getName(), name -> "failed to analyze field [%s]: %s".formatted(name, reason));
   }
 
-  /** Throws a 400 if any text was not indexed. */
-  void requireNoLoss() {
-    if (firstLoss != null) {
-      throw FieldType.createError(firstLoss);
-    }
+  AnalysisLosses getLosses() {
+    return new AnalysisLosses(lossReasons, isExhausted());
   }
 
   boolean isExhausted() {

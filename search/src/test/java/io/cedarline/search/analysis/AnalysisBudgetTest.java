@@ -7,10 +7,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.index.IndexDefinition;
+import io.cedarline.common.index.IndexSettings;
 import io.cedarline.search.mapping.AnalyzeRequest;
 import io.cedarline.search.mapping.IndexSchema;
+import io.cedarline.search.mapping.MappedSource;
 import io.cedarline.search.mapping.TestSchemas;
 import java.util.Collections;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -63,6 +70,30 @@ class AnalysisBudgetTest {
   }
 
   @Test
+  void longSynonymRuleIsRefusedUnlessItIsStored() {
+    String filter =
+        "{'type': 'synonym_graph', 'synonyms': ['%s']}"
+            .formatted(
+                IntStream.range(0, 1500).mapToObj(i -> "w" + i).collect(Collectors.joining(",")));
+    IndexSettings settings =
+        IndexSettings.parse(parseJson("{'analysis': {'filter': {'long': %s}}}".formatted(filter)));
+    ObjectNode request =
+        parseJson("{'text': 'a', 'tokenizer': 'standard', 'filter': [%s]}".formatted(filter));
+
+    assertThatThrownBy(() -> AnalyzeRequest.execute(request, null))
+        .isInstanceOf(CedarlineException.class)
+        .hasMessageContaining("synonym");
+    assertThatThrownBy(() -> IndexSchema.normalizeMappings(settings, parseJson("{}")))
+        .isInstanceOf(CedarlineException.class)
+        .hasMessageContaining("pairs of words");
+
+    IndexSchema stored =
+        IndexSchema.of(new IndexDefinition("old", new UUID(1, 1), 1, 1, settings.toJson(), "{}"));
+    assertThat(stored.validate(parseJson("{'added': 1}"))).isPresent();
+    assertThat(stored.deriveMappings(settings, null)).isNotEmpty();
+  }
+
+  @Test
   void acceptsADocumentOfTheMaximumSizeInALongChain() {
     IndexSchema schema =
         TestSchemas.createSchema(
@@ -78,10 +109,7 @@ class AnalysisBudgetTest {
             "{'text': '%s'}"
                 .formatted("Alter Esstisch mit vier Stuehlen, Eiche. ".repeat(100_000)));
 
-    assertThatCode(
-            () ->
-                AnalysisBudget.createForDocument()
-                    .runOrRefuse(() -> schema.validateAnalysis(source)))
+    assertThatCode(() -> new MappedSource(schema, source).validateAnalysis(Optional::empty))
         .doesNotThrowAnyException();
   }
 }

@@ -35,6 +35,7 @@ import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.FSDirectory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.platform.commons.support.ReflectionSupport;
 
 class LuceneSearchIndexStoreTest extends SearchIndexStoreContract {
   private static final ShardId CHILD = SHARD.getChildren().getFirst();
@@ -72,6 +73,40 @@ class LuceneSearchIndexStoreTest extends SearchIndexStoreContract {
       assertThat(holdsSiblingDocuments(child)).isFalse();
       assertThat(holdsSiblingDocuments(parent)).isTrue();
       assertThat(scanAll(parent)).hasSize(1000);
+    }
+  }
+
+  @Test
+  void buffersOfManyIndicesShareOneBudget() throws Exception {
+    LuceneOptions options = new LuceneOptions(1, 1, 100, Runnable::run, _ -> Duration.ZERO);
+    store = new LuceneSearchIndexStore(directory.resolve("store"), options);
+    List<DocumentVersion> documents =
+        IntStream.range(0, 1000)
+            .mapToObj(i -> i + "x".repeat(200))
+            .map(
+                id ->
+                    new DocumentVersion(
+                        SCHEMA, id, RoutingHash.compute(id), 7, 3, "{}".getBytes(UTF_8)))
+            .toList();
+    List<SearchIndex> indices =
+        IntStream.rangeClosed(1, 48)
+            .mapToObj(generation -> store.open(new SearchIndexId(SHARD, generation)))
+            .toList();
+    try {
+      long bufferedBytes = 0;
+      for (SearchIndex index : indices) {
+        index.upsertAll(documents);
+        Object writer =
+            ReflectionSupport.tryToReadFieldValue(
+                    LuceneSearchIndex.class.getDeclaredField("writer"), index)
+                .get();
+        bufferedBytes += ((IndexWriter) writer).ramBytesUsed();
+      }
+
+      assertThat(bufferedBytes).isBetween(15L << 20, 16L << 20);
+      assertThat(scanAll(indices.getLast())).hasSameSizeAs(documents);
+    } finally {
+      indices.forEach(SearchIndex::close);
     }
   }
 

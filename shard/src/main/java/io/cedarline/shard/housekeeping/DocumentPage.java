@@ -11,7 +11,7 @@ import java.util.List;
 
 /** Every live document from the start of a range to {@code nextHash}, where a job can resume. */
 record DocumentPage(List<Item> items, long nextHash) {
-  record Item(long hash, String documentId, byte[] source) {}
+  record Item(long hash, String documentId, long sequence, byte[] source) {}
 
   /** Reads the first page of {@code remainder}. Blocks. */
   static DocumentPage read(StoreReader store, ShardId remainder) {
@@ -29,7 +29,10 @@ record DocumentPage(List<Item> items, long nextHash) {
         if (row.value() instanceof StoredValue.Live live) {
           items.add(
               new Item(
-                  row.key().key().hash(), row.key().getDocumentId(), live.document().source()));
+                  row.key().key().hash(),
+                  row.key().getDocumentId(),
+                  live.document().sequence(),
+                  live.document().source()));
         }
       }
       page = ScanPage.read(store, Table.DOCUMENTS, lastHashRange, page.getLastKey());

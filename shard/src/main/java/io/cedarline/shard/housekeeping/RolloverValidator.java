@@ -6,6 +6,7 @@ import io.cedarline.common.id.ShardId;
 import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.common.runtime.WorkerPool;
 import io.cedarline.search.mapping.IndexSchema;
+import io.cedarline.search.mapping.MappedSource;
 import io.cedarline.shard.log.LogRecord;
 import io.cedarline.shard.state.Generations;
 import io.cedarline.shard.state.ShardState;
@@ -15,6 +16,7 @@ import io.cedarline.shard.write.DocumentValidator;
 import io.cedarline.shard.write.Leadership;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
@@ -74,7 +76,14 @@ public final class RolloverValidator implements Job {
       for (DocumentPage.Item item : page.items()) {
         try {
           ObjectNode document = DocumentSources.parseStored(item.source());
-          validator.validate(document, schema -> schema.validateAnalysis(document));
+          validator.validate(
+              document,
+              schema ->
+                  new MappedSource(schema, document)
+                      .validateAnalysis(
+                          () ->
+                              Optional.of(
+                                  new MappedSource(selectActiveSchema(state, item), document))));
         } catch (CedarlineException e) {
           String failure =
               "document [%s] does not fit the new mappings: %s"
@@ -85,6 +94,11 @@ public final class RolloverValidator implements Job {
       nextHash = page.nextHash();
     }
     return new Result(nextHash, null, validator.findExtendedDefinition());
+  }
+
+  private static IndexSchema selectActiveSchema(ShardState state, DocumentPage.Item item) {
+    IndexSchema latest = IndexSchema.of(Objects.requireNonNull(state.generations().active()));
+    return state.generations().history().selectSchema(item.hash(), item.sequence(), latest);
   }
 
   /** After an extension the same pages are checked again, against the definition that won. */

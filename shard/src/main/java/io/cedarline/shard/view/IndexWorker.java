@@ -197,7 +197,7 @@ final class IndexWorker {
     executor.execute(
         () -> {
           try {
-            T result = step.get();
+            T result = callStep(step);
             Indexer.Progress newProgress = indexer == null ? null : indexer.getProgress();
             runOnLoop(
                 () -> {
@@ -214,6 +214,15 @@ final class IndexWorker {
                 });
           }
         });
+  }
+
+  /** A stack overflow fails the step like an exception, instead of stopping the node. */
+  private static <T> T callStep(Supplier<T> step) {
+    try {
+      return step.get();
+    } catch (StackOverflowError e) {
+      throw new IllegalStateException("an indexing step overflowed the stack", e);
+    }
   }
 
   private void runOnLoop(Runnable task) {

@@ -321,7 +321,14 @@ final class ClientEntryBuilder {
       }
       if (effect instanceof OperationEvaluator.Put put) {
         Consumer<IndexSchema> analysisCheck =
-            schema -> analysisChecks.checkDocument(put.source(), schema.getDefinition());
+            schema ->
+                analysisChecks.checkDocument(
+                    new AnalysisChecks.Input(
+                        put.source(),
+                        schema.getDefinition(),
+                        current != null && mutation.operation() instanceof Operation.Update
+                            ? describeStored(documentKey, current)
+                            : null));
         if (newFieldRefusal == null) {
           validator.validate(put.parsed(), analysisCheck);
         } else if (!validator.fitsWithoutNewFields(put.parsed(), analysisCheck)) {
@@ -344,6 +351,18 @@ final class ClientEntryBuilder {
       case OperationEvaluator.Remove _ ->
           addEvent(mutation, request, EventType.DELETE, version, null, current);
     };
+  }
+
+  private AnalysisChecks.Input describeStored(TableKey documentKey, Document stored) {
+    IndexSchema schema =
+        state
+            .generations()
+            .history()
+            .selectSchema(
+                documentKey.key().hash(),
+                stored.sequence(),
+                IndexSchema.of(validator.getDefinitions().getFirst()));
+    return new AnalysisChecks.Input(stored.source(), schema.getDefinition(), null);
   }
 
   /** {@link #addDocument} has already counted the bytes of the copied source. */

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.search.mapping.IndexSchema;
+import io.cedarline.search.mapping.MappedSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -55,7 +56,7 @@ public final class DocumentValidator {
    * Adds the new fields of {@code document}. If it does not fit, throws and adds none.
    *
    * @param analysisCheck receives each schema for which the document needs {@link
-   *     IndexSchema#validateAnalysis}
+   *     MappedSource#validateAnalysis}
    */
   public void validate(ObjectNode document, Consumer<IndexSchema> analysisCheck) {
     List<IndexSchema> extended = new ArrayList<>(schemas.size());

@@ -1,0 +1,59 @@
+package io.cedarline.search.mapping;
+
+import static io.cedarline.search.mapping.TestSchemas.createSchema;
+import static io.cedarline.search.mapping.TestSchemas.parseJson;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import io.cedarline.common.error.CedarlineException;
+import java.util.Optional;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class MappedSourceTest {
+  private static MappedSource createSource(String titleAnalyzer, String json) {
+    return new MappedSource(
+        createSchema(
+            """
+            {'analysis': {'analyzer': {'path': {'tokenizer': 'path_hierarchy'},
+              'folded': {'tokenizer': 'keyword', 'filter': ['german_normalization', 'truncate']}}}}
+            """,
+            """
+            {'properties': {'whole': {'type': 'text', 'analyzer': 'keyword'},
+                            'path': {'type': 'text', 'analyzer': 'path'},
+                            'folded': {'type': 'text', 'analyzer': 'folded'},
+                            'title': {'type': 'text', 'analyzer': '%s'},
+                            'status': {'type': 'keyword'}}}
+            """
+                .formatted(titleAnalyzer)),
+        parseJson(json.replace("LONG", "ae".repeat(100_000)).replace("PATH", "/".repeat(8000))));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          {'whole': 'LONG'}  | {'whole': 'LONG', 'title': 'oak'}    | standard | true
+          {'whole': 'LONG'}  | {'whole': 'LONG'}                    | english  | true
+          {'path': 'PATH'}   | {'path': 'PATH', 'status': 'sold'}   | standard | true
+          {'folded': 'LONG'} | {'folded': 'LONG', 'status': 'sold'} | standard | true
+          {'whole': 'LONG'}  | {'whole': 'LONG2'}                   | standard | false
+          {'whole': 'LONG'}  | {'whole': 'LONG', 'title': 'LONG'}   | keyword  | false
+          {'title': 'LONG'}  | {'title': 'LONG'}                    | keyword  | false
+          {'title': 'LONG'}  | {'title': 'LONG'}                    | folded   | false
+          {'path': 'PATH'}   | {'path': 'PATH', 'title': 'oak'}     | standard | false
+          """)
+  void onlyALossThatTheStoredDocumentHasIsAccepted(
+      String storedJson, String json, String titleAnalyzer, boolean isAccepted) {
+    MappedSource stored = createSource("standard", storedJson);
+    MappedSource changed = createSource(titleAnalyzer, json);
+
+    CedarlineException error =
+        catchThrowableOfType(
+            CedarlineException.class, () -> changed.validateAnalysis(() -> Optional.of(stored)));
+
+    assertThat(error == null).as("accepted; the error is %s", error).isEqualTo(isAccepted);
+  }
+}
