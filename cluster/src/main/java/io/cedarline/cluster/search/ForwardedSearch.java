@@ -45,10 +45,10 @@ record ForwardedSearch(
   record Response(long queueNanos, byte[] bytes) {
     private static final int MAX_INLINE_BYTES = 64 << 10;
 
-    Reply<Response> toReply(StoredReplies replies) {
+    Reply<Response> toReply(StoredReplies replies, long searchId) {
       return bytes.length <= MAX_INLINE_BYTES
           ? new Reply.Inline<>(this)
-          : replies.storeReply(this, RESPONSE_CODEC, bytes.length);
+          : replies.storeReply(searchId, this, RESPONSE_CODEC, bytes.length);
     }
   }
 

@@ -74,11 +74,11 @@ final class SearchServer {
         (_, request) -> {
           SearchRequest search = request.detailedSearch();
           Duration timeout = search == null ? DEFAULT_FETCH_TIMEOUT : search.timeout();
-          return serveRemoteFetch(request, createAbortCheck(() -> false, timeout.toNanos()));
+          return serveRemoteFetch(null, request, createAbortCheck(() -> false, timeout.toNanos()));
         });
     transport.register(
         SearchMessages.CANCELLABLE_FETCH,
-        (_, fetch) -> serveRemoteFetch(fetch.request(), createAbortCheck(fetch)));
+        (_, fetch) -> serveRemoteFetch(fetch.searchId(), fetch.request(), createAbortCheck(fetch)));
     transport.register(
         SearchMessages.PING,
         (_, _) ->
@@ -103,36 +103,46 @@ final class SearchServer {
   private CompletableFuture<Reply<QueryResponse>> serveRemoteQuery(
       NodeId coordinator, QueryRequest request) {
     return holdRequest(
+        request.searchId(),
         JsonMemory.estimateTreeBytes(request.search().json()),
-        () -> submitQuery(coordinator, request, this::createQueryReply));
+        () ->
+            submitQuery(
+                coordinator, request, response -> createQueryReply(request.searchId(), response)));
   }
 
-  private Reply<QueryResponse> createQueryReply(QueryResponse response) {
+  private Reply<QueryResponse> createQueryReply(long searchId, QueryResponse response) {
     return response.fitsInline()
         ? new Reply.Inline<>(response)
         : replies.storeReply(
-            response, SearchMessages.QUERY_RESPONSE_CODEC, response.estimateHeapBytes());
+            searchId, response, SearchMessages.QUERY_RESPONSE_CODEC, response.estimateHeapBytes());
   }
 
   private CompletableFuture<Reply<List<DocumentRead>>> serveRemoteFetch(
-      FetchRequest request, Supplier<@Nullable CedarlineException> abortCheck) {
+      @Nullable Long searchId,
+      FetchRequest request,
+      Supplier<@Nullable CedarlineException> abortCheck) {
     return holdRequest(
+        searchId,
         request.estimateBodyBytes(),
-        () -> submitFetch(request, abortCheck, this::createFetchReply));
+        () ->
+            submitFetch(
+                searchId, request, abortCheck, documents -> createFetchReply(searchId, documents)));
   }
 
-  private Reply<List<DocumentRead>> createFetchReply(List<DocumentRead> documents) {
+  private Reply<List<DocumentRead>> createFetchReply(
+      @Nullable Long searchId, List<DocumentRead> documents) {
     long byteCount = SearchMessages.sumSourceBytes(documents);
     return byteCount <= StoredReplies.CHUNK_BYTES
         ? new Reply.Inline<>(documents)
-        : replies.storeReply(documents, SearchMessages.DOCUMENTS_CODEC, byteCount);
+        : replies.storeReply(searchId, documents, SearchMessages.DOCUMENTS_CODEC, byteCount);
   }
 
   /** A search of many indices arrives, and is parsed, once for each. */
   private <T> CompletableFuture<T> holdRequest(
-      long byteCount, Supplier<CompletableFuture<T>> handler) {
+      @Nullable Long searchId, long byteCount, Supplier<CompletableFuture<T>> handler) {
     MemoryAccount memory =
-        pool.openAccount("queueing the search", SearchQueue.QUEUED_REQUEST_BYTES);
+        pool.forRequest(searchId)
+            .openAccount("queueing the search", SearchQueue.QUEUED_REQUEST_BYTES);
     memory.reserve(byteCount);
     return completedFuture(handler)
         .thenCompose(Supplier::get)
@@ -172,7 +182,9 @@ final class SearchServer {
           if (isCancelled.getAsBoolean()) {
             throw SearchErrors.createCancelledError();
           }
-          try (MemoryAccount memory = pool.openThreadAccount("collecting hits and aggregations")) {
+          try (MemoryAccount memory =
+              pool.forRequest(request.searchId())
+                  .openThreadAccount("collecting hits and aggregations")) {
             QueryResponse response =
                 running.runQuery(
                     request.searchId(),
@@ -191,7 +203,8 @@ final class SearchServer {
   }
 
   CompletableFuture<List<DocumentRead>> fetchDocuments(CancellableFetch fetch) {
-    return submitFetch(fetch.request(), createAbortCheck(fetch), Function.identity());
+    return submitFetch(
+        fetch.searchId(), fetch.request(), createAbortCheck(fetch), Function.identity());
   }
 
   private Supplier<@Nullable CedarlineException> createAbortCheck(CancellableFetch fetch) {
@@ -213,12 +226,14 @@ final class SearchServer {
   }
 
   private <T> CompletableFuture<T> submitFetch(
+      @Nullable Long searchId,
       FetchRequest request,
       Supplier<@Nullable CedarlineException> abortCheck,
       Function<List<DocumentRead>, T> converter) {
     return queue.submitContinuation(
         () -> {
-          try (MemoryAccount memory = pool.openThreadAccount("fetching the hits")) {
+          try (MemoryAccount memory =
+              pool.forRequest(searchId).openThreadAccount("fetching the hits")) {
             return converter.apply(
                 Cancellation.callCancellable(
                     abortCheck, () -> searcher.fetchDocuments(request, memory)));

@@ -222,7 +222,7 @@ public final class SearchService {
                   context.withStateVersion(forwarded.stateVersion()),
                   forwarded.resolveIndex(metadata.getState()));
             })
-        .thenApply(response -> response.toReply(replies))
+        .thenApply(response -> response.toReply(replies, forwarded.searchId()))
         .whenComplete((_, _) -> memory.close());
   }
 
@@ -243,6 +243,7 @@ public final class SearchService {
       return CompletableFuture.failedFuture(refusal);
     }
 
+    MemoryPool searchPool = pool.forRequest(searchId);
     SearchContext context =
         new SearchContext(
             searchId,
@@ -252,8 +253,8 @@ public final class SearchService {
             request,
             options,
             memory,
-            pool,
-            pool.openAccount(
+            searchPool,
+            searchPool.openAccount(
                 "merging the results of all nodes and indices",
                 SearchOperation.estimateByteCount(request)),
             startNanos,

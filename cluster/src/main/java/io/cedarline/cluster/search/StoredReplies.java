@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds large replies in the search memory while their coordinators {@link ReplyDownload download}
@@ -47,8 +48,9 @@ final class StoredReplies {
         });
   }
 
-  <T> Reply<T> storeReply(T value, Codec<T> codec, long decodedBytes) {
-    MemoryAccount memory = pool.openAccount("sending a node's result", 0);
+  /** {@code searchId} is null if the request has none. */
+  <T> Reply<T> storeReply(@Nullable Long searchId, T value, Codec<T> codec, long decodedBytes) {
+    MemoryAccount memory = pool.forRequest(searchId).openAccount("sending a node's result", 0);
     BinaryWriter output = new BinaryWriter(0, memory::reserve);
     try {
       codec.encoder().accept(value, output);

@@ -33,6 +33,22 @@ class MemoryPoolTest {
   }
 
   @Test
+  void requestWhoseOwnAccountsFillThePoolIsTooLarge() {
+    try (MemoryAccount first = pool.forRequest(1L).openAccount("merging", 0);
+        MemoryAccount second = pool.forRequest(1L).openAccount("merging", 0);
+        MemoryAccount other = pool.forRequest(2L).openAccount("merging", 0)) {
+      first.reserve(10 * MEBIBYTE);
+      assertRefused(second, 5 * MEBIBYTE, ErrorType.CONTENT_TOO_LONG);
+      assertRefused(other, 5 * MEBIBYTE, ErrorType.CIRCUIT_BREAKING);
+
+      first.release(10 * MEBIBYTE);
+      other.reserve(10 * MEBIBYTE);
+      assertRefused(second, 5 * MEBIBYTE, ErrorType.CIRCUIT_BREAKING);
+    }
+    assertThat(pool.getUsedBytes()).isZero();
+  }
+
+  @Test
   void poolsOnlyBytesBeyondTheAllowance() {
     MemoryAccount account = pool.openAccount("merging", MEBIBYTE);
     account.reserve(MEBIBYTE);
