@@ -26,4 +26,7 @@ production and is fatal in a simulation.
 **Second step.** The callbacks of `IndexWorker` run in a `TaskScope`, so a defect stops only their replica. A metadata controller's
 failed step is reported and repeated, and the other controllers run. `DefectConfinementTest` and `MetadataGroupTest` inject one each.
 
-**Not covered.** Timers and state listeners outside the shards, and a stack overflow on the indexing pool, still stop the node.
+A stack overflow in an indexing step now reopens that index, as an exception does (`DefectConfinementTest`).
+
+**Not covered.** Timers and state listeners outside the shards still stop the node. Catching there was rejected: a listener that
+missed a state would go on serving with outdated replicas or definitions, and no smaller unit can be restarted.

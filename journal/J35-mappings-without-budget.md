@@ -15,5 +15,17 @@ cached, so searches with a short timeout still complete the entry between them.
 
 **Cost.** A restore into a cluster with much less heap can be refused. A node with a far smaller heap than the leader's is not protected.
 
-**Not attempted.** Budgets for indexing buffers, compiled synonyms and a rollover's analysis; the size estimate of
-`SetKey.QueryMatches`; the quadratic work for thousands of new fields.
+## The other suspicions
+
+| Suspicion | Result | Test |
+|---|---|---|
+| Compiled synonyms | Real: one `_analyze` with a rule of 10,000 words ended a node of 596f9e9, because n words make n² pairs. The pairs of new settings and of `_analyze` are now counted. | `AnalysisBudgetTest`, `j35_synonyms_exhaust_heap.py` |
+| `SetKey.QueryMatches` | A `nested` query weighed 1 KiB whatever it held. `QuerySizeVisitor` adds its clauses; Lucene's estimator does not enter a join. | `QuerySizeVisitorTest` |
+| Indexing buffers | Each could take 1/128 of the heap. `BufferBudget` makes a replica flush after a batch that exceeds 16 buffers in total. Dividing the total among open indices was rejected: idle ones would shrink a busy one's buffer. | `LuceneSearchIndexStoreTest` |
+| Analysis in a rollover | Its validation, which precedes the build, now has each document's budget. | `AnalysisLimitTest` |
+
+They cost new refusals, also for the restore of such synonyms, and smaller segments on a node with many busy shards. Speed was not measured.
+
+**Still open.** Synonyms are bounded for each index, but not in their sum. A rollover's further 15% of resident data is taken from no other budget.
+Each new field still parses the mappings again, up to `total_fields.limit`. A late error of a mapped file can arrive in any code, so no handler
+can confine it. None of these was seen on real processes, and no fix was tried.

@@ -32,5 +32,8 @@ guess, so serving one serves the other. Every request with a password now takes 
 
 - Remembering logins by connection fails behind a proxy that shares connections between clients.
 - Wrong passwords for several users can still fill an address's slots, and delay first logins from it. API keys are unaffected.
+  No queueing rule removes that. Before its hash, a first login equals a guess from the same address, and guesses can arrive faster than
+  a node hashes. Some must be refused or wait without a bound. More slots would only pass a test with fewer connections than slots,
+  and refusing unknown names without a hash would reveal which users exist.
 
 `j37_wrong_passwords_refuse_first_login.py` shows the remaining case, and is an expected failure.

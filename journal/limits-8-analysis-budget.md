@@ -10,7 +10,7 @@
 
 - `AnalysisBudget` counts the input of every token filter, the output of every character filter, and the reads of patterns. A token
   is charged before its filter sees it, quadratically unless the filter is known to be linear. The weights are estimates. The
-  document above gets a 400 in 0.8 s. Indexing, restores and rollovers have no budget, so stored documents index as before.
+  document above gets a 400 in 0.8 s. Indexing and restores have no budget, so stored documents index as before.
 - After 250 ms the request leaves the queue, and is evaluated again when its check ends. That happens once per entry, or new fields of
   other writes could starve it. Later requests for its documents wait behind it in `OvertakenRequests`. The first version let them
   overtake too, so that a write that had timed out could replace the client's next one; a review found that.

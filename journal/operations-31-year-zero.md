@@ -12,4 +12,18 @@
 `StoredDefinitionTest` caught that in CI. It is refused again.
 
 **Limits.** Beside an era or a weekday, `Y` stays `y`: with `u`, `java.time` would refuse a wrong weekday, which 0.2.0 may have stored.
-Stored text beyond the analysis limits of 0.2.0 also fails updates and rollovers until the document is replaced; that was not changed.
+
+## Text beyond the analysis limits
+
+**Symptom.** A term of 40,000 characters that 0.1.0 had stored failed every update of its document, and every rollover.
+
+**Cause.** Both check the whole source as if it were new.
+
+**Fix.** After a failed check, `MappedSource` analyses the stored document under the mappings that indexed it. A field is exempt if it
+has the same values and the same error there. A limit on the whole document can cut off any field, so then all analysed values must be
+the same: accepting a new title that is not searchable would be worse than the 400. Skipping the check only for equal texts was
+rejected, because most updates change some string.
+
+**Tests.** `MappedSourceTest`, `AnalysisLimitTest`; `upgrade_blocks_update_of_immense_term.py` passes, now with a rollover.
+
+**Cost.** An update that needs the check also hashes and holds the stored source.
