@@ -587,6 +587,46 @@ class RestoreIT {
   }
 
   @Test
+  void sinkWhoseCursorWasEditedSkipsNoRestoredEvent() throws Exception {
+    putInSource("/edited", "{'settings':{'number_of_shards':1}}");
+    FeedReader.createPushConsumer(source, "edited", "{\"index\":\"edited\"}");
+    putInSource("/edited/_doc/1", "{}");
+    waitUntil(
+        "the acknowledgement", () -> readFeed(source, "edited", "{}").path("events").isEmpty());
+    send(source, "POST", "/_feed/edited/_pause", null).checkSuccess();
+    putInSource("/edited/_doc/2", "{}");
+    JsonNode consumer = source.getClient().get("/_feed/edited").requireSuccess();
+    String edit =
+        """
+        {"version": 1, "index_uuid": %s, "consumer_uuid": %s, "batches":
+          [{"range": "00000000-ffffffff", "start": 0, "from": 1, "to": 2, "events": []}]}
+        """
+            .formatted(
+                source
+                    .getClient()
+                    .get("/edited")
+                    .requireSuccess()
+                    .at("/edited/settings/index/uuid"),
+                consumer.path("uuid"));
+    assertThat(
+            source
+                .getQueue()
+                .getClient()
+                .send("POST", "/topics/edited/append", edit)
+                .requireSuccess()
+                .at("/results/0/accepted")
+                .asBoolean())
+        .isTrue();
+    copyIndices("edited", "--shards=2");
+
+    send(target, "POST", "/_feed/edited/_resume", null).checkSuccess();
+
+    waitUntil(
+        "the refusal",
+        () -> target.getClient().get("/_feed/edited").getText().contains("follows other events"));
+  }
+
+  @Test
   void cursorFromBeforeTheRestoredEventsIsRefused() throws Exception {
     putInSource("/gap", "{}");
     putInSource("/_feed/gap", "{'index':'gap'}");

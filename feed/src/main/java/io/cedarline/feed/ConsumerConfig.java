@@ -46,7 +46,8 @@ public record ConsumerConfig(
    * A feed, and the secret that signs its pull cursors. The events below {@code backlogStart} were
    * not restored.
    */
-  public record KeyedFeed(FeedId id, UUID cursorKey, RangePositions backlogStart) {
+  public record KeyedFeed(
+      FeedId id, UUID cursorKey, RangePositions backlogStart, List<FeedTimeline> timelines) {
     /**
      * Returns whether a cursor of this feed at {@code positions} needs events that were not
      * restored.
@@ -97,7 +98,7 @@ public record ConsumerConfig(
   public List<KeyedFeed> listFeeds() {
     return Stream.concat(
             formerFeeds.stream(),
-            Stream.of(new KeyedFeed(toFeedId(), cursorKey, RangePositions.EMPTY)))
+            Stream.of(new KeyedFeed(toFeedId(), cursorKey, RangePositions.EMPTY, List.of())))
         .toList();
   }
 

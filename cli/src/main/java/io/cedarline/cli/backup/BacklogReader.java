@@ -8,12 +8,15 @@ import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.RangePositions;
 import io.cedarline.common.json.Json;
 import io.cedarline.feed.FeedErrors;
+import io.cedarline.feed.FeedTimeline;
 import io.cedarline.shard.backup.BackupEvents;
 import io.cedarline.shard.event.Event;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +31,7 @@ final class BacklogReader implements BackupDirectory.PageSource {
   /** The ranges that are not completely read, each with its next sequence number. */
   private final Deque<RangePositions.Entry> remainder = new ArrayDeque<>();
 
+  private final List<FeedTimeline> timelines = new ArrayList<>();
   private long eventCount;
   private RangePositions backlogStart = RangePositions.EMPTY;
 
@@ -42,6 +46,10 @@ final class BacklogReader implements BackupDirectory.PageSource {
   /** Returns the positions below which the pages so far omit events. */
   RangePositions getBacklogStart() {
     return backlogStart;
+  }
+
+  List<FeedTimeline> getTimelines() {
+    return timelines;
   }
 
   long getEventCount() {
@@ -73,6 +81,7 @@ final class BacklogReader implements BackupDirectory.PageSource {
     }
     EventTransfer.Page page = Json.MAPPER.treeToValue(response, EventTransfer.Page.class);
     backlogStart = backlogStart.mergeByMaximum(page.skippedTo());
+    Optional.ofNullable(page.timeline()).ifPresent(timelines::add);
     HashRange range = new HashRange(start.range().start(), page.endHash());
     if (range.end() < start.range().end()) {
       remainder.addFirst(

@@ -120,7 +120,7 @@ record ConsumerRestore(Transfer transfer, Manifest.Index index, List<JsonNode> c
     if (index.countEvents(consumer) > 0 || (consumer.has("sink") && feed.has("former_feeds"))) {
       JsonNode formerFeeds = feed.get("former_feeds").deepCopy();
       ((ObjectNode) formerFeeds.get(formerFeeds.size() - 1))
-          .set("backlog_start", feed.get("backlog_start"));
+          .setAll(feed.<ObjectNode>deepCopy().retain("backlog_start", "timelines"));
       references.set("former_feeds", formerFeeds);
     }
     return references;

@@ -160,6 +160,9 @@ final class IndexBackup {
           .getBacklogStart()
           .entries()
           .forEach(entry -> start.put(entry.range().toString(), entry.position()));
+      backlogs
+          .withObjectProperty(uuid)
+          .set("timelines", Json.MAPPER.valueToTree(reader.getTimelines()));
     }
     return backlogs;
   }

@@ -24,6 +24,7 @@ import io.cedarline.common.transport.Lane;
 import io.cedarline.feed.ConsumerConfig;
 import io.cedarline.feed.EventFilter;
 import io.cedarline.feed.FeedErrors;
+import io.cedarline.feed.FeedTimeline;
 import io.cedarline.feed.FormerCursors;
 import io.cedarline.shard.ShardReplica;
 import io.cedarline.shard.backup.BackupEvents;
@@ -35,6 +36,7 @@ import io.cedarline.shard.event.HistoryTrimmedException;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Exports the events that a consumer has not acknowledged, and logs them in a restored index.
@@ -62,10 +64,16 @@ public final class EventTransfer {
    * @param endHash ends the part of the requested range that the shard holds
    * @param skippedTo where the page omits events from the requested position on, because the
    *     consumer has acknowledged them
+   * @param timeline null unless the page starts at 0, and the shard has the consumer
    * @param page the output of {@link BackupEvents#encode}
    */
   @JsonNaming(SnakeCaseStrategy.class)
-  public record Page(long endHash, long nextSequence, RangePositions skippedTo, byte[] page) {}
+  public record Page(
+      long endHash,
+      long nextSequence,
+      RangePositions skippedTo,
+      @Nullable FeedTimeline timeline,
+      byte[] page) {}
 
   private static final ShardRpc<Request, Page> EXPORT =
       new ShardRpc<>(
@@ -150,6 +158,19 @@ public final class EventTransfer {
             positions.entries().stream()
                 .filter(entry -> entry.position() > firstSequence)
                 .toList());
+    FeedTimeline timeline =
+        state
+            .findConsumer(request.consumer.uuid())
+            .filter(_ -> request.fromSequence == 0)
+            .map(
+                logged ->
+                    new FeedTimeline(
+                        range,
+                        logged.startSequence(),
+                        state.nextSequence(),
+                        state.epochs().retainFrom(filter.getFirstSequence()),
+                        logged.cursorLimit()))
+            .orElse(null);
     FeedId feed = request.consumer.toFeedId();
     return replica
         .readEvents(filter.getFirstSequence(), MAX_PAGE_EVENT_COUNT, MAX_PAGE_BYTES)
@@ -161,7 +182,11 @@ public final class EventTransfer {
                       .map(event -> event.exportFrom(feed))
                       .toList();
               return new Page(
-                  range.end(), page.nextSequence(), skippedTo, BackupEvents.encode(events));
+                  range.end(),
+                  page.nextSequence(),
+                  skippedTo,
+                  timeline,
+                  BackupEvents.encode(events));
             })
         // A concurrent trim follows an acknowledgement, from which the next attempt starts.
         .exceptionallyCompose(

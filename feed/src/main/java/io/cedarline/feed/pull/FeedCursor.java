@@ -97,6 +97,7 @@ public record FeedCursor(
               version > 1 ? RangePositions.read(input) : RangePositions.EMPTY,
               version > 1 ? FormerCursors.read(input) : FormerCursors.EMPTY);
       cursor.checkRestoredEvents(consumer, feed);
+      cursor.checkTimelines(consumer, feed);
       return feed.equals(consumer.toFeedId())
           ? cursor
           : new FeedCursor(
@@ -123,6 +124,20 @@ public record FeedCursor(
           FeedErrors.HISTORY_TRIMMED,
           "[cursor] is below the position that consumer [%s] had committed at the backup, and the events between them were not restored"
               .formatted(consumer.name()));
+    }
+  }
+
+  /**
+   * Throws a 400 if this cursor of {@code feed} would skip restored events that it has not read.
+   */
+  private void checkTimelines(ConsumerConfig consumer, FeedId feed) {
+    if (consumer.formerFeeds().stream()
+        .filter(former -> former.id().equals(feed))
+        .flatMap(former -> former.timelines().stream())
+        .anyMatch(timeline -> timeline.refusesCursor(positions, epochIds))) {
+      throw createError(
+          "it follows other events than those of the backup, as after a start from old disks; read"
+              + " without a cursor to get all restored events");
     }
   }
 

@@ -153,14 +153,12 @@ final class ConsumerPublisher {
     query
         .fetchCursors(sinkClient)
         .whenCompleteAsync(
-            (cursors, failure) -> {
+            (results, failure) -> {
               for (ShardDelivery delivery : blockedDeliveries) {
                 if (failure != null) {
                   delivery.suspend(FeedErrors.describeFailure(failure));
-                } else if (query.hasGap(cursors, delivery.getReplica().getShardId().range())) {
-                  delivery.refuseFormerCursors();
                 } else {
-                  delivery.acceptFormerCursors(cursors);
+                  delivery.handleFormerCursors(query, results);
                 }
               }
               resumeAfter(Duration.ZERO);

@@ -147,23 +147,21 @@ final class ShardDelivery {
     return formerCursors;
   }
 
-  void acceptFormerCursors(FormerCursors cursors) {
-    formerCursors = cursors.restrictTo(range);
-    formerCursorProblem = null;
-  }
-
-  void refuseFormerCursors() {
-    suspend(
-        "the sink lacks events that it had at the cluster's backup; restore a newer backup of the"
-            + " sink, or create the consumer again and accept the gap");
-    formerCursorProblem = error;
+  void handleFormerCursors(FormerCursorQuery query, List<BatchResult> results) {
+    String problem = query.findProblem(results, range, sinkId);
+    if (problem == null) {
+      formerCursors = query.extractCursors(results).restrictTo(range);
+    } else {
+      suspend(problem);
+    }
+    formerCursorProblem = problem;
   }
 
   /** A query has no token, so that a sink without tokens can answer it. */
   SinkBatch addToken(SinkBatch batch) {
     boolean isRequired = getLatestLimit().requiresTokens() || getCommittedLimit().requiresTokens();
     return (isRequired && batch.to() > batch.from())
-        ? batch.withToken(computeToken(batch.to()))
+        ? batch.withToken(replica.getFeedState().epochs().computeToken(batch.to()))
         : batch;
   }
 
@@ -180,9 +178,7 @@ final class ShardDelivery {
     long position = cursor.findMaximum().orElseThrow();
     long maxPosition = Math.min(maxSentPosition, getLatestLimit().maxPosition());
     RefusedCursor refused = getLatestLimit().findRefusedCursor(sinkId).orElse(null);
-    if (refused != null
-        && position > refused.maxPosition()
-        && cursor.equals(refused.positions().restrictTo(range))) {
+    if (refused != null && refused.matches(range, cursor)) {
       refuseUnsentPosition(position, refused.maxPosition(), loop);
       return;
     }
@@ -211,14 +207,9 @@ final class ShardDelivery {
     }
   }
 
-  /** Combines {@code position} with the epoch id of the event before it. */
-  private long computeToken(long position) {
-    return replica.getFeedState().epochs().findId(position) ^ position;
-  }
-
   private boolean hasExpectedToken(long position, RangePositions tokens) {
     FeedState state = replica.getFeedState();
-    long expected = computeToken(position);
+    long expected = state.epochs().computeToken(position);
     boolean isOptional =
         position <= getLatestLimit().maxTokenlessPosition()
             || state.findConsumer(consumerUuid).stream()

@@ -24,7 +24,8 @@ class RestoredConsumerTest {
 
   private static KeyedFeed createFeed(int number) {
     UUID uuid = new UUID(9, number);
-    return new KeyedFeed(new FeedId(uuid, uuid), uuid, RangePositions.of(HashRange.ALL, 10));
+    return new KeyedFeed(
+        new FeedId(uuid, uuid), uuid, RangePositions.of(HashRange.ALL, 10), List.of());
   }
 
   private ConsumerConfig addRestoredConsumer(String name) {

@@ -22,6 +22,7 @@ import io.cedarline.common.json.Json;
 import io.cedarline.common.sink.FeedId;
 import io.cedarline.common.text.Utf8;
 import io.cedarline.feed.ConsumerConfig;
+import io.cedarline.feed.FeedTimeline;
 import io.cedarline.search.parse.JsonOptions;
 import io.cedarline.server.feed.FeedRequestParser;
 import io.cedarline.shard.state.RangePeriod;
@@ -114,7 +115,8 @@ final class BackupJson {
             .put("index_uuid", feed.id().indexUuid().toString())
             .put("consumer_uuid", feed.id().consumerUuid().toString())
             .put("cursor_key", feed.cursorKey().toString())
-            .set("backlog_start", renderPositions(feed.backlogStart()));
+            .<ObjectNode>set("backlog_start", renderPositions(feed.backlogStart()))
+            .set("timelines", Json.MAPPER.valueToTree(feed.timelines()));
       }
     }
     return rendered;
@@ -249,9 +251,11 @@ final class BackupJson {
             parseUuid(options.requireString("index_uuid")),
             parseUuid(options.requireString("consumer_uuid")));
     RangePositions backlogStart = readPositions(options, "backlog_start");
+    List<FeedTimeline> timelines =
+        options.getStrings("timelines").stream().map(FeedTimeline::decode).toList();
     UUID cursorKey = parseUuid(options.requireString("cursor_key"));
     options.rejectUnreadKeys();
-    return new ConsumerConfig.KeyedFeed(id, cursorKey, backlogStart);
+    return new ConsumerConfig.KeyedFeed(id, cursorKey, backlogStart, timelines);
   }
 
   private static long readPosition(JsonOptions options, String key) {

@@ -5,6 +5,7 @@ import io.cedarline.common.codec.BinaryWriter;
 import io.cedarline.common.id.RangePositions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.random.RandomGenerator;
 
 /**
  * Divides a shard's events by the leadership that logged them. After a start from old disks, a
@@ -18,7 +19,9 @@ public record Epochs(List<Epoch> entries) {
   /** The id of a position that follows no event, or whose shard has no epoch yet. */
   public static final long INITIAL_ID = 0;
 
-  /** The events from {@code firstSequence} to the next epoch. {@code id} is random and positive. */
+  private static final int RANDOM_BIT_COUNT = 30;
+
+  /** The events from {@code firstSequence} to the next epoch. {@code id} is positive. */
   public record Epoch(long id, long firstSequence) {}
 
   public static Epochs read(BinaryReader input) {
@@ -28,6 +31,16 @@ public record Epochs(List<Epoch> entries) {
   public void write(BinaryWriter output) {
     output.writeList(
         entries, (epoch, out) -> out.writeLong(epoch.id).writeVarLong(epoch.firstSequence));
+  }
+
+  /**
+   * Returns a random id above all earlier ones. With correct clocks, it is also above those of
+   * epochs that the shard has lost, by which a restore tells them from those that followed its
+   * backup.
+   */
+  public long generateId(long epochMillis, RandomGenerator random) {
+    long timeBits = (epochMillis / 1000) << RANDOM_BIT_COUNT;
+    return Math.max(timeBits, findId(Long.MAX_VALUE)) + random.nextLong(1, 1L << RANDOM_BIT_COUNT);
   }
 
   /**
@@ -58,6 +71,18 @@ public record Epochs(List<Epoch> entries) {
   public long findId(long position) {
     int epochCount = countEpochsBefore(position);
     return epochCount == 0 ? INITIAL_ID : entries.get(epochCount - 1).id;
+  }
+
+  /**
+   * Returns a sink's token: {@code position}, combined with the epoch id of the event before it.
+   */
+  public long computeToken(long position) {
+    return findId(position) ^ position;
+  }
+
+  /** Returns the epoch id from which {@link #computeToken} made {@code token}. */
+  public static long extractId(long token, long position) {
+    return token ^ position;
   }
 
   private int countEpochsBefore(long position) {

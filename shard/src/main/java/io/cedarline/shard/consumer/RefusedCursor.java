@@ -2,6 +2,7 @@ package io.cedarline.shard.consumer;
 
 import io.cedarline.common.codec.BinaryReader;
 import io.cedarline.common.codec.BinaryWriter;
+import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.RangePositions;
 import java.util.UUID;
 
@@ -14,6 +15,12 @@ import java.util.UUID;
 public record RefusedCursor(UUID sinkId, RangePositions positions, long maxPosition) {
   static RefusedCursor read(BinaryReader input) {
     return new RefusedCursor(input.readUuid(), RangePositions.read(input), input.readVarLong());
+  }
+
+  /** Returns whether {@code cursor}, which covers {@code range}, is the refused one. */
+  public boolean matches(HashRange range, RangePositions cursor) {
+    return cursor.findMaximum().orElseThrow() > maxPosition
+        && cursor.equals(positions.restrictTo(range));
   }
 
   void write(BinaryWriter output) {

@@ -147,7 +147,12 @@ public final class LeaderLog {
     boolean beginsEpoch =
         !epochBegun && context.runtime().getFeatureLevel().getCommitted() >= FeatureLevel.SECOND;
     if (beginsEpoch) {
-      long epochId = context.runtime().createRandom().nextLong(1, Long.MAX_VALUE);
+      long epochId =
+          pendingState
+              .history()
+              .epochs()
+              .generateId(
+                  context.runtime().getClock().getEpochMillis(), context.runtime().createRandom());
       records.add(new LogRecord.Command(new ShardCommand.BeginEpoch(epochId)));
     }
     if (!records.isEmpty()) {
