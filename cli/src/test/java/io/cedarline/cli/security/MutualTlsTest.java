@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -43,6 +44,7 @@ class MutualTlsTest {
   @TempDir private Path directory;
   private final List<NettyTransport> transports = new ArrayList<>();
   private final AtomicInteger handledCount = new AtomicInteger();
+  private final FeatureLevel featureLevel = new FeatureLevel(LevelRange.SUPPORTED);
   private ClusterSecrets secrets;
 
   @BeforeEach
@@ -76,13 +78,41 @@ class MutualTlsTest {
     return new TlsIdentity(foreign.key(), foreign.chain(), readIdentity(node).authorities());
   }
 
+  @ParameterizedTest
+  @EnumSource(Lane.class)
+  @Timeout(120)
+  void tunnelAuthenticatesItsEnds(Lane lane) throws Exception {
+    Rpc<String, String> echo = new Rpc<>("echo", lane, TEXT, TEXT);
+    NodeId intermediary = new NodeId("n2");
+    featureLevel.recordCommitted(FeatureLevel.SECOND);
+    for (NodeId node : List.of(CLIENT, intermediary, SERVER)) {
+      NettyTransport transport = createTransport(node, readIdentity(node.name()));
+      transport.register(echo, (sender, request) -> completedFuture(sender + ":" + request));
+      int port = transport.listen(new InetSocketAddress("127.0.0.1", 0)).getPort();
+      for (NettyTransport source : transports) {
+        boolean isCut = source.getLocalNode().equals(CLIENT) && node.equals(SERVER);
+        source.setAddress(node, (isCut ? "127.0.0.2:" : "127.0.0.1:") + port);
+      }
+    }
+    NettyTransport client = transports.getFirst();
+    Duration timeout = Duration.ofMinutes(1);
+    client.request(intermediary, echo, "connect", timeout).join();
+    while (client.listTunneledNodes().isEmpty()) {
+      client.send(SERVER, echo, "lost");
+      Thread.sleep(20);
+    }
+
+    String text = "x".repeat(8 << 20);
+    assertThat(client.request(SERVER, echo, text, timeout).join()).isEqualTo("n0:" + text);
+  }
+
   private NettyTransport createTransport(NodeId node, @Nullable TlsIdentity identity)
       throws IOException {
     TransportTls tls = identity == null ? null : new TransportTls(identity);
     transports.add(
         new NettyTransport(
             new TransportConfig("test", node, tls, 1, 64 << 20, Duration.ofMinutes(1)),
-            new FeatureLevel(LevelRange.SUPPORTED)));
+            featureLevel));
     return transports.getLast();
   }
 

@@ -32,7 +32,7 @@ record Frame(Kind kind, long requestId, BinaryReader body) {
      * After joining a cluster, it repeats this with a peer that has an identity.
      */
     HELLO(0),
-    /** An {@link Acceptance}. */
+    /** An {@link Acceptance}; empty in answer to {@link #TUNNEL}. */
     ACCEPT(1),
     /** A {@link Refusal} of the hello; the connection then closes. */
     REFUSE(2),
@@ -44,7 +44,9 @@ record Frame(Kind kind, long requestId, BinaryReader body) {
     /** A {@code CedarlineException}. */
     FAILURE(6),
     /** Empty. Tells the connecting node that its bytes arrive. */
-    KEEP_ALIVE(7);
+    KEEP_ALIVE(7),
+    /** A {@link TunnelRequest} in place of the first hello, from feature level 2. */
+    TUNNEL(8);
 
     private static final Kind[] VALUES = values();
     private final int code;

@@ -22,15 +22,15 @@ final class IdentityProbe {
   /** {@code identity} is null if a release of feature level 1 has answered. */
   record Answer(HostAndPort address, @Nullable PeerIdentity identity) {}
 
-  private final PeerConnector connector;
+  private final PeerRoute route;
   private final HostAndPort address;
   private final boolean retries;
   private final EventLoop loop;
   private final CompletableFuture<Optional<Answer>> result = new CompletableFuture<>();
 
   /** With {@code retries}, it waits for a starting process, which connects before it listens. */
-  IdentityProbe(PeerConnector connector, HostAndPort address, boolean retries, EventLoop loop) {
-    this.connector = connector;
+  IdentityProbe(PeerRoute route, HostAndPort address, boolean retries, EventLoop loop) {
+    this.route = route;
     this.address = address;
     this.retries = retries;
     this.loop = loop;
@@ -52,13 +52,16 @@ final class IdentityProbe {
       finishAttempt();
       return;
     }
-    ChannelFuture connecting = connector.openChannel(resolvedAddress, loop, new AnswerHandler());
+    ChannelFuture connecting =
+        route.openChannel(resolvedAddress, loop, Lane.REPLICATION, new AnswerHandler());
     connecting.addListener(
         attempt -> {
           if (attempt.isSuccess()) {
             connecting.channel().closeFuture().addListener(_ -> finishAttempt());
             result.thenRun(connecting.channel()::close);
-            connector.sendHello(connecting.channel(), Lane.REPLICATION, /* isProbe= */ true);
+            route
+                .connector()
+                .sendHello(connecting.channel(), Lane.REPLICATION, /* isProbe= */ true);
           } else {
             finishAttempt();
           }
@@ -77,7 +80,7 @@ final class IdentityProbe {
     @Override
     protected void channelRead0(ChannelHandlerContext context, Frame frame) {
       result.complete(
-          frame.kind() == Frame.Kind.ACCEPT && connector.isAuthenticated(context.channel())
+          frame.kind() == Frame.Kind.ACCEPT && route.connector().isAuthenticated(context.channel())
               ? Optional.of(new Answer(address, Acceptance.read(frame.body()).identity()))
               : Optional.empty());
     }

@@ -37,6 +37,7 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
   private final HandlerRegistry handlers;
   private final RefusalLog refusalLog;
   private final Function<Lane, EventLoopGroup> threadsByLane;
+  private final BiConsumer<Channel, TunnelRequest> tunnelHandler;
   private final Channel channel;
   private @Nullable NodeId sender;
   private @Nullable PeerIdentity senderIdentity;
@@ -56,6 +57,7 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
       HandlerRegistry handlers,
       RefusalLog refusalLog,
       Function<Lane, EventLoopGroup> threadsByLane,
+      BiConsumer<Channel, TunnelRequest> tunnelHandler,
       Channel channel) {
     this.config = config;
     this.versions = versions;
@@ -64,6 +66,7 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
     this.handlers = handlers;
     this.refusalLog = refusalLog;
     this.threadsByLane = threadsByLane;
+    this.tunnelHandler = tunnelHandler;
     this.channel = channel;
   }
 
@@ -73,6 +76,12 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
     if (!handshakePending && kind == Frame.Kind.HELLO) {
       handshakePending = true;
       handleHello(frame.body());
+    } else if (!handshakePending && sender == null && kind == Frame.Kind.TUNNEL) {
+      handshakePending = true;
+      TunnelRequest request = TunnelRequest.read(frame.body());
+      if (negotiateVersion(request.hello()).isPresent()) {
+        moveToLaneThread(request.hello().lane(), () -> tunnelHandler.accept(channel, request));
+      }
     } else if (!handshakePending
         && sender != null
         && (kind == Frame.Kind.MESSAGE || kind == Frame.Kind.REQUEST)) {
@@ -90,23 +99,8 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
       refuse(String.valueOf(e.getMessage()));
       return;
     }
-    String mismatch = config.findPeerMismatch(channel, hello.sender());
-    if (mismatch != null) {
-      refuse(mismatch);
-      return;
-    }
-    if (!hello.clusterName().equals(config.clusterName())
-        || !hello.target().equals(config.localNode())) {
-      refuse(
-          "the address belongs to node [%s] of cluster [%s]"
-              .formatted(config.localNode(), config.clusterName()));
-      return;
-    }
-    OptionalInt version = versions.getAccepted().findCommonVersion(hello.versions());
+    OptionalInt version = negotiateVersion(hello);
     if (version.isEmpty()) {
-      String reason = versions.describeMismatch(hello);
-      refusalLog.logRefusal("refused a connection: " + reason);
-      refuse(reason);
       return;
     }
     if (hello.isProbe()) {
@@ -114,6 +108,29 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
     } else {
       admitSender(hello, version.getAsInt());
     }
+  }
+
+  /** Returns the common protocol version, or empty after it has refused {@code hello}. */
+  private OptionalInt negotiateVersion(Hello hello) {
+    String mismatch = config.findPeerMismatch(channel, hello.sender());
+    if (mismatch != null) {
+      refuse(mismatch);
+      return OptionalInt.empty();
+    }
+    if (!hello.clusterName().equals(config.clusterName())
+        || !hello.target().equals(config.localNode())) {
+      refuse(
+          "the address belongs to node [%s] of cluster [%s]"
+              .formatted(config.localNode(), config.clusterName()));
+      return OptionalInt.empty();
+    }
+    OptionalInt version = versions.getAccepted().findCommonVersion(hello.versions());
+    if (version.isEmpty()) {
+      String reason = versions.describeMismatch(hello);
+      refusalLog.logRefusal("refused a connection: " + reason);
+      refuse(reason);
+    }
+    return version;
   }
 
   private void admitSender(Hello hello, int version) {
@@ -125,25 +142,25 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
                 refusalLog.logRefusal("refused a connection: " + refusal.get().reason());
                 writeRefusal(refusal.get());
               } else {
-                acceptOnLaneThread(hello, version);
+                moveToLaneThread(hello.lane(), () -> accept(hello, version));
               }
             },
             channel.eventLoop());
   }
 
-  private void acceptOnLaneThread(Hello hello, int version) {
+  private void moveToLaneThread(Lane lane, Runnable continuation) {
     if (!channel.isActive()) {
       return;
     }
-    EventLoopGroup threads = threadsByLane.apply(hello.lane());
+    EventLoopGroup threads = threadsByLane.apply(lane);
     if (threads.equals(channel.eventLoop().parent())) {
       // Registering again with the same selector would make it spin; see journal/transport.md.
-      accept(hello, version);
+      continuation.run();
     } else {
       // The peer is silent until it gets the answer, so the channel can safely change threads.
       channel
           .deregister()
-          .addListener(_ -> threads.register(channel).addListener(_ -> accept(hello, version)));
+          .addListener(_ -> threads.register(channel).addListener(_ -> continuation.run()));
     }
   }
 

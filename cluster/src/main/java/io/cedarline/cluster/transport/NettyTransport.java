@@ -24,7 +24,6 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -46,13 +45,6 @@ public final class NettyTransport implements Transport, AutoCloseable {
   private static final ScopedValue<Set<OutboundConnection>> BATCH_CONNECTIONS =
       ScopedValue.newInstance();
 
-  private record Peer(
-      HostAndPort address, PeerConnector connector, Map<Lane, OutboundConnection> connections) {
-    void close() {
-      connections.values().forEach(OutboundConnection::close);
-    }
-  }
-
   private final TransportConfig config;
   private final ProtocolVersions versions;
   private final EventLoopGroup replicationThreads;
@@ -60,7 +52,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
   private final EventLoopGroup generalThreads;
   private final HandlerRegistry handlers = new HandlerRegistry();
   private final RefusalLog refusalLog = new RefusalLog();
-  private final Map<NodeId, Peer> peers = new ConcurrentHashMap<>();
+  private final Map<NodeId, PeerLink> peers = new ConcurrentHashMap<>();
   private final AtomicLong lastRequestId = new AtomicLong();
   private volatile PeerAdmission admission = PeerAdmission.BY_NAME;
   private final AddressFinder addressFinder = new AddressFinder(this, () -> admission);
@@ -97,17 +89,22 @@ public final class NettyTransport implements Transport, AutoCloseable {
 
   private CompletableFuture<List<IdentityProbe.Answer>> probePeer(
       NodeId node, HostAndPort newAddress) {
-    Peer peer = peers.get(node);
-    PeerConnector connector = peer == null ? createConnector(node, newAddress) : peer.connector();
-    return Futures.collectAll(
-            Stream.concat(Stream.of(newAddress), connector.listAddresses().stream())
-                .distinct()
-                .map(
-                    address ->
-                        new IdentityProbe(
-                            connector, address, address.equals(newAddress), controlThreads.next()))
-                .map(IdentityProbe::requestAnswer)
-                .toList())
+    PeerLink peer = peers.get(node);
+    PeerConnector connector =
+        peer == null ? createConnector(node, newAddress) : peer.getConnector();
+    PeerRoute direct = new PeerRoute(connector, null);
+    PeerRoute current = peer == null ? direct : peer.getRoute();
+    EventLoop loop = controlThreads.next();
+    List<IdentityProbe> probes = new ArrayList<>();
+    Stream.concat(Stream.of(newAddress), connector.listAddresses().stream())
+        .distinct()
+        .forEach(
+            address ->
+                probes.add(new IdentityProbe(direct, address, address.equals(newAddress), loop)));
+    if (current.isTunnel()) {
+      probes.add(new IdentityProbe(current, current.getFirstAddress(), /* retries= */ true, loop));
+    }
+    return Futures.collectAll(probes.stream().map(IdentityProbe::requestAnswer).toList())
         .thenApply(answers -> answers.stream().flatMap(Optional::stream).toList());
   }
 
@@ -147,7 +144,11 @@ public final class NettyTransport implements Transport, AutoCloseable {
     return (InetSocketAddress) binding.channel().localAddress();
   }
 
+  /** Appends the handlers for a connection from a peer, also inside a tunnel. */
   private void acceptConnection(Channel channel) {
+    if (config.tls() != null) {
+      config.tls().secureInbound(channel);
+    }
     channel
         .pipeline()
         .addLast(
@@ -161,9 +162,25 @@ public final class NettyTransport implements Transport, AutoCloseable {
                 handlers,
                 refusalLog,
                 this::getThreads,
+                this::acceptTunnel,
                 channel));
-    if (config.tls() != null) {
-      config.tls().secureInbound(channel);
+  }
+
+  private void acceptTunnel(Channel channel, TunnelRequest request) {
+    PeerLink destination = peers.get(request.destination());
+    if (!channel.isActive()) {
+      return;
+    }
+    if (request.destination().equals(config.localNode())) {
+      channel.pipeline().remove(InboundConnection.class);
+      channel.pipeline().remove(FrameDecoder.class);
+      channel.pipeline().remove(FlushConsolidationHandler.class);
+      channel.writeAndFlush(Frame.encodeEmpty(Frame.Kind.ACCEPT));
+      acceptConnection(channel);
+    } else if (destination != null) {
+      TunnelForwarder.extendTunnel(channel, request, destination.getConnector());
+    } else {
+      channel.close();
     }
   }
 
@@ -175,22 +192,47 @@ public final class NettyTransport implements Transport, AutoCloseable {
   @Override
   public synchronized void setAddress(NodeId node, String address) {
     HostAndPort newAddress = HostAndPort.parse(address);
-    Peer previous = peers.get(node);
-    if (previous != null && previous.address().equals(newAddress)) {
+    PeerLink previous = peers.get(node);
+    if (previous != null && previous.getConnector().getConfiguredAddress().equals(newAddress)) {
       return;
     }
-    PeerConnector connector = createConnector(node, newAddress);
-    Map<Lane, OutboundConnection> connections = new EnumMap<>(Lane.class);
-    for (Lane lane : Lane.values()) {
-      connections.put(
-          lane,
-          new OutboundConnection(
-              config, versions, refusalLog, node, lane, connector, pickLoop(node, lane)));
-    }
-    peers.put(node, new Peer(newAddress, connector, connections));
+    peers.put(
+        node,
+        new PeerLink(
+            createConnector(node, newAddress),
+            controlThreads.next(),
+            this::listIntermediaries,
+            (lane, route, failureListener) ->
+                new OutboundConnection(
+                    config,
+                    versions,
+                    refusalLog,
+                    lane,
+                    route,
+                    failureListener,
+                    pickLoop(node, lane))));
     if (previous != null) {
       previous.close();
     }
+  }
+
+  private List<PeerConnector> listIntermediaries() {
+    if (versions.featureLevel().getCommitted() < FeatureLevel.SECOND) {
+      return List.of();
+    }
+    return peers.values().stream()
+        .filter(peer -> !peer.getRoute().isTunnel() && peer.findNegotiatedLevel().isPresent())
+        .map(PeerLink::getConnector)
+        .toList();
+  }
+
+  @Override
+  public List<NodeId> listTunneledNodes() {
+    return peers.values().stream()
+        .filter(peer -> peer.getRoute().isTunnel())
+        .map(peer -> peer.getConnector().getPeer())
+        .sorted()
+        .toList();
   }
 
   @Override
@@ -200,13 +242,8 @@ public final class NettyTransport implements Transport, AutoCloseable {
 
   @Override
   public OptionalInt findNegotiatedLevel(NodeId target) {
-    Peer peer = peers.get(target);
-    return peer == null
-        ? OptionalInt.empty()
-        : peer.connections().values().stream()
-            .flatMapToInt(connection -> connection.getNegotiatedVersion().stream())
-            .map(ProtocolVersions::convertToLevel)
-            .min();
+    PeerLink peer = peers.get(target);
+    return peer == null ? OptionalInt.empty() : peer.findNegotiatedLevel();
   }
 
   /** Round-robin assignment would put one lane of every peer on the same thread. */
@@ -272,8 +309,8 @@ public final class NettyTransport implements Transport, AutoCloseable {
   }
 
   private @Nullable OutboundConnection findConnection(NodeId target, Lane lane) {
-    Peer peer = peers.get(target);
-    return peer == null ? null : peer.connections().get(lane);
+    PeerLink peer = peers.get(target);
+    return peer == null ? null : peer.getConnection(lane);
   }
 
   private static <Q> ByteBuf encodeCall(Frame.Kind kind, long id, Rpc<Q, ?> rpc, Q request) {
@@ -320,7 +357,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
   /** Closes all connections and fails the requests that wait for another node. */
   @Override
   public void close() {
-    peers.values().forEach(Peer::close);
+    peers.values().forEach(PeerLink::close);
     peers.clear();
     for (EventLoopGroup threads : List.of(replicationThreads, controlThreads, generalThreads)) {
       threads.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();

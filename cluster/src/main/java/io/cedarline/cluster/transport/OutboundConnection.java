@@ -51,7 +51,9 @@ final class OutboundConnection {
   private final RefusalLog refusalLog;
   private final NodeId peer;
   private final Lane lane;
+  private final PeerRoute route;
   private final PeerConnector connector;
+  private final Runnable failureListener;
   private final EventLoop loop;
 
   private final Queue<Entry> submitted = new ConcurrentLinkedQueue<>();
@@ -70,21 +72,24 @@ final class OutboundConnection {
   private String lastFailure = "";
   private boolean closed;
 
+  /** {@code failureListener} runs when a connection has failed, or is about to time out. */
   OutboundConnection(
       TransportConfig config,
       ProtocolVersions versions,
       RefusalLog refusalLog,
-      NodeId peer,
       Lane lane,
-      PeerConnector connector,
+      PeerRoute route,
+      Runnable failureListener,
       EventLoop loop) {
     this.config = config;
     this.versions = versions;
     this.refusalLog = refusalLog;
-    this.peer = peer;
     this.lane = lane;
-    this.connector = connector;
-    address = connector.getSelectedAddress();
+    this.route = route;
+    this.failureListener = failureListener;
+    connector = route.connector();
+    peer = connector.getPeer();
+    address = route.getFirstAddress();
     this.loop = loop;
   }
 
@@ -128,9 +133,23 @@ final class OutboundConnection {
         });
   }
 
+  /** Closes once no request awaits its response. The delay covers concurrent submissions. */
+  void closeWhenIdle() {
+    loop.schedule(
+        () -> {
+          if (calls.isEmpty()) {
+            close();
+          } else {
+            closeWhenIdle();
+          }
+        },
+        config.keepAliveInterval().toNanos(),
+        TimeUnit.NANOSECONDS);
+  }
+
   private void refuse(@Nullable OutboundCall<?> call, String reason) {
     if (call != null) {
-      call.failWithoutResponse("node [" + peer + "] at [" + address + "]: " + reason);
+      call.failWithoutResponse(route + " at [" + address + "]: " + reason);
     }
   }
 
@@ -147,7 +166,7 @@ final class OutboundConnection {
     } else if (closed || System.nanoTime() - nextConnectNanos < 0) {
       failAll(lastFailure);
     } else if (!unwritten.isEmpty()) {
-      address = connector.getSelectedAddress();
+      address = route.getFirstAddress();
       session = new Session();
       session.connect();
     }
@@ -177,6 +196,7 @@ final class OutboundConnection {
     lastFailure = reason;
     nextConnectNanos = System.nanoTime() + RECONNECT_DELAY_NANOS;
     failAll(reason);
+    failureListener.run();
   }
 
   private void failAll(String reason) {
@@ -222,7 +242,7 @@ final class OutboundConnection {
       if (!equals(session)) {
         return;
       }
-      ChannelFuture connecting = connector.openChannel(resolvedAddress, loop, this);
+      ChannelFuture connecting = route.openChannel(resolvedAddress, loop, lane, this);
       channel = connecting.channel();
       connecting.addListener(
           result -> {
@@ -289,6 +309,8 @@ final class OutboundConnection {
           connector.skipAddress(address);
         }
         fail("no answer for " + config.keepAliveInterval().multipliedBy(MAX_SILENT_INTERVALS));
+      } else if (silentIntervalCount > MAX_SILENT_INTERVALS / 2) {
+        failureListener.run();
       }
     }
 
@@ -390,7 +412,7 @@ final class OutboundConnection {
     }
 
     private void handleRefusal(String reason) {
-      refusalLog.logRefusal("connection to node [%s] at [%s] %s".formatted(peer, address, reason));
+      refusalLog.logRefusal("connection to %s at [%s] %s".formatted(route, address, reason));
       fail(reason);
     }
 

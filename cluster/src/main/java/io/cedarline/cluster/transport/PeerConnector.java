@@ -56,6 +56,14 @@ final class PeerConnector {
     selectedAddress = new AtomicReference<>(configuredAddress);
   }
 
+  NodeId getPeer() {
+    return peer;
+  }
+
+  HostAndPort getConfiguredAddress() {
+    return configuredAddress;
+  }
+
   PeerAdmission getAdmission() {
     return admission.get();
   }
@@ -109,25 +117,42 @@ final class PeerConnector {
             new ChannelInitializer<>() {
               @Override
               protected void initChannel(Channel channel) {
-                channel.pipeline().addLast(new FrameDecoder(), handler);
-                if (config.tls() != null) {
-                  config.tls().secureOutbound(channel);
-                }
+                addHandlers(channel, handler);
               }
             })
         .connect(address);
   }
 
+  /** Appends the handlers for a connection to the peer, also inside a tunnel. */
+  void addHandlers(Channel channel, ChannelHandler handler) {
+    if (config.tls() != null) {
+      config.tls().secureOutbound(channel);
+    }
+    channel.pipeline().addLast(new FrameDecoder(), handler);
+  }
+
+  /** Asks the peer at {@code address} for a byte stream to {@code destination}, which it may be. */
+  ChannelFuture openTunnelHop(
+      InetSocketAddress address, EventLoop loop, Lane lane, NodeId destination) {
+    TunnelHandshake handshake = new TunnelHandshake(this::isAuthenticated);
+    return handshake.sendRequest(
+        openChannel(address, loop, handshake),
+        new TunnelRequest(destination, createHello(lane, null, /* isProbe= */ false)));
+  }
+
+  private Hello createHello(Lane lane, @Nullable PeerIdentity identity, boolean isProbe) {
+    return new Hello(
+        versions.getAccepted(),
+        config.clusterName(),
+        config.localNode(),
+        peer,
+        lane,
+        identity,
+        isProbe);
+  }
+
   void sendHello(Channel channel, Lane lane, boolean isProbe) {
-    Hello hello =
-        new Hello(
-            versions.getAccepted(),
-            config.clusterName(),
-            config.localNode(),
-            peer,
-            lane,
-            getAdmission().getLocalIdentity(),
-            isProbe);
+    Hello hello = createHello(lane, getAdmission().getLocalIdentity(), isProbe);
     channel.writeAndFlush(Frame.encode(Frame.Kind.HELLO, 0, hello::write));
   }
 

@@ -57,17 +57,23 @@ public final class TransportTls {
   }
 
   void secureInbound(Channel channel) {
-    channel.pipeline().addFirst(serverContext.newHandler(channel.alloc(), handshakeExecutor));
+    channel.pipeline().addLast(serverContext.newHandler(channel.alloc(), handshakeExecutor));
   }
 
   void secureOutbound(Channel channel) {
-    channel.pipeline().addFirst(clientContext.newHandler(channel.alloc(), handshakeExecutor));
+    channel.pipeline().addLast(clientContext.newHandler(channel.alloc(), handshakeExecutor));
   }
 
   /** Returns why the peer is not {@code expected}, or null if it is. Call after the handshake. */
   @Nullable String findPeerMismatch(Channel channel, NodeId expected) {
     try {
-      SslHandler handler = channel.pipeline().get(SslHandler.class);
+      // In a tunnel, the first session is with the intermediary.
+      SslHandler handler =
+          (SslHandler)
+              channel.pipeline().toMap().values().stream()
+                  .filter(SslHandler.class::isInstance)
+                  .toList()
+                  .getLast();
       String name =
           TlsIdentity.getCommonName(
               (X509Certificate) handler.engine().getSession().getPeerCertificates()[0]);

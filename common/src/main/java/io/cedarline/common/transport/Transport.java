@@ -39,6 +39,11 @@ public interface Transport {
     return List.of();
   }
 
+  /** Returns the nodes that this one reaches only through a third node, in name order. */
+  default List<NodeId> listTunneledNodes() {
+    return List.of();
+  }
+
   <Q, R> void register(Rpc<Q, R> rpc, Handler<Q, R> handler);
 
   /** Runs {@code sender}. What it sends to one node on this thread may share a packet. */
