@@ -13,6 +13,7 @@ import io.cedarline.cluster.health.ShardHealth;
 import io.cedarline.cluster.simulation.EditWorkload;
 import io.cedarline.cluster.simulation.SimulatedCluster;
 import io.cedarline.cluster.simulation.SimulatedNode;
+import io.cedarline.cluster.simulation.TestDocuments;
 import io.cedarline.cluster.simulation.TestSearches;
 import io.cedarline.cluster.state.Task;
 import io.cedarline.cluster.task.TaskService;
@@ -84,6 +85,34 @@ class DiskFaultTest {
     cluster.runFor(Duration.ofMinutes(1));
 
     assertThat(fixture.readField(audit, "idempotency_key")).isEqualTo(keys);
+    cluster.awaitStatus(HealthStatus.GREEN);
+  }
+
+  @Test
+  void voterThatTheMajorityHasFilledStillDeletesAnIndex() {
+    cluster.createIndex("other", "{}");
+    SimulatedNode node = selectNode(false);
+    limitUsableSpace(node, 0);
+    for (int round = 0; round < 20; round++) {
+      // Another program takes all space that the node releases.
+      node.getDisk().setCapacity(node.getDisk().getUsedBytes());
+      for (int i = 0; i < 10; i++) {
+        cluster.await(
+            TestDocuments.write(
+                fixture.getProcess(),
+                TestDocuments.createIndexItem("other", "d" + i, SOURCE, null)));
+      }
+      cluster.runFor(Duration.ofSeconds(1));
+    }
+    assertThat(node.getLogStore().isOverloaded()).isTrue();
+
+    cluster.await(fixture.getProcess().getIndices().deleteIndices(INDEX, false, TIMEOUT));
+    cluster.runFor(Duration.ofMinutes(1));
+
+    assertThat(node.getLogStore().getGroups()).doesNotContainKey(shard);
+    assertThat(node.getProcess().getReplication().getStatuses())
+        .noneMatch(replica -> replica.shardId().equals(shard));
+    node.getDisk().removeCapacityLimit();
     cluster.awaitStatus(HealthStatus.GREEN);
   }
 

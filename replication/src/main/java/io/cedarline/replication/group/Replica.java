@@ -266,7 +266,7 @@ public final class Replica {
     RaftMessage message =
         envelope.message() instanceof RaftMessage.Append append
                 && isLogOverloaded()
-                && log.hasUnsyncedEntries()
+                && (log.hasUnsyncedEntries() || context.logStore().isExhausted())
             ? append.toHeartbeat()
             : envelope.message();
     if (message instanceof RaftMessage.ReadRequest) {

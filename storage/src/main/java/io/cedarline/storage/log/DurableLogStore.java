@@ -199,6 +199,11 @@ public final class DurableLogStore implements LogStore {
   }
 
   @Override
+  public boolean isExhausted() {
+    return reserve.getUsableBytes() == 0 && committer.isWalNearlyFull();
+  }
+
+  @Override
   public long getUsableBytes() {
     return reserve.getUsableBytes();
   }

@@ -81,6 +81,10 @@ final class GroupCommitter {
     return overloaded;
   }
 
+  synchronized boolean isWalNearlyFull() {
+    return uncheckpointedBytes >= walBytes * 7 / 8;
+  }
+
   /** Runs {@code action} atomically with respect to all changes. It may submit one. */
   synchronized <T> T callWithRegistry(Function<GroupRegistry, T> action) {
     return action.apply(registry);

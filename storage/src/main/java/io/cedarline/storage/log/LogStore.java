@@ -74,6 +74,12 @@ public interface LogStore extends AutoCloseable {
   boolean isOverloaded();
 
   /**
+   * Returns whether the disk is full, and the write-ahead log nearly so. The node should then take
+   * no more entries, because a deletion that frees space needs a frame too. It is cheap.
+   */
+  boolean isExhausted();
+
+  /**
    * Returns the free disk space beyond the reserve, as of the last second. It is cheap. At 0, the
    * node is consuming its reserve and must refuse client writes and copies.
    */
