@@ -15,6 +15,12 @@ the feed, but the backlog filled the small disk completely. Three minutes after 
 space, in four of four cases. The cause was not traced. That outlasts its fault, so one full voter still stops the writes of a shard
 with a backlog (`DiskFaultTest.fullDiskRefusesWritesUntilTheConsumerCatchesUpOrIsDeleted`). The attempt's test became one without a backlog.
 
+**A regression of the fix.** On real processes, 600 MiB of new documents filled one voter, and deleting their index then freed nothing
+in 180 s. Its checkpoints failed, entries had filled the write-ahead log, and a deletion needs a frame. A follower without usable space
+now takes no entries into the last eighth of that log (`DiskFaultTest.voterThatTheMajorityHasFilledStillDeletesAnIndex`,
+`core/completely_full_voter_recovers.py --delete`). A full ring probably also caused the failed attempt, but this does not cure that:
+a follower learns of a consumer's progress only from entries.
+
 **Tests.** `DiskFaultTest.oneFullDiskStopsNoWrite` and `fullVoterThatTheMajorityNeedsRefusesWrites`,
 `DrainTest.drainCompletesWhileTheDiskOfOneVoterIsFull`, and `core/j29_one_full_voter_blocks_writes.py`.
 `fullDiskErrorOmitsAConsumerThatHoldsASmallLog` required the bug; it now fills two disks, with the same assertions.

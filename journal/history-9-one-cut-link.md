@@ -1,10 +1,19 @@
 # history-9: one cut link stalls a rollover and a third of the gets
 
-Found by a model tester of request histories. **Open.**
+Found by a model tester of request histories. With the link between the metadata leader and another node cut, a rollover stayed at 4 of 6
+shards for 80 s, and 20 of 60 gets failed at its ends.
 
 ## Cause
 
-Requests, heartbeats and Raft messages go only directly to their target. A leader that hears one follower stays the leader, although the other cannot reach it.
+Requests, heartbeats and Raft messages went only directly to their target. A leader that hears one follower stays the leader, although the other cannot reach it.
+
+## Fix
+
+The transport restores the link, so no layer above it changes. After a failed connection, `PeerLink` probes the peer through a random
+connected node, and then directly. If only the first probe is answered, all lanes use a byte tunnel through that node. TLS and the
+handshake run inside it, so the two ends admit each other as before, and Raft messages can cross it too.
+
+The direct probe comes last because a paused peer that resumes between the probes would otherwise get a tunnel.
 
 ## Failed attempt
 
@@ -17,9 +26,16 @@ skipped, so by the code the patch would stall tasks that complete today. It was 
 | Rejected on paper | Why |
 |---|---|
 | Forward Raft messages too | The receiver would not have admitted the sender's process, on which the argument of [operations-2](operations-2-copied-disk.md) rests. |
-
-Left to try: add a transfer of each affected leadership to the third node, and keep the balancer from moving it back.
+| Move each affected leadership to the third node | That node would lead everything, and a coordinator without a replica still could not reach a leader across the link. |
 
 ## Test
 
-`one_cut_link_stalls_tasks_and_requests.py` is an expected failure.
+`TunnelTest`, `MutualTlsTest.tunnelAuthenticatesItsEnds` and `one_cut_link_stalls_tasks_and_requests.py`. The simulated network has no
+tunnels, so the simulator still checks safety under cut links.
+
+## Cost and limits
+
+- A new frame kind, sent from feature level 2.
+- While a node is down, each node that sends to it opens one more connection a second, for the probe.
+- The intermediary carries the link's traffic, and health is yellow.
+- If packets are dropped, requests across the link wait about 6 s for the tunnel.

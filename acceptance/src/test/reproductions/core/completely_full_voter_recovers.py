@@ -1,7 +1,7 @@
 """A voter whose disk fills completely while the majority writes on must recover (L7, L10, R15).
 
 New documents fill the tmpfs of one node. Health must name the node, and writes must continue. The
-disk is then enlarged or, with --delete, the index is deleted. Needs unshare.
+disk is then enlarged. With --delete, deleting the index must first free space. Needs unshare.
 """
 
 import shutil
@@ -14,6 +14,7 @@ from core_support import (
     enter_mount_namespace,
     generate_text,
     get_health,
+    get_usable_mib,
     is_running,
     load_documents,
     log_progress,
@@ -36,7 +37,7 @@ def main():
             send_checked(url, "PUT", f"/{index}", definition)
         cluster.wait_for_green()
         if not CONTROL:
-            disks.set_usable_space(node, 20)
+            disks.set_usable_space(node, 40)
             time.sleep(5)
             if get_health(url)[0] != "yellow":
                 return f"health is {get_health(url)} although a voter's disk is nearly full"
@@ -57,8 +58,11 @@ def main():
                     return f"{method} {each_url}{path} gets {status}: {response}"
         if "--delete" in sys.argv:
             send_checked(url, "DELETE", "/archive")
-        else:
-            disks.resize_disk(node, 4096)
+            try:
+                wait_until(lambda: get_usable_mib(node) > 0, 180, "usable space")
+            except TimeoutError:
+                return f"the deletion of the index frees no space; health is {get_health(url)}"
+        disks.resize_disk(node, 4096)
         try:
             wait_until(lambda: get_health(url)[0] == "green", 180, "green health")
         except TimeoutError:

@@ -316,6 +316,10 @@ public final class ClusterNode {
     if (usableBytes < config.shards().minUsableDiskBytes()) {
       problems.add("has a nearly full disk, with %d usable bytes".formatted(usableBytes));
     }
+    List<NodeId> tunneledNodes = ports.transport().listTunneledNodes();
+    if (!tunneledNodes.isEmpty()) {
+      problems.add("reaches nodes " + tunneledNodes + " only through another node");
+    }
     return problems;
   }
 

@@ -88,7 +88,8 @@ class MutualTlsTest {
     for (NodeId node : List.of(CLIENT, intermediary, SERVER)) {
       NettyTransport transport = createTransport(node, readIdentity(node.name()));
       transport.register(echo, (sender, request) -> completedFuture(sender + ":" + request));
-      int port = transport.listen(new InetSocketAddress("127.0.0.1", 0)).getPort();
+      int port =
+          transport.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)).getPort();
       for (NettyTransport source : transports) {
         boolean isCut = source.getLocalNode().equals(CLIENT) && node.equals(SERVER);
         source.setAddress(node, (isCut ? "127.0.0.2:" : "127.0.0.1:") + port);

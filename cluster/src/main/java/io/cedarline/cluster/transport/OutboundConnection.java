@@ -372,7 +372,7 @@ final class OutboundConnection {
           }
         }
         case KEEP_ALIVE -> {}
-        case HELLO, MESSAGE, REQUEST ->
+        case HELLO, MESSAGE, REQUEST, TUNNEL ->
             throw new CorruptDataException("unexpected frame of kind " + frame.kind());
       }
     }

@@ -68,7 +68,8 @@ class TunnelTest {
       node.register(createEchoRpc(lane), (sender, text) -> completedFuture(sender + ":" + text));
     }
     node.register(LONG_POLL, (_, _) -> pollResult);
-    portsByNode.put(node, node.listen(new InetSocketAddress(HOST, 0)).getPort());
+    portsByNode.put(
+        node, node.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)).getPort());
     return node;
   }
 
@@ -114,7 +115,7 @@ class TunnelTest {
 
   @Test
   void linkThatDropsAllBytesGetsATunnel() throws Exception {
-    try (ServerSocket unresponsive = new ServerSocket(0, 8, InetAddress.getByName(HOST))) {
+    try (ServerSocket unresponsive = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
       origin.setAddress(DESTINATION, HOST + ":" + unresponsive.getLocalPort());
 
       waitUntil(this::isDestinationReachable);
@@ -128,7 +129,8 @@ class TunnelTest {
     waitUntil(this::isDestinationReachable);
     CompletableFuture<String> poll = origin.request(DESTINATION, LONG_POLL, "", TIMEOUT);
 
-    destination.listen(new InetSocketAddress(CUT_HOST, portsByNode.get(destination)));
+    destination.listen(
+        new InetSocketAddress(InetAddress.ofLiteral(CUT_HOST), portsByNode.get(destination)));
     while (!origin.listTunneledNodes().isEmpty()) {
       assertThat(requestEcho(Lane.WRITE, "during").get()).isEqualTo("origin:during");
     }
