@@ -5,3 +5,5 @@
 - **Fix.** A file's first load into an existing index also looks up the ids in its three latest logs for other indices.
 - **Test.** `LoadIdentityIT.aRespelledRowKeepsItsIdInACopyOfItsIndex`.
 - **Cost.** One pass and its heap for each such log.
+- **Without the state directory,** another option or spelling still doubled rows, because both were part of the id. Ids [come from the document again](load-identity.md#the-revision).
+  `LoadIdentityIT.otherOptionsAndSpellingsAddNoRowWithoutTheStateDirectory` and `load_doubles_rows_without_state_after_new_option.py` show it.

@@ -5,3 +5,6 @@
 - **Fix.** Content is a copy only while an old path still has it.
 - **Test.** `LoadIdentityIT.rotatedAndArchivedFilesKeepTheirIds`.
 - **Cost.** A file of equal size at the old path is hashed.
+- **That fix** took a new file that equalled a deleted one for that file, and skipped its rows. A rename [is now proved by the inode](load-identity.md#the-revision),
+  and otherwise the load stops. `LoadIdentityIT.aFileThatEqualsADeletedOneNeedsADecision` shows it. The guess remains for an unfinished load, whose retry may
+  have downloaded the file again, and for checkpoints of 0.2.0, which have no inode.

@@ -2,7 +2,7 @@
 
 Release 0.2.0 hashed a CSV row's converted document, which depends on mappings and on the column's other values. Three successive
 patches kept that hash stable with recorded "id types" and exceptions for codes, `NA` and UTC. Model testers broke each
-(clients-22, 24, 26, 29, 32, 33, 34). This design replaces them. The options were weighed by reasoning, not measured.
+(clients-22, 24, 26, 29, 32, 33, 34). This design replaced them, and was itself [revised](#the-revision). The options were weighed by reasoning, not measured.
 
 | Thing | Identity |
 |---|---|
@@ -52,3 +52,27 @@ A model tester then found clients-40 to 44, 46 and 47 in this design; each has i
 `LoadIdentityIT` has respellings, copies, keyed rows and loads by 0.2.0.
 58 variants of a small CSV were each loaded over the original with `--restart`. No respelling of a number, date, boolean, header or
 delimiter added a document. The run was cut off before 12 further variants, and those of NDJSON.
+
+## The revision
+
+The design above did worse than 0.2.0 without its state (clients-42) and for a new reading (clients-46), and its guesses about which
+old path still had a content left clients-43, 49 and 50. The options were again weighed by reasoning.
+
+| Thing | Identity now |
+|---|---|
+| Row | Its document, as in 0.2.0. `IdLog` only keeps an unchanged text on its id when a type changes, unless a cell is read as another value. |
+| File | The one that was last loaded through the path. Another file's content and inode make it that file; with only one of them, the user decides. |
+
+An id can be found either from the text or from the document, so without local state one kind of change must be searched for. Other
+types of one text can be enumerated, and other spellings of one document cannot, which decides for the document. `RetypedColumnProbe`
+tries each column's other types on a sample. A match that may be a row from before a correction stops the load.
+
+Rejected on paper: the modification time as proof of a rename (unpacked files share it); taking a file's ids from other indices without
+asking the index (two files would share ids in an unrelated index); comparing stored sources (documents are edited after a load).
+
+- **Cost.** New stops for a copy, and for an uncertain row without state. One more pass for a CSV load into an existing index, which also reads
+  the checkpoints of other indices. Checkpoints and id logs of earlier unreleased builds are not readable.
+- **Limits.** Without state, reordered columns and several simultaneous changes of type double rows, as in 0.2.0; text ids did not. An edited copy is a new file.
+- **Changed tests.** Where `LoadIT`, `LoadIdentityIT` and `load_skips_rows_of_file_that_began_as_copy.py` expected a guess, they now answer the
+  stop, and expect the same documents. `LoadSequenceIT` passes `--uncertain-rows skip` once it has lost its state. One expected stop
+  after a rename is gone. `aCorrectionOfAMisreadDateIsANewRow` had asserted the skip of clients-46, and now expects the row one load earlier.

@@ -20,7 +20,11 @@ def main():
             for name in ("north", "south"):
                 file = cluster.directory / f"{name}.csv"
                 file.write_text(f"title,price\n{name if CONTROL or rows else 'sample'},0\n{rows}")
-                assert run_load(cluster, url, file, "listings", "--restart") == 0
+                arguments = (cluster, url, file, "listings", "--restart")
+                if run_load(*arguments) != 0:
+                    # Only the copy is ambiguous.
+                    assert (name, rows) == ("south", "")
+                    assert run_load(*arguments, "--uncertain-rows=resend") == 0
         titles = [event["after"]["title"] for event in read_feed(url, "listings")]
         lamp_count = titles.count("lamp")
         return f"{lamp_count} lamp events, expected 200" if lamp_count != 200 else None

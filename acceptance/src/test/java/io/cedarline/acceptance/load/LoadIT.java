@@ -299,7 +299,8 @@ class LoadIT {
     assertExit(restartLoad("north.csv", "title\n"), 0, "0 rows");
     assertExit(restartLoad("south.csv", "title\n"), 0, "0 rows");
     assertExit(restartLoad("south.csv", "title\nchair\ndesk\nlamp\n"), 0, "1 written, 2 unchanged");
-    assertExit(restartLoad("north.csv", "title\nchair\ndesk\nlamp\n"), 0, "2 written, 1 unchanged");
+    assertExit(restartLoad("north.csv", "title\nchair\ndesk\nlamp\n"), 1, "south.csv");
+    assertExit(runLoad("--restart", "--uncertain-rows=resend"), 0, "2 written, 1 unchanged");
     assertExit(runLoad(), 0, "nothing is sent");
   }
 

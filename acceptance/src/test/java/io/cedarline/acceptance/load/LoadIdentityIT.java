@@ -18,6 +18,7 @@ import io.cedarline.storage.disk.FileSystemDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Base64;
@@ -38,6 +39,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LoadIdentityIT {
   private static final String DATE_PATTERN = "yyyy-MM-dd HH:mm z";
   private static final String DATE_OPTION = "--date-format=" + DATE_PATTERN;
+
+  private static final String RESEND = "--uncertain-rows=resend";
+  private static final String SKIP = "--uncertain-rows=skip";
 
   @RegisterExtension static final TestCluster cluster = new TestCluster(1);
 
@@ -91,8 +95,9 @@ class LoadIdentityIT {
   void aCopyHasItsOwnIdsAndAMovedFileKeepsThem() throws IOException {
     assertExit(loadText("title\nlamp\n"), 0, "1 written");
     file = directory.resolve("copy.csv");
-    assertExit(loadText("title\nlamp\n"), 0, "nothing is sent", "items.csv");
-    assertExit(loadText("title\nlamp\n", "--restart"), 0, "1 written");
+    assertExit(loadText("title\nlamp\n"), 1, "has the content", "items.csv");
+    assertExit(loadText("title\nlamp\n", "--restart"), 1, "has the content");
+    assertExit(loadText("title\nlamp\n", RESEND), 0, "1 written");
     assertExit(loadText("title\nlamp\nsofa\n", "--restart"), 0, "1 written, 1 unchanged");
     file = Files.move(file, directory.resolve("moved.csv"));
     assertExit(loads.runLoad(file, index, "--restart"), 0, "0 written, 2 unchanged");
@@ -204,7 +209,8 @@ class LoadIdentityIT {
     content += "8,2024-01-31 10:30 PST,NA,scratched\n";
     assertExit(loadText(content, DATE_OPTION, "--restart"), 0, "1 written, 1 unchanged");
     loads.discardCheckpoints();
-    assertExit(loadText(content, DATE_OPTION), 0, "2 unchanged");
+    assertExit(loadText(content, DATE_OPTION), 1, "line 2", "null marker");
+    assertExit(loadText(content, DATE_OPTION, SKIP), 0, "2 unchanged");
     assertThat(readValues("region")).containsExactly("", "NA");
   }
 
@@ -271,9 +277,7 @@ class LoadIdentityIT {
     Files.move(file, yesterday);
     assertExit(loads.runLoad(yesterday, index), 0, "nothing is sent");
     assertExit(loadText("title\ndesk\n", "--restart"), 0, "1 written");
-    assertExit(loads.runLoad(yesterday, index, "--restart"), 1, "was moved here");
-    assertExit(
-        loads.runLoad(yesterday, index, "--restart", "--uncertain-rows=skip"), 0, "1 unchanged");
+    assertExit(loads.runLoad(yesterday, index, "--restart"), 0, "1 unchanged");
     assertExit(loads.runLoad(archive, index, "--restart"), 0, "1 unchanged");
     assertExit(loadText("title\ndesk\nrug\n", "--restart"), 0, "1 written");
     assertThat(readValues("title")).containsExactly("lamp", "sofa", "desk", "rug");
@@ -293,8 +297,76 @@ class LoadIdentityIT {
   @Test
   void aCorrectionOfAMisreadDateIsANewRow() throws IOException {
     assertExit(loadText("day\n03/02/2024\n12/25/2024\n"), 0, "2 written");
-    assertExit(loadText("day\n03/02/2024\n25/12/2024\n", "--restart"), 0, "0 written");
-    assertExit(loadText("day\n2024-02-03\n2024-12-25\n", "--restart"), 0, "1 written");
+    assertExit(loadText("day\n03/02/2024\n25/12/2024\n", "--restart"), 0, "1 written");
+    assertExit(loadText("day\n2024-02-03\n2024-12-25\n", "--restart"), 0, "0 written");
+    assertThat(readValues("day")).containsExactly("2024-03-02", "2024-12-25", "2024-02-03");
+  }
+
+  @Test
+  void otherOptionsAndSpellingsAddNoRowWithoutTheStateDirectory() throws IOException {
+    assertExit(loadText("price,day\n12.50,2024-01-31\n"), 0, "1 written");
+    loads.discardCheckpoints();
+    assertExit(
+        loadText("price;day\n12,5;31/01/2024\n", "--date-format=d/M/yyyy"), 0, "1 unchanged");
+  }
+
+  @Test
+  void aFileThatEqualsADeletedOneNeedsADecision() throws IOException {
+    Path next = Files.writeString(directory.resolve("next.csv"), "title\nlamp\n");
+    assertExit(loadText("title\nlamp\n"), 0, "1 written");
+    Files.delete(file);
+    assertExit(loads.runLoad(next, index), 1, "has the content");
+    assertExit(loads.runLoad(next, index, RESEND), 0, "1 written");
+    assertExit(loads.runLoad(next, index, RESEND), 0, "nothing is sent");
+    file = directory.resolve("download.csv");
+    assertExit(loadText("title\nlamp\n", SKIP), 0, "nothing is sent");
+    assertExit(loadText("title\nlamp\nsofa\n", "--restart"), 0, "1 written");
+    assertThat(readValues("title")).containsExactly("lamp", "lamp", "sofa");
+  }
+
+  @Test
+  void aFileThatIsRenamedOntoALoadedPathKeepsItsIdsAsItGrows() throws IOException {
+    Path today = Files.writeString(directory.resolve("today.csv"), "title\nsofa\n");
+    assertExit(loadText("title\nlamp\n"), 0, "1 written");
+    assertExit(loads.runLoad(today, index), 0, "1 written");
+    Files.move(today, file, StandardCopyOption.REPLACE_EXISTING);
+    assertExit(loads.runLoad(file, index), 0, "nothing is sent");
+    assertExit(loadText("title\nsofa\ndesk\n", "--restart"), 0, "1 written");
+    assertExit(loadText("title\nsofa\nlamp\n", "--restart"), 1, "rows of two loaded files");
+    assertExit(loadText("title\nlamp\nrug\n", "--restart"), 0, "1 written");
+    assertThat(readValues("title")).containsExactly("lamp", "sofa", "desk", "rug");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"csv, 'size\n7'", "ndjson, '{\"size\":7}'"})
+  void aRenamedFileKeepsItsIdsOnlyInACopyOfItsIndex(String extension, String content)
+      throws IOException {
+    file = directory.resolve("first." + extension);
+    assertExit(loadText(content), 0, "1 written");
+    Path renamed = Files.move(file, directory.resolve("second." + extension));
+    assertExit(loads.runLoad(renamed, index), 0, "nothing is sent");
+    String copy = createName();
+    loads.createIndex(copy, "{}");
+    String id = feed.readAvailableEvents().getFirst().get("id").asText();
+    loads.sendRequest("PUT", "/" + copy + "/_doc/" + id, "{'size':7}");
+    assertExit(loads.runLoad(renamed, copy), 0, "0 written, 1 unchanged");
+    String unrelated = createName();
+    loads.createIndex(unrelated, "{}");
+    assertExit(loads.runLoad(renamed, unrelated), 0, "1 written");
+    loads.discardCheckpoints();
+    assertExit(loads.runLoad(renamed, unrelated), 0, "0 written, 1 unchanged");
+  }
+
+  @Test
+  void aLoadAfterALegacyOneStaysTheLatestIfTheFileTimesChange() throws IOException {
+    writeLegacyLoad("_id,size\na,7\n", "{'size':7}", "a", true);
+    assertExit(loadText("_id,size\na,8\n", DATE_OPTION, "--restart"), 0, "1 written");
+    try (Stream<Path> paths = Files.walk(loads.getStateDirectory())) {
+      assertThat(paths)
+          .allMatch(path -> path.toFile().setLastModified(System.currentTimeMillis() + 60_000));
+    }
+    assertExit(loads.runLoad(file, index, DATE_OPTION), 0, "nothing is sent");
+    assertExit(loadText("_id,size\na,7\n", DATE_OPTION), 1, "has changed");
   }
 
   @Test

@@ -62,6 +62,7 @@ class LoadSequenceIT {
   private LoadFixture loads;
   private Random random;
   private int titleCount;
+  private boolean hasLostState;
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
@@ -110,6 +111,7 @@ class LoadSequenceIT {
       case 5 -> Collections.shuffle(rows, random);
       case 6 -> {
         loads.discardCheckpoints();
+        hasLostState = true;
         indices.forEach(index -> index.files.values().forEach(file -> file.checkpointRows = null));
       }
       case 7 -> {
@@ -132,17 +134,19 @@ class LoadSequenceIT {
       model.checkpointRows = rows;
       model.nextRow = 0;
     }
-    String option = "--restart=" + restarts;
+    String[] options = {
+      "--restart=" + restarts, "--uncertain-rows=" + (hasLostState ? "skip" : "stop")
+    };
     int bulkCount = random.nextInt(6);
     model.nextRow = Math.min(rows.size(), model.nextRow + bulkCount * BULK_SIZE);
-    steps.add("load " + file.getFileName() + " " + option + " up to row " + model.nextRow);
+    steps.add("load " + file.getFileName() + " " + options[0] + " up to row " + model.nextRow);
     if (model.nextRow == rows.size()) {
-      assertExit(loads.runLoad(file, alias, option), 0, "0 rejected");
+      assertExit(loads.runLoad(file, alias, options), 0, "0 rejected");
       model.addRows(rows);
     } else {
       boolean appliesBulk = random.nextBoolean();
       HttpHandler fault = loads.createInterruption(appliesBulk);
-      assertExit(loads.runLoadWithFault(file, alias, bulkCount, fault, option), 1, "interrupted");
+      assertExit(loads.runLoadWithFault(file, alias, bulkCount, fault, options), 1, "interrupted");
       model.addRows(
           rows.subList(0, Math.min(rows.size(), model.nextRow + (appliesBulk ? BULK_SIZE : 0))));
     }

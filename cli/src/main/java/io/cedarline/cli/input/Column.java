@@ -88,6 +88,12 @@ final class Column {
     return null;
   }
 
+  /** Returns null for text, a null marker and an invalid value. */
+  @Nullable JsonNode parseCell(String cell) {
+    String text = ColumnProfile.normalizeTypedValue(cell);
+    return parser == null || text == null ? null : parser.parseValue(text);
+  }
+
   /** Adds the cell to {@code document} unless it is empty. Returns why it is invalid, or null. */
   private @Nullable String putCell(String cell, ObjectNode document) {
     if (parser == null) {

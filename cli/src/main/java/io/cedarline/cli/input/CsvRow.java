@@ -1,9 +1,10 @@
 package io.cedarline.cli.input;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import io.cedarline.common.json.Json;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -11,16 +12,19 @@ import java.util.TreeMap;
 public final class CsvRow {
   private final List<String> columnNames;
   private final List<String> values;
+  private final Map<Integer, Column> columns;
   private final InputOptions options;
   private final LegacyConverter legacyConverter;
 
   CsvRow(
       List<String> columnNames,
       List<String> values,
+      Map<Integer, Column> columns,
       InputOptions options,
       LegacyConverter legacyConverter) {
     this.columnNames = columnNames;
     this.values = values;
+    this.columns = columns;
     this.options = options;
     this.legacyConverter = legacyConverter;
   }
@@ -36,14 +40,46 @@ public final class CsvRow {
     return cells;
   }
 
-  /** Stored ids are hashes of this text, so its format must never change. */
-  String formatIdentity() {
+  /** Returns text that no type, option or order of columns affects. Its hashes are stored. */
+  public String formatCells() {
     ArrayNode identity = Json.MAPPER.createArrayNode();
-    identity
-        .add(Objects.toString(options.numberStyle, ""))
-        .add(Objects.toString(options.datePattern, ""));
     getCells().forEach((name, value) -> identity.add(name).add(value));
     return identity.toString();
+  }
+
+  /** Returns the options that can change the value of a cell. */
+  public String formatValueOptions() {
+    return options.numberStyle + "," + options.datePattern;
+  }
+
+  /**
+   * Returns the value of each of {@link #getCells}, in its order. It is empty for text and for
+   * digits, which have only one reading.
+   */
+  public List<String> formatTypedValues() {
+    SortedMap<String, String> typedValues = getCells();
+    typedValues.replaceAll((_, _) -> "");
+    columns.forEach(
+        (index, column) -> {
+          String cell = values.get(index);
+          JsonNode value =
+              cell.chars().allMatch(Character::isDigit) ? null : column.parseCell(cell);
+          if (value != null) {
+            typedValues.put(
+                columnNames.get(index),
+                value.isNumber() ? Double.toString(value.doubleValue()) : value.asText());
+          }
+        });
+    return List.copyOf(typedValues.values());
+  }
+
+  public int getColumnCount() {
+    return columnNames.size();
+  }
+
+  /** Returns the documents that this row may have made while one column had another type. */
+  public List<String> formatRetypedBodies(int columnIndex) {
+    return legacyConverter.convertRetypedRow(values, columns, columnIndex);
   }
 
   /**

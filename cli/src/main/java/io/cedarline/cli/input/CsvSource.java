@@ -251,6 +251,11 @@ final class CsvSource implements RowSource {
     }
     return Row.Write.ofDocument(cells.line(), id, document.toString())
         .withCsvRow(
-            new CsvRow(header.values(), values, options, Objects.requireNonNull(legacyConverter)));
+            new CsvRow(
+                header.values(),
+                values,
+                columns,
+                options,
+                Objects.requireNonNull(legacyConverter)));
   }
 }

@@ -3,6 +3,7 @@ package io.cedarline.cli.input;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.common.json.Json;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -20,6 +21,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class LegacyConverter {
   private final List<Map<Integer, Column>> conversions;
+
+  /** For each column: as text, as its inferred type, and as a whole number. */
+  private final Map<Integer, List<Column>> alternativeColumns = new HashMap<>();
+
   private final Set<String> unmappedFields = new HashSet<>();
   private final Set<String> fieldsWithoutValues = new HashSet<>();
 
@@ -42,6 +47,12 @@ final class LegacyConverter {
               mappedType == null || mappedType.equals(inferredType)
                   ? inferred
                   : createColumn(field, mappedType, profile);
+          alternativeColumns.put(
+              index,
+              List.of(
+                  createColumn(field, "text", profile),
+                  inferred,
+                  createColumn(field, "long", profile)));
           if (inferredType.equals(Column.NULL_TYPE)) {
             fieldsWithoutValues.add(field.name());
             inferred = mapped;
@@ -73,8 +84,25 @@ final class LegacyConverter {
   }
 
   List<String> convertRow(List<String> values, boolean omitsMappedMarkers) {
+    return formatBodies(conversions, values, omitsMappedMarkers);
+  }
+
+  /** Converts a row with {@code columns}, but with each other type for {@code columnIndex}. */
+  List<String> convertRetypedRow(
+      List<String> values, Map<Integer, Column> columns, int columnIndex) {
+    List<Map<Integer, Column>> retypedConversions = new ArrayList<>();
+    for (Column alternative : alternativeColumns.getOrDefault(columnIndex, List.of())) {
+      Map<Integer, Column> conversion = new LinkedHashMap<>(columns);
+      conversion.put(columnIndex, alternative);
+      retypedConversions.add(conversion);
+    }
+    return formatBodies(retypedConversions, values, true);
+  }
+
+  private List<String> formatBodies(
+      List<Map<Integer, Column>> candidates, List<String> values, boolean omitsMappedMarkers) {
     List<ObjectNode> documents =
-        conversions.stream()
+        candidates.stream()
             .map(columns -> convertCells(columns, values))
             .filter(Objects::nonNull)
             .toList();
@@ -87,6 +115,15 @@ final class LegacyConverter {
         document.remove(markerFields.stream().filter(unmappedFields::contains).toList());
         bodies.add(document.toString());
         if (omitsMappedMarkers) {
+          // Since 0.2.0, a column of only NA is text.
+          bodies.add(
+              document
+                  .deepCopy()
+                  .remove(
+                      markerFields.stream()
+                          .filter(name -> !document.path(name).asText().equals("NA"))
+                          .toList())
+                  .toString());
           document.remove(markerFields.stream().filter(fieldsWithoutValues::contains).toList());
           bodies.add(document.toString());
           bodies.add(document.remove(markerFields).toString());

@@ -2,7 +2,6 @@ package io.cedarline.cli.input;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.common.json.Json;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One record of a file. */
@@ -33,11 +32,6 @@ public sealed interface Row {
 
     public boolean needsId() {
       return body != null && !action.equals("update") && !metadata.has(ID);
-    }
-
-    /** Returns the text from which an id is derived. No mapping or other row affects it. */
-    public String formatIdentity() {
-      return csvRow == null ? Objects.requireNonNull(body) : csvRow.formatIdentity();
     }
 
     static Write ofDocument(long line, @Nullable String id, String body) {

@@ -8,7 +8,7 @@ import java.util.function.Consumer;
 public interface RowSource {
   /**
    * Decides how values are read, and returns the types of the fields that should be mapped before
-   * the load. Call it once, before {@link #readRows}.
+   * the load. The last call applies to {@link #readRows}.
    *
    * @param fixedTypes take precedence over the mappings
    */

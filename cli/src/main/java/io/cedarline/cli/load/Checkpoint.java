@@ -1,9 +1,7 @@
 package io.cedarline.cli.load;
 
-import io.cedarline.cli.input.ColumnTypes;
 import io.cedarline.client.IdempotencyKeys;
 import java.time.Instant;
-import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -35,9 +33,7 @@ record Checkpoint(
   }
 
   LoadState resolveState() {
-    return state == null
-        ? new LoadState(0, Set.of(path), ColumnTypes.NONE, false, false, true, getLoadedRowCount())
-        : state;
+    return state == null ? LoadState.createLegacy(0, path, getLoadedRowCount()) : state;
   }
 
   Checkpoint withState(LoadState newState) {

@@ -1,5 +1,6 @@
 package io.cedarline.cli.load;
 
+import io.cedarline.cli.input.RowSource;
 import io.cedarline.common.codec.Codec;
 import io.cedarline.storage.disk.AtomicFile;
 import io.cedarline.storage.disk.Disk;
@@ -11,7 +12,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.commons.codec.digest.DigestUtils;
 
@@ -47,8 +50,12 @@ final class CheckpointStore implements AutoCloseable {
 
   /** Format version 1 has no sequence number, so the files' times order those loads. */
   LoadHistory readHistory() throws IOException {
+    return readHistory(directory);
+  }
+
+  private LoadHistory readHistory(Path indexDirectory) throws IOException {
     List<Path> paths = new ArrayList<>();
-    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "*" + SUFFIX)) {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(indexDirectory, "*" + SUFFIX)) {
       files.forEach(paths::add);
     }
     return new LoadHistory(
@@ -62,7 +69,10 @@ final class CheckpointStore implements AutoCloseable {
     Checkpoint checkpoint = createFile(path).read();
     if (checkpoint.state() == null) {
       long sequence = path.toFile().lastModified() - Long.MAX_VALUE;
-      checkpoint = checkpoint.withState(checkpoint.resolveState().withSequence(sequence));
+      checkpoint =
+          checkpoint.withState(
+              LoadState.createLegacy(
+                  sequence, checkpoint.path(), checkpoint.resolveState().legacyRowCount()));
     }
     return new LoadHistory.Load(checkpoint, path.toFile().getName().startsWith(contentHash));
   }
@@ -75,14 +85,37 @@ final class CheckpointStore implements AutoCloseable {
   }
 
   /** Returns the file's latest {@link IdLog}s for other indices. A restore changes the UUID. */
-  List<Path> findOtherIdLogs(String idPath) throws IOException {
+  List<IdLog> readOtherIdLogs(String idPath, RowSource source) throws IOException {
+    List<IdLog> logs = new ArrayList<>();
+    for (Path other : listOtherDirectories()) {
+      Path path = other.resolve(formatIdLogName(idPath));
+      if (logs.size() < MAX_OTHER_LOG_COUNT && Files.exists(path)) {
+        logs.add(new IdLog(path, idPath, source));
+      }
+    }
+    return logs;
+  }
+
+  List<LoadHistory> readOtherHistories(Consumer<String> warnings) throws IOException {
+    List<LoadHistory> histories = new ArrayList<>();
+    for (Path other : listOtherDirectories()) {
+      try {
+        histories.add(readHistory(other));
+      } catch (IOException | RuntimeException e) {
+        warnings.accept("cannot read the checkpoints of another index in [" + other + "]: " + e);
+      }
+    }
+    return histories;
+  }
+
+  /** Returns the directories of other indices, the last modified first. */
+  private List<Path> listOtherDirectories() throws IOException {
     try (Stream<Path> directories = Files.list(Objects.requireNonNull(directory.getParent()))) {
       return directories
-          .filter(other -> !other.equals(directory))
-          .map(other -> other.resolve(formatIdLogName(idPath)))
-          .filter(Files::exists)
-          .sorted(Comparator.comparingLong(path -> -path.toFile().lastModified()))
-          .limit(MAX_OTHER_LOG_COUNT)
+          .filter(other -> !other.equals(directory) && Files.isDirectory(other))
+          .map(other -> Map.entry(other, -other.toFile().lastModified()))
+          .sorted(Map.Entry.comparingByValue())
+          .map(Map.Entry::getKey)
           .toList();
     }
   }

@@ -4,7 +4,6 @@ import com.carrotsearch.hppc.LongIntHashMap;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Base64;
-import java.util.List;
 import org.apache.commons.codec.digest.DigestUtils;
 
 /**
@@ -23,20 +22,15 @@ final class DerivedIds {
   }
 
   String deriveId(String content) {
-    return deriveIds(List.of(content)).getFirst();
+    byte[] hash = DigestUtils.sha256(path + "\n" + content);
+    int occurrence = occurrenceCounts.addTo(ByteBuffer.wrap(hash).getLong(), 1);
+    return Base64.getUrlEncoder().encodeToString(Arrays.copyOf(hash, HASH_BYTES))
+        + "-"
+        + occurrence;
   }
 
-  /** Returns an id for each form of one row's content. The first form counts the occurrences. */
-  List<String> deriveIds(List<String> contents) {
-    List<byte[]> hashes =
-        contents.stream().map(content -> DigestUtils.sha256(path + "\n" + content)).toList();
-    int occurrence = occurrenceCounts.addTo(ByteBuffer.wrap(hashes.getFirst()).getLong(), 1);
-    return hashes.stream()
-        .map(
-            hash ->
-                Base64.getUrlEncoder().encodeToString(Arrays.copyOf(hash, HASH_BYTES))
-                    + "-"
-                    + occurrence)
-        .toList();
+  /** Returns {@code id} without its occurrence number. */
+  static String getPrefix(String id) {
+    return id.substring(0, id.lastIndexOf('-') + 1);
   }
 }

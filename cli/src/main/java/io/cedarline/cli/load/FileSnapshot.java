@@ -5,27 +5,34 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.apache.commons.codec.digest.DigestUtils;
 
-/** The content of a file at one moment. {@code path} is {@code givenPath} with links resolved. */
+/**
+ * The content of a file at one moment.
+ *
+ * @param path {@code givenPath} with links resolved
+ * @param inode survives a rename. It includes the creation time, because inode numbers are reused.
+ */
 record FileSnapshot(
-    Path givenPath, Path path, long size, FileTime modifiedTime, String contentHash) {
+    Path givenPath, Path path, long size, FileTime modifiedTime, String inode, String contentHash) {
   static FileSnapshot capture(Path file) throws IOException {
     if (!Files.isRegularFile(file)) {
       throw new IOException("[" + file + "] does not exist, or is not a regular file");
     }
     Path path = file.toRealPath();
-    long size = Files.size(path);
-    FileTime modifiedTime = Files.getLastModifiedTime(path);
+    BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
     try (InputStream content = Files.newInputStream(path)) {
       return new FileSnapshot(
           file.toAbsolutePath().normalize(),
           path,
-          size,
-          modifiedTime,
+          attributes.size(),
+          attributes.lastModifiedTime(),
+          Objects.requireNonNullElse(attributes.fileKey(), path) + "@" + attributes.creationTime(),
           DigestUtils.sha256Hex(content));
     }
   }

@@ -15,12 +15,8 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -28,42 +24,33 @@ import java.util.stream.Stream;
 import org.apache.commons.codec.digest.DigestUtils;
 
 /**
- * Records the document id of each CSV row without an id, across the loads of one file. That is the
- * row's derived id, unless its document has another already: that of release 0.2.0, or that of a
- * row which converted to the same document and has left the file, as 12.50 does for 12.5.
+ * Records the document id of each CSV row without an id, across the loads of one file. An id is
+ * derived from the row's document, so without this record a change of a column's type would make an
+ * unchanged row new.
  *
  * <p>An entry is durable before its row is sent, and says nothing about the outcome. It is the line
- * {@code DERIVED_ID,BODY_HASH,DOCUMENT_ID;} without the last id if the two are equal. One thread
- * owns an instance.
+ * {@code TEXT_ID,VALUE_HASHES,DOCUMENT_ID;}; see {@link RowIdentity}. One thread owns an instance.
  */
 final class IdLog {
   private static final int MAX_PENDING_LENGTH = 1 << 20;
-  private static final Pattern ENTRY = Pattern.compile("([\\w-]+),(\\p{XDigit}{16}),([\\w-]+)?;");
-
-  private record Entry(String derivedId, String bodyHash, String documentId) {
-    long hashAssignment() {
-      return hashText(derivedId + "," + documentId);
-    }
-
-    String formatLine() {
-      return derivedId
-          + ","
-          + bodyHash
-          + ","
-          + (documentId.equals(derivedId) ? "" : documentId)
-          + ";";
-    }
-  }
+  private static final Pattern ENTRY = Pattern.compile("([\\w-]+),([\\w.]+),([\\w-]+);");
 
   private final Path path;
 
   // The long keys are results of hashText.
-  private final LongHashSet recordedAssignments = new LongHashSet();
-  private final LongHashSet assignedRows = new LongHashSet();
-  private final LongHashSet assignedDocumentIds = new LongHashSet();
-  private final LongObjectHashMap<String> inheritedIdsByRow = new LongObjectHashMap<>();
+  private final LongHashSet recordedRows = new LongHashSet();
+  private final LongHashSet recordedDocumentIds = new LongHashSet();
 
-  private final Map<String, Queue<String>> unassignedIdsByBodyHash = new HashMap<>();
+  /** The ids of the rows that the file has now. */
+  private final LongHashSet usedDocumentIds = new LongHashSet();
+
+  /** The rows whose document id is not their derived id. */
+  private final LongObjectHashMap<String> documentIdsByRow = new LongObjectHashMap<>();
+
+  /** The rows without an entry whose derived id belongs to another row with the same document. */
+  private final LongHashSet collidingRows = new LongHashSet();
+
+  private final Map<String, Integer> lastOccurrencesByPrefix = new HashMap<>();
   private final StringBuilder pendingLines = new StringBuilder();
 
   /** Reads the log if it exists, and then also the rows of {@code source}. */
@@ -72,93 +59,105 @@ final class IdLog {
     if (!Files.exists(path)) {
       return;
     }
-    LongHashSet currentRows = new LongHashSet();
-    LongHashSet currentBodies = new LongHashSet();
-    DerivedIds derivedIds = new DerivedIds(idPath);
+    record CurrentRow(long derivedIdHash, String valueHashes) {}
+    LongObjectHashMap<CurrentRow> unrecordedRows = new LongObjectHashMap<>();
+    RowIdentity.Factory identities = new RowIdentity.Factory(idPath);
     source.readRows(
         row -> {
           if (row instanceof Row.Write write) {
-            currentRows.add(hashText(derivedIds.deriveId(write.formatIdentity())));
-            currentBodies.add(hashText(Objects.requireNonNull(write.body())));
+            RowIdentity identity = identities.identifyRow(write);
+            unrecordedRows.put(
+                hashText(identity.textId()),
+                new CurrentRow(hashText(identity.derivedId()), identity.valueHashes()));
           }
         });
     readEntries(
         entry -> {
-          if (currentRows.contains(hashText(entry.derivedId))) {
-            recordedAssignments.add(entry.hashAssignment());
-            tryAssignId(entry.derivedId, entry.documentId);
+          long rowHash = hashText(entry.textId());
+          long idHash = hashText(entry.derivedId());
+          recordedDocumentIds.add(idHash);
+          CurrentRow row = unrecordedRows.get(rowHash);
+          if (row != null
+              && entry.hasCompatibleValues(row.valueHashes)
+              && usedDocumentIds.add(idHash)) {
+            unrecordedRows.remove(rowHash);
+            recordedRows.add(rowHash);
+            if (idHash != row.derivedIdHash) {
+              documentIdsByRow.put(rowHash, entry.derivedId());
+            }
           }
         });
-    readEntries(
-        entry -> {
-          if (!assignedDocumentIds.contains(hashText(entry.documentId))
-              && currentBodies.contains(HexFormat.fromHexDigitsToLong(entry.bodyHash))) {
-            unassignedIdsByBodyHash
-                .computeIfAbsent(entry.bodyHash, _ -> new ArrayDeque<>(1))
-                .add(entry.documentId);
-          }
-        });
+    for (var row : unrecordedRows) {
+      if (!usedDocumentIds.add(row.value.derivedIdHash)) {
+        collidingRows.add(row.key);
+      }
+    }
   }
 
   /** Skips the partial line that an interrupted append leaves. */
-  private void readEntries(Consumer<Entry> consumer) throws IOException {
+  private void readEntries(Consumer<RowIdentity> consumer) throws IOException {
     try (Stream<String> lines = Files.lines(path, ISO_8859_1)) {
       lines
           .map(ENTRY::matcher)
           .filter(Matcher::matches)
-          .map(
-              line ->
-                  new Entry(
-                      line.group(1),
-                      line.group(2),
-                      Objects.requireNonNullElse(line.group(3), line.group(1))))
+          .map(line -> new RowIdentity(line.group(1), line.group(2), line.group(3)))
           .forEach(consumer);
     }
   }
 
-  boolean hasDocumentId(String derivedId) {
-    return assignedRows.contains(hashText(derivedId));
-  }
-
-  /** Returns false if the row has a document id, or another row has {@code documentId}. */
-  boolean tryAssignId(String derivedId, String documentId) {
-    long rowHash = hashText(derivedId);
-    if (assignedRows.contains(rowHash) || !assignedDocumentIds.add(hashText(documentId))) {
-      return false;
-    }
-    assignedRows.add(rowHash);
-    if (!documentId.equals(derivedId)) {
-      inheritedIdsByRow.put(rowHash, documentId);
-    }
-    return true;
+  boolean hasEntry(RowIdentity row) {
+    return recordedRows.contains(hashText(row.textId()));
   }
 
   /** Returns the row's document id, without recording it. */
-  String findDocumentId(String derivedId, String body) {
-    return selectDocumentId(derivedId, hashBody(body));
+  String findDocumentId(RowIdentity row) {
+    long rowHash = hashText(row.textId());
+    if (collidingRows.remove(rowHash)) {
+      String prefix = DerivedIds.getPrefix(row.derivedId());
+      String id;
+      do {
+        id = prefix + lastOccurrencesByPrefix.merge(prefix, 1, Integer::sum);
+      } while (!usedDocumentIds.add(hashText(id)));
+      documentIdsByRow.put(rowHash, id);
+    }
+    return documentIdsByRow.getOrDefault(rowHash, row.derivedId());
   }
 
-  private String selectDocumentId(String derivedId, String bodyHash) {
-    Queue<String> candidates = unassignedIdsByBodyHash.get(bodyHash);
-    while (candidates != null && !candidates.isEmpty() && !hasDocumentId(derivedId)) {
-      tryAssignId(derivedId, candidates.remove());
-    }
-    return inheritedIdsByRow.getOrDefault(hashText(derivedId), derivedId);
+  void reserveId(String documentId) {
+    usedDocumentIds.add(hashText(documentId));
+  }
+
+  /** Returns false if the id belongs to a row that the file has, or once had. */
+  boolean isAvailable(String documentId) {
+    long idHash = hashText(documentId);
+    return !usedDocumentIds.contains(idHash) && !recordedDocumentIds.contains(idHash);
+  }
+
+  /** Gives a row without an entry an {@linkplain #isAvailable available} id. */
+  void assignId(RowIdentity row, String documentId) {
+    reserveId(documentId);
+    documentIdsByRow.put(hashText(row.textId()), documentId);
+    recordedRows.add(hashText(row.textId()));
+    appendEntry(row, documentId);
   }
 
   /** Returns the row's document id, which the next {@link #flushEntries} records. */
-  String resolveDocumentId(String derivedId, String body) {
-    String bodyHash = hashBody(body);
-    String documentId = selectDocumentId(derivedId, bodyHash);
-    Entry entry = new Entry(derivedId, bodyHash, documentId);
-    // The document keeps the body of its first entry, however the row is converted later.
-    if (!recordedAssignments.contains(entry.hashAssignment())) {
-      pendingLines.append('\n').append(entry.formatLine());
+  String resolveDocumentId(RowIdentity row) {
+    String documentId = findDocumentId(row);
+    if (!hasEntry(row)) {
+      appendEntry(row, documentId);
     }
+    return documentId;
+  }
+
+  private void appendEntry(RowIdentity row, String documentId) {
+    pendingLines
+        .append('\n')
+        .append(String.join(",", row.textId(), row.valueHashes(), documentId))
+        .append(';');
     if (pendingLines.length() > MAX_PENDING_LENGTH) {
       flushEntries();
     }
-    return documentId;
   }
 
   void flushEntries() {
@@ -172,10 +171,6 @@ final class IdLog {
       throw new UncheckedIOException(e);
     }
     pendingLines.setLength(0);
-  }
-
-  private static String hashBody(String body) {
-    return HexFormat.of().toHexDigits(hashText(body));
   }
 
   private static long hashText(String text) {

@@ -3,40 +3,57 @@ package io.cedarline.cli.load;
 import io.cedarline.cli.input.CsvRow;
 import io.cedarline.cli.input.Row;
 import io.cedarline.cli.input.RowSource;
+import io.cedarline.cli.load.SendOptions.UncertainRows;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Gives each CSV row that release 0.2.0 has loaded the id of its document. The index is asked, so
- * this needs no checkpoint of that release. It also tries the ids that the row has in other
- * indices, of which this one may be a restored copy. One thread owns an instance.
+ * Finds the documents of CSV rows that the {@link IdLog} lacks, because release 0.2.0 loaded them,
+ * the log is lost, or the index is a restored copy. It asks the index for the ids that other column
+ * types would have given each row. One thread owns an instance.
  */
 final class LegacyIdLookup {
-  private static final int IDS_PER_REQUEST = 5000;
+  static final int IDS_PER_REQUEST = 5000;
 
+  /**
+   * @param likelyIds a document with one of these is the row's
+   * @param uncertainIds a document with one of these may also be that of a row since corrected
+   */
   private record PendingRow(
-      long number, long line, Set<String> columnNames, String derivedId, List<String> legacyIds) {}
+      long number,
+      long line,
+      Set<String> columnNames,
+      RowIdentity identity,
+      List<String> likelyIds,
+      List<String> uncertainIds) {}
 
   private final Checkpoint start;
   private final IdLog idLog;
   private final List<IdLog> otherLogs;
+  private final Set<Integer> retypedColumnIndices;
   private final Function<List<String>, Set<String>> existingIdFinder;
-  private final DerivedIds derivedIds;
-  private final DerivedIds legacyIds;
-
-  /** Counts each form by itself, for rows that were identical only in that form. */
-  private final DerivedIds legacyIdsByForm;
+  private final RowIdentity.Factory identities;
+  private final DerivedIds candidateIds;
 
   private final List<PendingRow> pendingRows = new ArrayList<>();
-  private final List<String> pendingIds = new ArrayList<>();
+  private final Set<String> pendingIds = new HashSet<>();
+
+  /** These rows choose last, because a row that matches a document exactly has precedence. */
+  private final List<PendingRow> deferredRows = new ArrayList<>();
+
+  private final Map<String, Queue<String>> existingIdsByPrefix = new HashMap<>();
 
   /** A row that is found proves how its columns were converted. */
   private final Set<String> provenColumns = new HashSet<>();
@@ -50,18 +67,21 @@ final class LegacyIdLookup {
       Checkpoint start,
       IdLog idLog,
       List<IdLog> otherLogs,
+      Set<Integer> retypedColumnIndices,
       Function<List<String>, Set<String>> existingIdFinder) {
     this.start = start;
     this.idLog = idLog;
     this.otherLogs = otherLogs;
+    this.retypedColumnIndices = retypedColumnIndices;
     this.existingIdFinder = existingIdFinder;
-    derivedIds = new DerivedIds(start.path());
-    legacyIds = new DerivedIds(start.path());
-    legacyIdsByForm = new DerivedIds(start.path());
+    identities = new RowIdentity.Factory(start.path());
+    candidateIds = new DerivedIds(start.path());
   }
 
-  /** Returns false if no row has an id of release 0.2.0. */
-  boolean assignIds(RowSource source, Runnable rowListener) throws IOException {
+  /**
+   * Records the ids that it finds in the log. Throws if {@code action} has to decide, but does not.
+   */
+  void assignIds(RowSource source, UncertainRows action, Runnable rowListener) throws IOException {
     source.readRows(
         row -> {
           if (row instanceof Row.Write write) {
@@ -71,44 +91,90 @@ final class LegacyIdLookup {
           rowListener.run();
         });
     lookUpPendingRows();
-    return foundCount > 0 || start.hasBatchInFlight();
+    deferredRows.removeIf(row -> tryAssignId(row, findAvailableId(row.likelyIds)));
+    for (PendingRow row : deferredRows) {
+      if (!tryAssignId(row, selectUncertainId(row, action))) {
+        recordMissingRow(row);
+      }
+    }
+    if (action != UncertainRows.RESEND) {
+      checkMissingRows();
+    }
+    idLog.flushEntries();
   }
 
   private void addRow(Row.Write write) {
     CsvRow row = Objects.requireNonNull(write.csvRow());
-    String derivedId = derivedIds.deriveId(write.formatIdentity());
-    // A restart needs no guess about null markers: it has the id log, or checkMissingRows.
-    List<String> bodies = row.formatLegacyBodies(!start.resolveState().isRestart());
-    Set<String> ids =
-        new LinkedHashSet<>(bodies.isEmpty() ? List.of() : legacyIds.deriveIds(bodies));
-    bodies.forEach(body -> ids.add(legacyIdsByForm.deriveId(body)));
-    for (IdLog otherLog : otherLogs) {
-      ids.add(otherLog.findDocumentId(derivedId, Objects.requireNonNull(write.body())));
+    RowIdentity identity = identities.identifyRow(write);
+    String documentId = idLog.findDocumentId(identity);
+    idLog.reserveId(documentId);
+    Map<String, String> idsByBody = new HashMap<>();
+    Function<String, String> idDeriver =
+        body -> idsByBody.computeIfAbsent(body, candidateIds::deriveId);
+    List<String> likelyIds =
+        Stream.concat(
+                row.formatLegacyBodies(false).stream().map(idDeriver),
+                otherLogs.stream().map(log -> log.findDocumentId(identity)))
+            .toList();
+    List<String> uncertainIds =
+        Stream.concat(Stream.of(Objects.requireNonNull(write.body())), formatUncertainBodies(row))
+            .map(idDeriver)
+            .toList();
+    // Rows that had one document can have its ids in any order.
+    for (String id : idsByBody.values()) {
+      String firstId = DerivedIds.getPrefix(id) + 1;
+      if (!id.equals(firstId)) {
+        Stream.of(firstId, id).filter(idLog::isAvailable).forEach(pendingIds::add);
+      }
     }
-    if (!idLog.hasDocumentId(derivedId)) {
-      pendingIds.addAll(ids);
-    }
-    pendingRows.add(
+    PendingRow pending =
         new PendingRow(
             rowCount,
             write.line(),
             Set.copyOf(row.getCells().keySet()),
-            derivedId,
-            List.copyOf(ids)));
-    if (Math.max(pendingIds.size(), pendingRows.size()) >= IDS_PER_REQUEST) {
+            identity,
+            likelyIds,
+            uncertainIds);
+    if (idLog.hasEntry(identity)) {
+      recordFoundRow(pending);
+    } else {
+      pendingRows.add(pending);
+      pendingIds.add(documentId);
+      pendingIds.addAll(likelyIds);
+      pendingIds.addAll(uncertainIds);
+    }
+    if (pendingIds.size() >= IDS_PER_REQUEST) {
       lookUpPendingRows();
     }
   }
 
+  /** A restart after release 0.2.0 has that release's row count, for {@link #checkMissingRows}. */
+  private Stream<String> formatUncertainBodies(CsvRow row) {
+    LoadState state = start.resolveState();
+    return state.isRestart() && state.legacyRowCount() > 0
+        ? Stream.empty()
+        : Stream.concat(
+            row.formatLegacyBodies(true).stream(),
+            retypedColumnIndices.stream()
+                .flatMap(index -> row.formatRetypedBodies(index).stream()));
+  }
+
   private void lookUpPendingRows() {
-    Set<String> existingIds = pendingIds.isEmpty() ? Set.of() : existingIdFinder.apply(pendingIds);
+    Set<String> existingIds = existingIdFinder.apply(List.copyOf(pendingIds));
+    for (String id : existingIds) {
+      if (idLog.isAvailable(id)) {
+        existingIdsByPrefix
+            .computeIfAbsent(DerivedIds.getPrefix(id), _ -> new ArrayDeque<>(1))
+            .add(id);
+      }
+    }
     for (PendingRow row : pendingRows) {
-      row.legacyIds.stream()
-          .filter(existingIds::contains)
-          .forEach(id -> idLog.tryAssignId(row.derivedId, id));
-      if (idLog.hasDocumentId(row.derivedId)) {
-        foundCount++;
-        provenColumns.addAll(row.columnNames);
+      if (existingIds.contains(idLog.findDocumentId(row.identity))) {
+        recordFoundRow(row);
+      } else if (isInFlight(row)
+          || Stream.concat(row.likelyIds.stream(), row.uncertainIds.stream())
+              .anyMatch(existingIds::contains)) {
+        deferredRows.add(row);
       } else {
         recordMissingRow(row);
       }
@@ -117,16 +183,64 @@ final class LegacyIdLookup {
     pendingIds.clear();
   }
 
+  private @Nullable String findAvailableId(List<String> ids) {
+    for (String id : ids) {
+      Queue<String> existingIds = existingIdsByPrefix.get(DerivedIds.getPrefix(id));
+      while (existingIds != null && !existingIds.isEmpty()) {
+        if (idLog.isAvailable(existingIds.element())) {
+          return existingIds.element();
+        }
+        existingIds.remove();
+      }
+    }
+    return null;
+  }
+
+  private @Nullable String selectUncertainId(PendingRow row, UncertainRows action) {
+    String id = findAvailableId(row.uncertainIds);
+    if (id == null || row.number < start.endRow() || action == UncertainRows.SKIP) {
+      return id;
+    }
+    if (action == UncertainRows.RESEND) {
+      return null;
+    }
+    throw new IllegalArgumentException(
+        ("line %d equals document [%s] except for a column's type or a null marker, and the state"
+                + " directory has no record of that document's row, so no row was written. If such"
+                + " rows were loaded before, pass --uncertain-rows skip. If they are new or"
+                + " corrected, pass --uncertain-rows resend.")
+            .formatted(row.line, id));
+  }
+
+  private boolean tryAssignId(PendingRow row, @Nullable String id) {
+    if (id != null) {
+      idLog.assignId(row.identity, id);
+      recordFoundRow(row);
+    }
+    return id != null;
+  }
+
+  private void recordFoundRow(PendingRow row) {
+    foundCount++;
+    provenColumns.addAll(row.columnNames);
+  }
+
+  private boolean isInFlight(PendingRow row) {
+    return row.number >= start.firstRow() && row.number < start.endRow();
+  }
+
   private void recordMissingRow(PendingRow row) {
     row.columnNames.forEach(name -> firstMissingLinesByColumn.putIfAbsent(name, row.line));
     // A bulk of the interrupted process can still be applied after the lookup.
-    if (row.number >= start.firstRow() && row.number < start.endRow() && !row.legacyIds.isEmpty()) {
-      idLog.tryAssignId(row.derivedId, row.legacyIds.getFirst());
+    if (isInFlight(row)
+        && !row.likelyIds.isEmpty()
+        && idLog.isAvailable(row.likelyIds.getFirst())) {
+      idLog.assignId(row.identity, row.likelyIds.getFirst());
     }
   }
 
   /** Throws if a row that was not found may have a document with an unknown conversion. */
-  void checkMissingRows() {
+  private void checkMissingRows() {
     long expectedCount = start.resolveState().legacyRowCount();
     firstMissingLinesByColumn.keySet().removeAll(provenColumns);
     if (foundCount < expectedCount && !firstMissingLinesByColumn.isEmpty()) {

@@ -12,11 +12,14 @@ import io.cedarline.client.http.RetryPolicy;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -93,7 +96,19 @@ public final class LoadCommand implements Callable<Integer> {
               source.needsIds(),
               restarts,
               sendOptions.uncertainRows);
-      Checkpoint checkpoint = store.readHistory().findStart(request, this::printWarning);
+      Function<List<String>, Set<String>> existingIdFinder =
+          ids ->
+              ids.stream()
+                  .gather(Gatherers.windowFixed(LegacyIdLookup.IDS_PER_REQUEST))
+                  .flatMap(window -> index.findExistingIds(description, window).stream())
+                  .collect(Collectors.toSet());
+      Checkpoint checkpoint =
+          store
+              .readHistory()
+              .findStart(
+                  request,
+                  new IdPathLookup(
+                      store, source, description, existingIdFinder, this::printWarning));
       if (checkpoint.firstRow() > 0 && checkpoint.firstRow() == rowCount) {
         printResult("This file was loaded before, so nothing is sent; --restart loads it again.");
       } else {
@@ -104,11 +119,11 @@ public final class LoadCommand implements Callable<Integer> {
             input.isCsv() && source.needsIds()
                 ? new IdLog(store.lockIdLog(checkpoint.path()), checkpoint.path(), source)
                 : null;
-        boolean hasLegacyIds =
-            idLog != null && assignLegacyIds(source, store, checkpoint, idLog, index, description);
+        if (idLog != null && !description.isNew() && state.needsLegacyLookup()) {
+          assignLegacyIds(source, store, checkpoint, idLog, existingIdFinder);
+        }
         mapNewFields(index, newFields);
-        checkpoint =
-            checkpoint.withState(state.beginWriting(source.getColumnTypes(), hasLegacyIds));
+        checkpoint = checkpoint.withState(state.beginWriting(source.getColumnTypes()));
         BulkSender sender =
             new BulkSender(new CedarlineClient(client, retryPolicy), index, description);
         BatchWriter writer =
@@ -141,34 +156,22 @@ public final class LoadCommand implements Callable<Integer> {
     }
   }
 
-  /** Returns whether a resumption of this load must repeat the lookup. */
-  private boolean assignLegacyIds(
+  private void assignLegacyIds(
       RowSource source,
       CheckpointStore store,
       Checkpoint start,
       IdLog idLog,
-      TargetIndex index,
-      TargetIndex.Description description)
+      Function<List<String>, Set<String>> existingIdFinder)
       throws IOException {
-    if (description.isNew() || !start.resolveState().needsLegacyLookup()) {
-      return false;
-    }
-    List<IdLog> otherLogs = new ArrayList<>();
-    if (!start.resolveState().isRestart()) {
-      for (Path path : store.findOtherIdLogs(start.path())) {
-        otherLogs.add(new IdLog(path, start.path(), source));
-      }
-    }
-    LegacyIdLookup lookup =
-        new LegacyIdLookup(start, idLog, otherLogs, ids -> index.findExistingIds(description, ids));
-    boolean hasLegacyIds;
+    List<IdLog> otherLogs =
+        start.resolveState().isRestart() ? List.of() : store.readOtherIdLogs(start.path(), source);
     try (ProgressBar progress = new ProgressBar(getErrorOutput(), "Looking up rows", rowCount)) {
-      hasLegacyIds = lookup.assignIds(source, () -> progress.advance(1));
+      Set<Integer> retypedColumnIndices =
+          new RetypedColumnProbe(start.path(), rowCount)
+              .findColumnIndices(source, existingIdFinder);
+      new LegacyIdLookup(start, idLog, otherLogs, retypedColumnIndices, existingIdFinder)
+          .assignIds(source, sendOptions.uncertainRows, () -> progress.advance(1));
     }
-    if (sendOptions.uncertainRows != SendOptions.UncertainRows.RESEND) {
-      lookup.checkMissingRows();
-    }
-    return hasLegacyIds;
   }
 
   private void mapNewFields(TargetIndex index, Map<String, String> newFields) throws IOException {

@@ -2,22 +2,24 @@ package io.cedarline.cli.load;
 
 import io.cedarline.cli.input.ColumnTypes;
 import io.cedarline.cli.load.SendOptions.UncertainRows;
-import java.nio.file.Files;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
-import java.util.function.Consumer;
+import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides from the earlier loads into an index which load a command continues or begins. Immutable.
  *
- * <p>A file is identified by its path, as given or with links resolved. Known content at a new path
- * keeps its ids unless an old path still has it. A load is one content of one file, read with one
- * set of options, and only the latest load under a path can be continued.
+ * <p>A path names the file that was last loaded through it. If it now has the content or the inode
+ * of another file, it names that file from then on, provided that both match or the user says so. A
+ * load is one content of one file, read with one set of options.
  */
 final class LoadHistory {
   private static final String RESTART_ADVICE =
@@ -31,11 +33,7 @@ final class LoadHistory {
     }
 
     boolean hasAnyPath(Set<String> paths) {
-      return !Collections.disjoint(getState().paths(), paths);
-    }
-
-    boolean hasExistingPath() {
-      return getState().paths().stream().map(Path::of).anyMatch(Files::exists);
+      return !Collections.disjoint(getState().paths().keySet(), paths);
     }
 
     boolean sharesIds(Load other) {
@@ -54,6 +52,22 @@ final class LoadHistory {
     boolean isFinishedBy(Load load) {
       return load.checkpoint.firstRow() >= rowCount && !load.getState().needsRefresh();
     }
+
+    /** Returns whether the user counts the file as that of {@code other}, or throws to ask. */
+    boolean confirmSameFile(Load other) {
+      if (uncertainRows == UncertainRows.STOP) {
+        throw new IllegalArgumentException(
+            ("[%s] has no ids, and has the %s of a file that was loaded from %s, so no row was"
+                    + " written. If it is that file, pass --uncertain-rows skip, which loads each"
+                    + " row once. If it is another file, pass --uncertain-rows resend, which"
+                    + " loads its rows as further documents.")
+                .formatted(
+                    file.givenPath(),
+                    other.hasSameContent ? "content" : "inode or path",
+                    other.getState().paths().keySet()));
+      }
+      return uncertainRows == UncertainRows.SKIP;
+    }
   }
 
   /** The loads that may have written, newest first. */
@@ -66,119 +80,153 @@ final class LoadHistory {
     loads = allLoads.reversed().stream().filter(load -> load.checkpoint.mayHaveWritten()).toList();
     // The checkpoints of 0.2.0 have negative sequences.
     nextSequence =
-        allLoads.isEmpty() ? 1 : Math.max(0, allLoads.getLast().getState().sequence()) + 1;
+        allLoads.stream()
+                .flatMap(load -> load.getState().paths().values().stream())
+                .reduce(0L, Math::max)
+            + 1;
   }
 
   /**
    * Returns where to begin. Without {@code --restart}, it refuses whatever could double a write.
    * With it, an unfinished load still resumes, so that repeating a command is safe.
    */
-  Checkpoint findStart(Request request, Consumer<String> warnings) {
+  Checkpoint findStart(Request request, IdPathLookup lookup) throws IOException {
     Load previous = findPreviousLoad(request);
-    Load original = findOriginal(request);
-    if (original != null) {
-      if (previous == null && isRenamed(original)) {
-        previous = original;
-      } else if (!isSeparateFile(request, original, previous)) {
-        return continueOriginal(request, original, warnings);
+    Load original = findOriginal(request, previous);
+    if (original != null && isSameFile(request, original, previous)) {
+      previous = original;
+    } else if (original == null && request.needsIds && findLatest(Load::hasSameContent) == null) {
+      String idPath = lookup.findRestoredIdPath(request, this, previous);
+      if (idPath != null) {
+        return beginLoad(request, null, idPath);
       }
     }
     if (previous == null) {
       checkFormerLinkTargets(request);
-      return beginLoad(request, null, request.file.getPaths());
+      return beginLoad(request, null, request.file.path().toString());
     }
     if (previous.hasSameContent
         && previous.checkpoint.options().equals(request.options)
         && !(request.restarts && request.isFinishedBy(previous))) {
-      return previous.checkpoint.withState(previous.getState().addPaths(request.file.getPaths()));
+      return previous.checkpoint.withState(previous.getState().addFile(request.file, nextSequence));
     }
     checkRestart(request, previous);
-    return beginLoad(request, previous, request.file.getPaths());
+    if (request.needsIds && !previous.hasSameContent) {
+      previous = selectFileOfPath(request, previous, lookup);
+    }
+    return beginLoad(request, previous, previous.checkpoint.path());
+  }
+
+  /** After a file was moved onto a loaded path, new content there can continue either file. */
+  private Load selectFileOfPath(Request request, Load current, IdPathLookup lookup)
+      throws IOException {
+    String currentIdPath = current.checkpoint.path();
+    Load replaced =
+        findLatest(load -> load.checkpoint.path().equals(request.file.path().toString()));
+    if (replaced == null
+        || replaced.sharesIds(current)
+        || !lookup.hasAnyRow(replaced.checkpoint.path(), currentIdPath)) {
+      return current;
+    }
+    if (!lookup.hasAnyRow(currentIdPath, replaced.checkpoint.path())) {
+      return replaced;
+    }
+    if (request.uncertainRows == UncertainRows.RESEND) {
+      return current;
+    }
+    throw new IllegalArgumentException(
+        ("[%s] has no ids, and has rows of two loaded files: [%s], and the file that it replaced."
+                + " No row was written. Put the rows that are not loaded yet in a new file, or pass"
+                + " --uncertain-rows resend, which loads the rows of the replaced file again.")
+            .formatted(request.file.givenPath(), currentIdPath));
+  }
+
+  boolean hasIdPath(String idPath) {
+    return findLatest(load -> load.checkpoint.path().equals(idPath)) != null;
   }
 
   private @Nullable Load findLatest(Predicate<Load> filter) {
     return loads.stream().filter(filter).findFirst().orElse(null);
   }
 
-  private @Nullable Load findPreviousLoad(Request request) {
-    Set<String> paths = request.file.getPaths();
+  /** Returns the load with the highest sequence for {@code key}, which is a path or an inode. */
+  private @Nullable Load findLastUse(Function<LoadState, Map<String, Long>> sequences, Object key) {
+    String name = key.toString();
+    return loads.stream()
+        .filter(load -> sequences.apply(load.getState()).containsKey(name))
+        .max(
+            Comparator.comparingLong(
+                load -> sequences.apply(load.getState()).getOrDefault(name, 0L)))
+        .orElse(null);
+  }
+
+  @Nullable Load findPreviousLoad(Request request) {
     if (!request.needsIds) {
       // Equal content makes equal writes, whatever its path.
       return findLatest(
-          load -> load.hasAnyPath(paths) || (load.hasSameContent && request.rowCount > 0));
+          load ->
+              load.hasAnyPath(request.file.getPaths())
+                  || (load.hasSameContent && request.rowCount > 0));
     }
     // The target of a link keeps the ids that it has.
-    Load ofTarget = findLatest(load -> load.hasAnyPath(Set.of(request.file.path().toString())));
-    return findLatest(
-        load -> load.hasAnyPath(paths) && (ofTarget == null || load.sharesIds(ofTarget)));
+    Load ofTarget = findLastUse(LoadState::paths, request.file.path());
+    Load ofLink = findLastUse(LoadState::paths, request.file.givenPath());
+    return ofTarget == null
+            || (ofLink != null
+                && ofLink.sharesIds(ofTarget)
+                && !ofTarget.hasSameContent
+                && ofLink.getState().sequence() > ofTarget.getState().sequence())
+        ? ofLink
+        : ofTarget;
   }
 
-  /** Returns the load of the same rows without ids, if that was only under other paths. */
-  private @Nullable Load findOriginal(Request request) {
-    Load own = findLatest(load -> load.hasSameContent && load.hasAnyPath(request.file.getPaths()));
-    return request.needsIds && request.rowCount > 0 && own == null
-        ? findLatest(Load::hasSameContent)
-        : null;
-  }
-
-  /** A load without paths repeats an earlier version from elsewhere. */
-  private @Nullable Load findLatestVersion(Load version) {
-    return findLatest(load -> load.sharesIds(version) && !load.getState().paths().isEmpty());
-  }
-
-  private boolean isRenamed(Load load) {
-    return load.equals(findLatestVersion(load)) && !load.hasExistingPath();
-  }
-
-  /** Returns whether the command asks for further documents with the rows of {@code original}. */
-  private static boolean isSeparateFile(Request request, Load original, @Nullable Load previous) {
-    if (!request.restarts) {
-      return false;
+  /** Returns a load under other paths from which a file without ids may have come. */
+  @Nullable Load findOriginal(Request request, @Nullable Load previous) {
+    if (!request.needsIds
+        || request.rowCount == 0
+        || (previous != null && previous.hasSameContent)) {
+      return null;
     }
-    boolean isCopy =
-        original.getState().paths().stream().map(Path::of).anyMatch(request.file::hasCopyAt);
-    if (isCopy && !request.isFinishedBy(original)) {
-      throw new IllegalArgumentException(
-          describeOriginal(request, original)
-              + ", whose load is unfinished. Omit --restart to finish it. If this is another file,"
-              + " --restart then loads its rows as further documents.");
+    Load ofInode = findLastUse(LoadState::inodes, request.file.inode());
+    if (ofInode != null
+        && ofInode.hasSameContent
+        && (previous == null || !ofInode.sharesIds(previous))) {
+      return ofInode;
     }
-    if (!isCopy
-        && original.hasExistingPath()
-        && previous != null
-        && !previous.sharesIds(original)) {
-      if (request.uncertainRows == UncertainRows.STOP) {
-        throw new IllegalArgumentException(
-            describeOriginal(request, original)
-                + ". If that file was moved here, pass --uncertain-rows skip. To load its rows as"
-                + " further documents, pass --uncertain-rows resend.");
-      }
-      return request.uncertainRows == UncertainRows.RESEND;
+    Load ownVersion =
+        findLatest(load -> load.hasSameContent && previous != null && load.sharesIds(previous));
+    if (ownVersion != null) {
+      return ownVersion.hasAnyPath(request.file.getPaths()) ? null : ownVersion;
     }
-    return isCopy
-        || (request.isFinishedBy(original) && request.uncertainRows == UncertainRows.RESEND);
+    Load ofContent = findLatest(Load::hasSameContent);
+    if (ofContent != null) {
+      return ofContent;
+    }
+    return ofInode == null
+            || (previous != null
+                && ofInode.sharesIds(previous)
+                && ofInode.hasAnyPath(request.file.getPaths()))
+        ? null
+        : ofInode;
   }
 
-  /** The command's path is not recorded, so that its other contents get their own ids. */
-  private Checkpoint continueOriginal(Request request, Load original, Consumer<String> warnings) {
-    String subject = describeOriginal(request, original);
-    String advice =
-        "if this is another file, --restart --uncertain-rows resend loads its rows as further"
-            + " documents";
-    boolean hasSameOptions = original.checkpoint.options().equals(request.options);
-    if (!hasSameOptions && !request.restarts) {
-      throw new IllegalArgumentException(
-          subject + " with other options. Repeat them to resume; " + advice);
-    }
-    warnings.accept(subject + ", so it counts as that file; " + advice);
-    return request.restarts && (!hasSameOptions || request.isFinishedBy(original))
-        ? beginLoad(request, original, Set.of())
-        : original.checkpoint;
+  private static boolean isSameFile(Request request, Load original, @Nullable Load previous) {
+    return (previous != null && previous.sharesIds(original))
+        || isMoved(request, original, previous)
+        || request.confirmSameFile(original);
   }
 
-  private static String describeOriginal(Request request, Load original) {
-    return "[%s] has no ids, and the content that was loaded from [%s]"
-        .formatted(request.file.givenPath(), original.checkpoint.path());
+  /** A checkpoint of release 0.2.0 has no inode, and a retry may have downloaded its file again. */
+  static boolean isMoved(Request request, Load original, @Nullable Load previous) {
+    LoadState state = original.getState();
+    boolean needsInode =
+        !state.inodes().isEmpty() && (previous != null || request.isFinishedBy(original));
+    return original.hasSameContent
+        && (state.inodes().containsKey(request.file.inode())
+            || (!needsInode
+                && state.paths().keySet().stream()
+                    .map(Path::of)
+                    .noneMatch(request.file::hasCopyAt)));
   }
 
   /** Format version 1 records only the target of a symbolic link, which may have moved since. */
@@ -212,7 +260,7 @@ final class LoadHistory {
               + " them in a new file. "
               + RESTART_ADVICE);
     }
-    Load latest = findLatestVersion(previous);
+    Load latest = findLatest(previous::sharesIds);
     if (request.needsIds
         && !previous.hasSameContent
         && latest != null
@@ -223,25 +271,45 @@ final class LoadHistory {
                + " they have changed separately. To load rows that both have only once, pass"
                + " --uncertain-rows skip. Otherwise put the rows that are not loaded yet in a new"
                + " file.")
-              .formatted(request.file.givenPath(), latest.getState().paths()));
+              .formatted(request.file.givenPath(), latest.getState().paths().keySet()));
     }
   }
 
-  private Checkpoint beginLoad(Request request, @Nullable Load previous, Set<String> newPaths) {
-    String idPath = previous == null ? request.file.path().toString() : previous.checkpoint.path();
-    Set<String> paths = new TreeSet<>(newPaths);
+  private Checkpoint beginLoad(Request request, @Nullable Load previous, String idPath) {
+    Map<String, Long> paths = new TreeMap<>();
+    Map<String, Long> inodes = Map.of();
     Load replaced =
         findLatest(load -> load.hasSameContent && load.checkpoint.path().equals(idPath));
     if (replaced != null) {
-      replaced.getState().paths().stream()
-          .filter(path -> replaced.equals(findLatest(load -> load.hasAnyPath(Set.of(path)))))
-          .forEach(paths::add);
+      paths.putAll(replaced.getState().paths());
+      inodes = replaced.getState().inodes();
+      if (!request.needsIds) {
+        paths
+            .keySet()
+            .removeIf(path -> !replaced.equals(findLatest(load -> load.hasAnyPath(Set.of(path)))));
+      }
     }
+    // Loading an archived version again does not make it the file's latest.
+    long sequence =
+        request.needsIds
+                && previous != null
+                && previous.hasSameContent
+                && !previous.equals(findLatest(previous::sharesIds))
+            ? previous.getState().sequence()
+            : nextSequence;
     long legacyRowCount = previous == null ? 0 : previous.getState().legacyRowCount();
     return Checkpoint.createInitial(
         idPath,
         request.options,
         new LoadState(
-            nextSequence, paths, ColumnTypes.NONE, previous != null, true, true, legacyRowCount));
+                sequence,
+                paths,
+                inodes,
+                ColumnTypes.NONE,
+                previous != null,
+                true,
+                true,
+                legacyRowCount)
+            .addFile(request.file, nextSequence));
   }
 }

@@ -24,6 +24,7 @@ final class RowPipeline {
   private final Runnable fileCheck;
   private final ProgressBar progress;
   private final DerivedIds derivedIds;
+  private final RowIdentity.Factory identities;
   private final @Nullable IdLog idLog;
   private final ExecutorService executor = Executors.newSingleThreadExecutor();
   private Future<?> previousBatch = CompletableFuture.completedFuture(null);
@@ -45,6 +46,7 @@ final class RowPipeline {
     this.fileCheck = fileCheck;
     this.progress = progress;
     derivedIds = new DerivedIds(start.path());
+    identities = new RowIdentity.Factory(start.path());
   }
 
   void loadRows(RowSource source) throws IOException {
@@ -85,10 +87,10 @@ final class RowPipeline {
   private Item createItem(long rowNumber, Row.Write write) {
     boolean needsId = write.needsId();
     if (needsId) {
-      String id = derivedIds.deriveId(write.formatIdentity());
-      if (idLog != null) {
-        id = idLog.resolveDocumentId(id, Objects.requireNonNull(write.body()));
-      }
+      String id =
+          idLog == null
+              ? derivedIds.deriveId(Objects.requireNonNull(write.body()))
+              : idLog.resolveDocumentId(identities.identifyRow(write));
       write.metadata().put(Row.ID, id);
     }
     return new Item(rowNumber, write, needsId);
