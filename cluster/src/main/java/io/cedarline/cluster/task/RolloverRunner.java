@@ -113,7 +113,8 @@ final class RolloverRunner implements TaskRunner {
       }
     }
     Task.Progress progress =
-        Task.Progress.of(
+        createProgress(
+            task,
             waitsForDisk ? DISK_WAIT_PHASE : "building",
             BUILD_WEIGHT * builtSum / routes.size(),
             readyCount,
@@ -121,6 +122,17 @@ final class RolloverRunner implements TaskRunner {
     return readyCount < routes.size()
         ? Step.continueAt(progress)
         : new Step(progress, new TaskCommands.DecideRollover(task.id(), task.target(), null));
+  }
+
+  /** A lower fraction is not recorded, and must not hide a new phase after a build is discarded. */
+  private static Task.Progress createProgress(
+      Task task, String phase, double fraction, int completedShardCount, int shardCount) {
+    Task.Progress stored = task.progress();
+    return Task.Progress.of(
+        phase,
+        phase.equals(stored.phase()) ? fraction : Math.max(fraction, stored.fraction()),
+        completedShardCount,
+        shardCount);
   }
 
   private static Optional<ShardStatus.Rollover> findBuild(ShardStatus status, Task task) {
@@ -157,7 +169,7 @@ final class RolloverRunner implements TaskRunner {
     double fraction = BUILD_WEIGHT + (1 - BUILD_WEIGHT) * finishedCount / routes.size();
     String phase = waitsForDisk ? DISK_WAIT_PHASE : "switching";
     return finishedCount < routes.size() || !haveLongerLeasesEnded(index)
-        ? Step.continueAt(Task.Progress.of(phase, fraction, finishedCount, routes.size()))
+        ? Step.continueAt(createProgress(task, phase, fraction, finishedCount, routes.size()))
         : Step.complete(task, Task.Progress.of("done", 1, finishedCount, routes.size()));
   }
 
