@@ -7,4 +7,20 @@ Found by a model tester of the fix of [feed-4](feed-4-push-backlog-exhausts-heap
   time out in the other half, so the stall grew to 60 s.
 - **Fix.** While the budget is exhausted, a consumer sends requests of at most 128 KiB, which need a reservation only during their collection.
 - **Test.** `PushDeliveryTest.sinksThatTimeOutOnAppendsDoNotDelayAFastSink`.
-- **Cost.** Up to 16 MiB more for 128 consumers. An event of over 64 KiB can still wait behind hung sinks.
+- **Cost.** Up to 16 MiB more for 128 consumers.
+
+## Large events
+
+An event of over 64 KiB still waited for the budget.
+
+- **Fix.** The budget has 20 MiB of headroom for a waiter whose failure domain holds no bytes. A domain is a sink's host and port, except that all
+  sinks whose last request failed are one domain. Hung sinks therefore cannot use up the headroom, and those with small events never wait for it.
+- **Rejected on paper.** Cancelling the oldest requests: a sink that is only slow could then never receive a large event.
+- **Test.** `PushDeliveryTest.hungSinksDoNotDelayLargeEventsOfAnotherSink`.
+- **Cost.** Up to 20 MiB more.
+- **Limit.** Until hung sinks have timed out once, a large event still waits if it has their address, or if they have many addresses and large events of their own.
+  Before that timeout, they look like slow sinks, and the memory has to be bounded.
+
+`feed/silent_sink_stalls_large_events.py` passed in three of five runs without this fix. The first guess was that the queue froze before its first answers,
+but the script also passed after waiting for an append to every topic. By the code, a frozen queue gets only the requests that are in flight or collected at that
+moment, and queries afterwards, so a race decides whether they fill the budget. `feed/hung_appends_stall_large_events.py` has a sink that keeps getting full requests.

@@ -1,6 +1,6 @@
-# operations-33: a restore accepted a refused sink and pull cursor, and skipped restored events
+# operations-33, clients-55: a restore accepted a refused sink and pull cursor, and skipped restored events
 
-Found by a model tester of the operator's tools. The fix of [J6](J6-restore-drops-undelivered-events.md) had left it.
+Found by the model testers of the operator's tools and of the clients. The fix of [J6](J6-restore-drops-undelivered-events.md) had left it.
 
 - **Symptom.** After a start from an old disk, a sink and a pull cursor were refused. After a backup and its restore, both were caught up without
   the 100 writes since that start.

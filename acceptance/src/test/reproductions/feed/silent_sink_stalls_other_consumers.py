@@ -17,7 +17,6 @@ from cluster import BASE_PORT, CONTROL, run_reproduction, wait_until
 
 EXECUTABLE = os.environ["PREVIOUS_CEDARLINE"] if "--previous" in sys.argv else CURRENT_EXECUTABLE
 HAS_HUNG_APPENDS = "--hung-appends" in sys.argv
-CONSUMER_COUNT = 32 if HAS_HUNG_APPENDS else 64
 
 
 def create_consumer(url: str, name: str, index_name: str, sink_url: str) -> None:
@@ -25,7 +24,7 @@ def create_consumer(url: str, name: str, index_name: str, sink_url: str) -> None
     call_checked(url, "PUT", f"/_feed/{name}", {"index": index_name, "sink": sink})
 
 
-def main(order_length: int = 0) -> str | None:
+def main(order_length: int = 0, has_hung_appends: bool = HAS_HUNG_APPENDS) -> str | None:
     with Deployment() as deployment:
         (node,) = deployment.form_cluster(1, executable=EXECUTABLE)
         url, queue = node.url, deployment.start_queue(5, EXECUTABLE)
@@ -36,8 +35,8 @@ def main(order_length: int = 0) -> str | None:
         for index_name in ("listings", "orders"):
             call_checked(url, "PUT", f"/{index_name}", {"settings": settings})
         create_consumer(url, "billing", "orders", healthy_sink.url)
-        for number in range(CONSUMER_COUNT):
-            sink_url = hung_sink.url if HAS_HUNG_APPENDS else queue.url
+        for number in range(32 if has_hung_appends else 64):
+            sink_url = hung_sink.url if has_hung_appends else queue.url
             create_consumer(url, f"consumer-{number}", "listings", sink_url)
         for number in range(40):
             document_ids = (f"L{number}-{each}" for each in range(250))

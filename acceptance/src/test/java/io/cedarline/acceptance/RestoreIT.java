@@ -500,6 +500,8 @@ class RestoreIT {
     for (int i = 0; i < 30; i++) {
       putInSource("/backlog/_doc/" + i % 7, "{'price':" + i + "}");
     }
+    String earlier =
+        "{'cursor':" + readFeed(source, "committed", "{'max_events':29}").path("cursor") + "}";
     String committed = "{'cursor':" + readFeed(source, "committed", "{}").path("cursor") + "}";
     send(source, "POST", "/_feed/committed/_commit", committed).checkSuccess();
     JsonNode expected = readFeed(source, "backlog", "{}").path("events");
@@ -510,9 +512,10 @@ class RestoreIT {
     }
     for (String operation : List.of("_read", "_commit")) {
       assertError(
-          send(target, "POST", "/_feed/committed/" + operation, committed),
-          400,
-          "invalid_cursor_exception");
+          send(target, "POST", "/_feed/committed/" + operation, earlier),
+          410,
+          "history_trimmed_exception");
+      send(target, "POST", "/_feed/committed/" + operation, committed).checkSuccess();
     }
     assertThat(readFeed(target, "committed", "{}").path("events")).isEmpty();
 
@@ -624,6 +627,30 @@ class RestoreIT {
     waitUntil(
         "the refusal",
         () -> target.getClient().get("/_feed/edited").getText().contains("follows other events"));
+  }
+
+  @Test
+  void snapshotIsCompletedOnlyForTheSinkThatHasItsCopies() throws Exception {
+    putInSource("/mirrored/_doc/1", "{}");
+    FeedReader.createPushConsumer(
+        source, "mirrored", "{\"index\":\"mirrored\",\"start\":\"snapshot\"}");
+    String path = "/_feed/mirrored";
+    waitUntil("the snapshot", () -> source.getClient().get(path).getText().contains("completed"));
+    waitUntil(
+        "the acknowledgement", () -> readFeed(source, "mirrored", "{}").path("events").isEmpty());
+    copyIndices("mirrored");
+    send(target, "POST", path + "/_resume", null).checkSuccess();
+    waitUntil(
+        "the sink's answer", () -> target.getClient().get(path).getText().contains("completed"));
+
+    String sink = "{'type':'queue','url':'" + source.getQueue().getUrl() + "','topic':'empty'}";
+    send(target, "PUT", path + "/_sink", sink).checkSuccess();
+
+    waitUntil(
+        "the refusal",
+        () -> target.getClient().get(path).getText().contains("the sink lacks events"));
+    assertThat(target.getClient().get(path).requireSuccess().at("/snapshot/state").asText())
+        .isEqualTo("delivering");
   }
 
   @Test

@@ -103,10 +103,6 @@ record ConsumerRestore(Transfer transfer, Manifest.Index index, List<JsonNode> c
         .toList();
   }
 
-  /**
-   * Without restored events, former pull cursors are refused. Those of a sink still show whether it
-   * lacks events.
-   */
   private ObjectNode createFeedReferences(JsonNode consumer) {
     JsonNode feed = index.findFeed(consumer);
     ObjectNode references = Json.MAPPER.createObjectNode();
@@ -117,7 +113,7 @@ record ConsumerRestore(Transfer transfer, Manifest.Index index, List<JsonNode> c
     if (feed.hasNonNull("missed_alias")) {
       references.set("missed_alias", feed.get("missed_alias"));
     }
-    if (index.countEvents(consumer) > 0 || (consumer.has("sink") && feed.has("former_feeds"))) {
+    if (feed.has("former_feeds")) {
       JsonNode formerFeeds = feed.get("former_feeds").deepCopy();
       ((ObjectNode) formerFeeds.get(formerFeeds.size() - 1))
           .setAll(feed.<ObjectNode>deepCopy().retain("backlog_start", "timelines"));

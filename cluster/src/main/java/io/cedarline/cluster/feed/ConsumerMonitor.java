@@ -23,6 +23,7 @@ import io.cedarline.shard.LocalShards;
 import io.cedarline.shard.ShardReplica;
 import io.cedarline.shard.ShardStatus;
 import io.cedarline.shard.consumer.ConsumerPosition;
+import io.cedarline.shard.consumer.ConsumerStart;
 import io.cedarline.shard.consumer.FeedState;
 import io.cedarline.shard.consumer.SnapshotScan;
 import java.time.Duration;
@@ -172,19 +173,28 @@ final class ConsumerMonitor {
                     ? new ShardLag(
                         Math.max(1, lag.eventCount()), true, lag.millis(), lag.retainedBytes())
                     : lag)
-        .thenApply(lag -> createReport(replica, logged, confirmedPosition, progress, lag));
+        .thenApply(
+            lag -> createReport(replica, consumer, logged, confirmedPosition, progress, lag));
   }
 
   private static ShardReport createReport(
       ShardReplica replica,
+      ConsumerConfig consumer,
       ConsumerPosition logged,
       long confirmedPosition,
       DeliveryProgress progress,
       ShardLag lag) {
     SnapshotScan scan = logged.snapshot();
     if (!scan.isRunning()) {
+      // A restored consumer's copies precede its start, and only its sink can show that it has
+      // them.
+      boolean mayLackFormerCopies =
+          consumer.sink() != null
+              && consumer.registration().start().equals(ConsumerStart.SNAPSHOT)
+              && scan.endSequence() < logged.startSequence()
+              && progress.delivered().entries().isEmpty();
       SnapshotStatus snapshot =
-          confirmedPosition < scan.endSequence()
+          mayLackFormerCopies || confirmedPosition < scan.endSequence()
               ? new SnapshotStatus(SnapshotStatus.State.DELIVERING, 0)
               : SnapshotStatus.COMPLETED;
       return new ShardReport(toState(progress), lag, snapshot, progress.error());

@@ -86,7 +86,11 @@ public final class FeedService {
     RangeReader reader = new RangeReader(waiters, runtime.getExecutor(WorkerPool.READ));
     pullCoordinator =
         new PullCoordinator(
-            loop, new RoutedReadClient(router, reader), runtime.getFeatureLevel(), readMemoryBytes);
+            loop,
+            new RoutedReadClient(router, reader),
+            runtime.getFeatureLevel(),
+            readMemoryBytes,
+            () -> runtime.createRandom().nextLong(1, Long.MAX_VALUE));
     recentEvents = new RecentEvents(fences, router);
     startTimeValidator = new StartTimeValidator(runtime.getClock(), fences, router);
     monitor = new ConsumerMonitor(metadata, router, localShards, publisher, runtime.getClock());

@@ -23,34 +23,44 @@ import org.apache.commons.codec.digest.HmacUtils;
  * a read has returned. It is unpadded URL-safe Base64 of:
  *
  * <pre>
- * version (1 byte), index UUID, consumer UUID, scope, positions, from version 2 the epoch ids
- * and the former cursors,
+ * version (1 byte), index UUID, consumer UUID, scope, positions, from version 2 the epoch ids,
+ * the former cursors and the id of the first read,
  * the first 16 bytes of the HMAC-SHA256 of all that, keyed by the consumer's cursor key
  * </pre>
  *
  * @param scope the hashes that the client reads: all, or one slice
  * @param positions within {@code scope}; a gap, left by a shard that has not answered yet, stands
- *     for the committed position
+ *     for the consumer's start if there are {@code formerCursors}, and otherwise for the position
+ *     that is committed when the shard first sees {@code firstReadId}
  * @param epochIds for each position, the {@code Epochs} id of the event before it; a gap for a
  *     position that was read below feature level 2
  * @param formerCursors the cursors from before a restore that this one continues
+ * @param firstReadId random if {@code positions} has a gap, from feature level 2; otherwise {@link
+ *     #NO_READ_ID}
  */
 public record FeedCursor(
     HashRange scope,
     RangePositions positions,
     RangePositions epochIds,
-    FormerCursors formerCursors) {
+    FormerCursors formerCursors,
+    long firstReadId) {
+  static final long NO_READ_ID = 0;
+
   private static final int FORMAT_VERSION = 2;
   private static final int SIGNATURE_BYTES = 16;
   private static final int MAX_TEXT_LENGTH = 1 << 20;
 
   public FeedCursor(HashRange scope, RangePositions positions, RangePositions epochIds) {
-    this(scope, positions, epochIds, FormerCursors.EMPTY);
+    this(scope, positions, epochIds, FormerCursors.EMPTY, NO_READ_ID);
   }
 
   public String encode(ConsumerConfig consumer) {
     int version =
-        epochIds.entries().isEmpty() && formerCursors.entries().isEmpty() ? 1 : FORMAT_VERSION;
+        epochIds.entries().isEmpty()
+                && formerCursors.entries().isEmpty()
+                && firstReadId == NO_READ_ID
+            ? 1
+            : FORMAT_VERSION;
     BinaryWriter output = new BinaryWriter().writeByte(version);
     consumer.toFeedId().write(output);
     scope.write(output);
@@ -58,6 +68,7 @@ public record FeedCursor(
     if (version > 1) {
       epochIds.write(output);
       formerCursors.write(output);
+      output.writeVarLong(firstReadId);
     }
     output.writeRawBytes(
         computeSignature(consumer.cursorKey(), output.toByteArray()), 0, SIGNATURE_BYTES);
@@ -95,7 +106,8 @@ public record FeedCursor(
               HashRange.read(input),
               RangePositions.read(input),
               version > 1 ? RangePositions.read(input) : RangePositions.EMPTY,
-              version > 1 ? FormerCursors.read(input) : FormerCursors.EMPTY);
+              version > 1 ? FormerCursors.read(input) : FormerCursors.EMPTY,
+              version > 1 ? input.readVarLong() : NO_READ_ID);
       cursor.checkRestoredEvents(consumer, feed);
       cursor.checkTimelines(consumer, feed);
       return feed.equals(consumer.toFeedId())
@@ -104,7 +116,8 @@ public record FeedCursor(
               cursor.scope,
               RangePositions.EMPTY,
               RangePositions.EMPTY,
-              cursor.formerCursors.withCursor(feed, cursor.positions));
+              cursor.formerCursors.withCursor(feed, cursor.positions),
+              NO_READ_ID);
     } catch (IllegalArgumentException | CorruptDataException | UnsupportedVersionException e) {
       throw createError("it is malformed: " + e.getMessage());
     }
@@ -156,7 +169,8 @@ public record FeedCursor(
         slice,
         positions.restrictTo(slice),
         epochIds.restrictTo(slice),
-        formerCursors.restrictTo(slice));
+        formerCursors.restrictTo(slice),
+        firstReadId);
   }
 
   private static CedarlineException createError(String detail) {

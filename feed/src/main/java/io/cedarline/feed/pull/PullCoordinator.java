@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 
 /** Admits and starts the reads that this node coordinates. Thread-safe; the loop owns the state. */
 public final class PullCoordinator {
@@ -28,12 +29,19 @@ public final class PullCoordinator {
   private final FeatureLevel featureLevel;
   private final ReadSlots slots;
   private final UnresponsiveRanges unresponsive;
+  private final LongSupplier readIdGenerator;
 
   /** In order of their start. The value tells whether a read has had {@link #MIN_WAIT}. */
   private final Map<PullOperation, Boolean> activeReads = new LinkedHashMap<>();
 
+  /** {@code readIdGenerator} returns random positive numbers. */
   public PullCoordinator(
-      EventLoop loop, RangeReadClient client, FeatureLevel featureLevel, long memoryBytes) {
+      EventLoop loop,
+      RangeReadClient client,
+      FeatureLevel featureLevel,
+      long memoryBytes,
+      LongSupplier readIdGenerator) {
+    this.readIdGenerator = readIdGenerator;
     slots = new ReadSlots(Math.clamp(memoryBytes / BYTES_PER_SLOT, 2, MAX_ACTIVE_READ_COUNT));
     unresponsive = new UnresponsiveRanges(loop);
     this.loop = loop;
@@ -73,7 +81,16 @@ public final class PullCoordinator {
         featureLevel.getCommitted() >= FeatureLevel.SECOND
             || !cursor.epochIds().entries().isEmpty();
     PullOperation read =
-        new PullOperation(consumer, cursor, usesEpochs, request, loop, client, unresponsive, slots);
+        new PullOperation(
+            consumer,
+            cursor,
+            usesEpochs,
+            request,
+            loop,
+            client,
+            unresponsive,
+            slots,
+            readIdGenerator);
     activeReads.put(read, false);
     EventLoop.Timer timer = loop.schedule(MIN_WAIT, () -> activeReads.replace(read, true));
     return read.start()

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +58,8 @@ final class PullOperation {
   private final ConsumerConfig consumer;
   private final HashRange scope;
   private final FormerCursors formerCursors;
+  private final long firstReadId;
+  private final LongSupplier readIdGenerator;
   private final boolean usesEpochs;
   private final Duration maxWait;
   private final BooleanSupplier isAbandoned;
@@ -102,7 +105,9 @@ final class PullOperation {
       EventLoop loop,
       RangeReadClient client,
       UnresponsiveRanges unresponsive,
-      ReadSlots slots) {
+      ReadSlots slots,
+      LongSupplier readIdGenerator) {
+    this.readIdGenerator = readIdGenerator;
     this.slots = slots;
     this.consumer = consumer;
     this.usesEpochs = usesEpochs;
@@ -111,6 +116,7 @@ final class PullOperation {
     this.unresponsive = unresponsive;
     scope = cursor.scope();
     formerCursors = cursor.formerCursors();
+    firstReadId = cursor.firstReadId();
     maxWait = request.maxWait();
     isAbandoned = request.isAbandoned();
     startPositions = cursor.positions();
@@ -209,6 +215,7 @@ final class PullOperation {
             merger.getPositions().restrictTo(range),
             usesEpochs ? merger.getEpochIds().restrictTo(range) : null,
             formerCursors.restrictTo(range),
+            firstReadId,
             Math.ceilDiv(merger.getRemainingEventCount(), rangeCount),
             maxByteCount,
             largeEventRanges.remove(range),
@@ -348,7 +355,8 @@ final class PullOperation {
                   scope,
                   merger.getPositions(),
                   merger.getEpochIds(),
-                  reachedEnd ? FormerCursors.EMPTY : formerCursors)
+                  reachedEnd ? FormerCursors.EMPTY : formerCursors,
+                  selectFirstReadId())
               .encode(consumer);
       result.complete(
           new PullResult(merger.getEvents(), cursor, List.copyOf(unavailable), reachedEnd));
@@ -359,5 +367,14 @@ final class PullOperation {
       caughtUp.forEach(range -> sendRead(range, shardCount, true));
       caughtUp.clear();
     }
+  }
+
+  private long selectFirstReadId() {
+    if (merger.getPositions().covers(scope)) {
+      return FeedCursor.NO_READ_ID;
+    }
+    return usesEpochs && firstReadId == FeedCursor.NO_READ_ID
+        ? readIdGenerator.getAsLong()
+        : firstReadId;
   }
 }

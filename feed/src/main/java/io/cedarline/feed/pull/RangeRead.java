@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Asks a shard for the events in its part of {@code range}.
  *
- * @param positions a gap stands for the committed position
+ * @param positions as in {@link FeedCursor}
  * @param epochIds as in {@link FeedCursor}; null below feature level 2, where the page has no
  *     epochs either
  * @param admitsLargeEvent whether the first event may exceed {@code maxByteCount}
@@ -26,6 +26,7 @@ public record RangeRead(
     RangePositions positions,
     @Nullable RangePositions epochIds,
     FormerCursors formerCursors,
+    long firstReadId,
     int maxEventCount,
     int maxByteCount,
     boolean admitsLargeEvent,
@@ -37,6 +38,7 @@ public record RangeRead(
   private static final int LONG_POLL_FLAG = 1;
   private static final int EPOCH_IDS_FLAG = 2;
   private static final int FORMER_CURSORS_FLAG = 4;
+  private static final int FIRST_READ_ID_FLAG = 8;
 
   public static final Codec<RangeRead> CODEC = new Codec<>(RangeRead::write, RangeRead::read);
 
@@ -49,12 +51,16 @@ public record RangeRead(
     output.writeByte(
         (longPoll ? LONG_POLL_FLAG : 0)
             | (epochIds == null ? 0 : EPOCH_IDS_FLAG)
-            | (hasFormerCursors ? FORMER_CURSORS_FLAG : 0));
+            | (hasFormerCursors ? FORMER_CURSORS_FLAG : 0)
+            | (firstReadId == FeedCursor.NO_READ_ID ? 0 : FIRST_READ_ID_FLAG));
     if (epochIds != null) {
       epochIds.write(output);
     }
     if (hasFormerCursors) {
       formerCursors.write(output);
+    }
+    if (firstReadId != FeedCursor.NO_READ_ID) {
+      output.writeLong(firstReadId);
     }
   }
 
@@ -72,6 +78,7 @@ public record RangeRead(
         positions,
         (flags & EPOCH_IDS_FLAG) == 0 ? null : RangePositions.read(input),
         (flags & FORMER_CURSORS_FLAG) == 0 ? FormerCursors.EMPTY : FormerCursors.read(input),
+        (flags & FIRST_READ_ID_FLAG) == 0 ? FeedCursor.NO_READ_ID : input.readLong(),
         maxEventCount,
         maxByteCount,
         admitsLargeEvent,

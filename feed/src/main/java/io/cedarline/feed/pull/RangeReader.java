@@ -52,7 +52,6 @@ public final class RangeReader {
    */
   private static CompletableFuture<RangePositions> resolveStart(
       ShardReplica replica, RangeRead read, HashRange range) {
-    ConsumerConfig consumer = read.consumer();
     RangePositions positions = read.positions().restrictTo(range);
     if (read.longPoll() && positions.covers(range) && findCursorProblem(replica, read).isEmpty()) {
       return CompletableFuture.completedFuture(positions);
@@ -60,19 +59,42 @@ public final class RangeReader {
     return replica
         .awaitCommittedState()
         .thenCompose(_ -> ensureEpoch(replica, read))
-        .thenApply(
+        .thenCompose(
             _ -> {
               Optional<String> problem = findCursorProblem(replica, read);
               if (problem.isPresent()) {
                 throw new CedarlineException(FeedErrors.INVALID_CURSOR, problem.get());
               }
-              ConsumerPosition logged =
-                  replica
-                      .getFeedState()
-                      .findConsumer(consumer.uuid())
-                      .orElseThrow(() -> createNotReadyError(replica, consumer));
-              return positions.fillGaps(logged.acknowledged().restrictTo(range));
+              return fillGaps(replica, read, range);
             });
+  }
+
+  /** A gap in a returned cursor must stand for the same position in every read from that cursor. */
+  private static CompletableFuture<RangePositions> fillGaps(
+      ShardReplica replica, RangeRead read, HashRange range) {
+    ConsumerPosition logged = getConsumer(replica, read);
+    RangePositions defaults;
+    if (!read.formerCursors().entries().isEmpty()) {
+      defaults = RangePositions.of(range, logged.startSequence());
+    } else if (read.firstReadId() == FeedCursor.NO_READ_ID) {
+      defaults = logged.acknowledged();
+    } else {
+      defaults = logged.readStarts().findPositions(read.firstReadId());
+    }
+    RangePositions positions = read.positions().fillGaps(defaults).restrictTo(range);
+    return positions.covers(range)
+        ? CompletableFuture.completedFuture(positions)
+        : replica
+            .execute(
+                new ShardCommand.RecordReadStart(read.consumer().uuid(), read.firstReadId(), range))
+            .thenCompose(_ -> fillGaps(replica, read, range));
+  }
+
+  private static ConsumerPosition getConsumer(ShardReplica replica, RangeRead read) {
+    return replica
+        .getFeedState()
+        .findConsumer(read.consumer().uuid())
+        .orElseThrow(() -> createNotReadyError(replica, read.consumer()));
   }
 
   /**

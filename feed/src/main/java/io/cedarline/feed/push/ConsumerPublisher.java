@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
  * Delivers the shards that this node leads to one consumer's sink, with one request in flight.
  * During a backlog, the next request is collected meanwhile. The feed loop owns the state.
  */
-final class ConsumerPublisher {
+final class ConsumerPublisher implements RequestBudget.Holder {
   private static final Logger logger = LoggerFactory.getLogger(ConsumerPublisher.class);
 
   private static final Duration MIN_BACKOFF = Duration.ofMillis(50);
@@ -49,6 +49,7 @@ final class ConsumerPublisher {
   private final RequestBudget budget;
   private final RequestBudget smallRequestBudget;
   private final SinkConfig sink;
+  private final String sinkAddress;
   private final NavigableMap<ShardId, ShardDelivery> deliveries = new TreeMap<>();
   private ConsumerConfig consumer;
 
@@ -79,6 +80,13 @@ final class ConsumerPublisher {
     this.rounds = rounds;
     renderer = runtime.getExecutor(WorkerPool.READ);
     sink = Objects.requireNonNull(consumer.sink());
+    sinkAddress = sink.toAppendUri().getRawAuthority();
+  }
+
+  /** All sinks whose last request has failed are one domain, whatever their addresses. */
+  @Override
+  public String getFailureDomain() {
+    return sinkError == null ? sinkAddress : "";
   }
 
   SinkConfig getSink() {
@@ -116,7 +124,7 @@ final class ConsumerPublisher {
   DeliveryProgress getProgress(ShardId shardId) {
     ShardDelivery delivery = deliveries.get(shardId);
     DeliveryProgress progress =
-        delivery == null ? DeliveryProgress.UNKNOWN : delivery.getProgress();
+        delivery == null ? DeliveryProgress.UNKNOWN : delivery.getProgress(consumer);
     return progress.error() == null
         ? new DeliveryProgress(progress.delivered(), sinkError, false)
         : progress;
@@ -139,10 +147,10 @@ final class ConsumerPublisher {
     } else if (!findCandidates(List.of()).isEmpty()) {
       busy = true;
       requestRound = rounds.getCurrentRound();
-      if (budget.tryReserve()) {
+      if (budget.tryReserve(this)) {
         startRequest();
       } else {
-        smallRequestBudget.reserve(this::startSmallRequest);
+        smallRequestBudget.reserve(this, this::startSmallRequest);
       }
     }
   }
@@ -178,7 +186,7 @@ final class ConsumerPublisher {
         .thenAccept(
             collector -> {
               if (collector.getByteCount() > 2 * BatchCollector.SMALL_REQUEST_BYTE_BUDGET) {
-                budget.reserve(this::startRequest);
+                budget.reserve(this, this::startRequest);
               } else {
                 loop.execute(() -> sendRequest(collector));
               }
@@ -192,7 +200,8 @@ final class ConsumerPublisher {
         .start()
         .thenApply(
             collector -> {
-              source.release(RequestBudget.RESERVATION_BYTES - collector.getReservedByteCount());
+              source.release(
+                  this, RequestBudget.RESERVATION_BYTES - collector.getReservedByteCount());
               return collector;
             });
   }
@@ -226,7 +235,7 @@ final class ConsumerPublisher {
             .toList();
     int byteCount = collector.getReservedByteCount();
     if (items.isEmpty() || consumer.paused()) {
-      budget.release(byteCount);
+      budget.release(this, byteCount);
       resumeAfter(Duration.ZERO);
       return;
     }
@@ -253,20 +262,21 @@ final class ConsumerPublisher {
                         discardCollection(nextCollection);
                         handleFailure(senders, failure);
                       }
-                      budget.release(byteCount);
+                      budget.release(this, byteCount);
                     }));
   }
 
   /** Returns null if the position of some shard is not known yet, or the budget is exhausted. */
   private @Nullable CompletableFuture<BatchCollector> collectAhead(List<Item> inFlight) {
-    return deliveries.values().stream().allMatch(ShardDelivery::isConfirmed) && budget.tryReserve()
+    return deliveries.values().stream().allMatch(ShardDelivery::isConfirmed)
+            && budget.tryReserve(this)
         ? collectBatches(findCandidates(inFlight), budget, BatchCollector.REQUEST_BYTE_BUDGET)
         : null;
   }
 
   private void discardCollection(@Nullable CompletableFuture<BatchCollector> collection) {
     if (collection != null) {
-      collection.thenAccept(collector -> budget.release(collector.getReservedByteCount()));
+      collection.thenAccept(collector -> budget.release(this, collector.getReservedByteCount()));
     }
   }
 

@@ -40,8 +40,8 @@ public final class FeedPublisher implements ShardListener {
 
   public FeedPublisher(
       NodeRuntime runtime, EventLoop loop, SinkClient sinkClient, long memoryBytes) {
-    budget = new RequestBudget(memoryBytes / 2);
-    smallRequestBudget = new RequestBudget(memoryBytes / 2);
+    budget = new RequestBudget(memoryBytes / 2, 2 * RequestBudget.RESERVATION_BYTES);
+    smallRequestBudget = new RequestBudget(memoryBytes / 2, 0);
     this.runtime = runtime;
     this.loop = loop;
     this.sinkClient = sinkClient;

@@ -8,6 +8,7 @@ import io.cedarline.feed.ConsumerConfig;
 import io.cedarline.feed.FormerCursors;
 import io.cedarline.feed.SinkClient;
 import io.cedarline.feed.SinkConfig;
+import io.cedarline.shard.consumer.ConsumerStart;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -45,10 +46,11 @@ record FormerCursorQuery(ConsumerConfig consumer) {
 
   /**
    * Returns why the sink would miss events of {@code range}, or null. It needs no feed before the
-   * first of which it has received anything, so a new sink needs none.
+   * first of which it has received anything, so a new sink needs none, unless it mirrors a
+   * snapshot.
    */
   @Nullable String findProblem(List<BatchResult> results, HashRange range, UUID sinkId) {
-    boolean hasStarted = false;
+    boolean hasStarted = consumer.registration().start().equals(ConsumerStart.SNAPSHOT);
     for (int i = 0; i < results.size(); i++) {
       ConsumerConfig.KeyedFeed feed = consumer.formerFeeds().get(i);
       BatchResult result = results.get(i);

@@ -2,7 +2,12 @@ package io.cedarline.feed.push;
 
 import io.cedarline.common.index.Limits;
 import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Limits the bytes of events that a node's append requests hold. The feed loop owns the state. */
 final class RequestBudget {
@@ -10,33 +15,75 @@ final class RequestBudget {
   static final long RESERVATION_BYTES =
       BatchCollector.REQUEST_BYTE_BUDGET + 2L * Limits.MAX_DOCUMENT_BYTES;
 
-  private final Queue<Runnable> waiters = new ArrayDeque<>();
+  /** The sender of requests. */
+  interface Holder {
+    /** Returns a key that the holders share whose sinks are likely to hang together. */
+    String getFailureDomain();
+  }
+
+  private record Waiter(Holder holder, Runnable onReserved) {}
+
+  private final Queue<Waiter> waiters = new ArrayDeque<>();
+  private final Map<Holder, Long> byteCountsByHolder = new HashMap<>();
+  private final long headroomBytes;
   private long freeByteCount;
 
-  RequestBudget(long byteCount) {
+  /**
+   * Only a waiter whose failure domain holds no bytes may use the further {@code headroomBytes}.
+   */
+  RequestBudget(long byteCount, long headroomBytes) {
     freeByteCount = byteCount;
+    this.headroomBytes = headroomBytes;
   }
 
   /** Reserves {@link #RESERVATION_BYTES} unless that would have to wait. */
-  boolean tryReserve() {
+  boolean tryReserve(Holder holder) {
     boolean isAvailable = freeByteCount > 0 && waiters.isEmpty();
     if (isAvailable) {
-      freeByteCount -= RESERVATION_BYTES;
+      addBytes(holder, RESERVATION_BYTES);
     }
     return isAvailable;
   }
 
-  /** Runs {@code onReserved} once it has {@link #RESERVATION_BYTES}, in the order of the calls. */
-  void reserve(Runnable onReserved) {
-    waiters.add(onReserved);
-    release(0);
+  /**
+   * Runs {@code onReserved} once it has {@link #RESERVATION_BYTES}: from the headroom, or else in
+   * the order of the calls.
+   */
+  void reserve(Holder holder, Runnable onReserved) {
+    waiters.add(new Waiter(holder, onReserved));
+    release(holder, 0);
   }
 
-  void release(long byteCount) {
-    freeByteCount += byteCount;
-    while (freeByteCount > 0 && !waiters.isEmpty()) {
-      freeByteCount -= RESERVATION_BYTES;
-      waiters.remove().run();
+  void release(Holder holder, long byteCount) {
+    addBytes(holder, -byteCount);
+    for (Waiter waiter = findNextWaiter(); waiter != null; waiter = findNextWaiter()) {
+      waiters.remove(waiter);
+      addBytes(waiter.holder, RESERVATION_BYTES);
+      waiter.onReserved.run();
     }
+  }
+
+  private void addBytes(Holder holder, long byteCount) {
+    freeByteCount -= byteCount;
+    if (byteCountsByHolder.merge(holder, byteCount, Long::sum) == 0) {
+      byteCountsByHolder.remove(holder);
+    }
+  }
+
+  private @Nullable Waiter findNextWaiter() {
+    if (freeByteCount > 0 || waiters.isEmpty()) {
+      return waiters.peek();
+    }
+    if (freeByteCount + headroomBytes <= 0) {
+      return null;
+    }
+    Set<String> busyDomains =
+        byteCountsByHolder.keySet().stream()
+            .map(Holder::getFailureDomain)
+            .collect(Collectors.toSet());
+    return waiters.stream()
+        .filter(waiter -> !busyDomains.contains(waiter.holder.getFailureDomain()))
+        .findFirst()
+        .orElse(null);
   }
 }

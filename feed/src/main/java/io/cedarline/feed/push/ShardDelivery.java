@@ -69,6 +69,7 @@ final class ShardDelivery {
   private @Nullable String formerCursorProblem;
 
   private @Nullable String error;
+  private boolean hasCheckedFormerCursors;
   private boolean usesTokens;
   private long idleTickCount;
   private boolean suspendedUntilTick;
@@ -95,12 +96,17 @@ final class ShardDelivery {
     return replica;
   }
 
-  DeliveryProgress getProgress() {
+  /** A restored consumer's position is unknown until its former cursors are accepted. */
+  DeliveryProgress getProgress(ConsumerConfig consumer) {
     if (formerCursorProblem != null) {
-      return new DeliveryProgress(delivered, formerCursorProblem, true);
+      return new DeliveryProgress(RangePositions.EMPTY, formerCursorProblem, true);
     }
     return new DeliveryProgress(
-        delivered, error, cursorProblem != null && cursorProblem.equals(error));
+        hasCheckedFormerCursors || consumer.formerFeeds().isEmpty()
+            ? delivered
+            : RangePositions.EMPTY,
+        error,
+        cursorProblem != null && cursorProblem.equals(error));
   }
 
   /** Returns whether the next batch should carry events. */
@@ -155,6 +161,7 @@ final class ShardDelivery {
       suspend(problem);
     }
     formerCursorProblem = problem;
+    hasCheckedFormerCursors = true;
   }
 
   /** A query has no token, so that a sink without tokens can answer it. */

@@ -53,7 +53,12 @@ final class ModelPullClient implements RangeReadClient {
     SimulatedRuntime runtime = new SimulatedRuntime(cluster.scheduler, "coordinator");
     runtime.getFeatureLevel().recordCommitted(cluster.featureLevel);
     coordinator =
-        new PullCoordinator(runtime.createEventLoop("feed"), this, runtime.getFeatureLevel(), 0);
+        new PullCoordinator(
+            runtime.createEventLoop("feed"),
+            this,
+            runtime.getFeatureLevel(),
+            0,
+            cluster.scheduler::getNanoTime);
   }
 
   /** Reads from the current cursor without keeping the result. */

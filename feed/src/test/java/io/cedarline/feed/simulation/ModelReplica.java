@@ -105,6 +105,7 @@ final class ModelReplica implements ShardReplica {
                     shard.acknowledgeDelivery(delivery);
                 case ShardCommand.RewindConsumer rewind -> shard.rewindConsumer(rewind);
                 case ShardCommand.SetCursorLimit set -> shard.setCursorLimit(set);
+                case ShardCommand.RecordReadStart start -> shard.recordReadStart(start);
                 default -> throw new AssertionError("the feed must not execute " + command);
               }
               applyCommittedEntries();

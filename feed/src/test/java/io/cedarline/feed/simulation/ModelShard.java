@@ -79,6 +79,12 @@ final class ModelShard {
         command.consumerUuid(), (_, old) -> old.rewindTo(command.position(), command.limit()));
   }
 
+  void recordReadStart(ShardCommand.RecordReadStart command) {
+    consumers.computeIfPresent(
+        command.consumerUuid(),
+        (_, old) -> old.recordReadStart(command.firstReadId(), command.range()));
+  }
+
   void beginEpoch(long epochId) {
     epochs = epochs.beginEpoch(epochId, history.size());
   }

@@ -38,6 +38,49 @@ class PullDeliveryTest {
     assertThat(client.readPage(101)).usingRecursiveComparison().isEqualTo(first);
   }
 
+  /** Reads from the client's cursor to the end, commits, and reads from that cursor again. */
+  private void assertRepeatableAfterCommit(ModelPullClient reader, int expectedCount) {
+    String cursor = reader.cursor;
+    for (int attempt = 0; attempt < 2; attempt++) {
+      reader.events.clear();
+      reader.cursor = cursor;
+      while (!reader.readPage(100).caughtUp()) {
+        cluster.scheduler.runFor(Duration.ofSeconds(1));
+      }
+      assertThat(reader.events).hasSize(expectedCount);
+      reader.commitCursor();
+      cluster.splitShard(cluster.getShards().getFirst(), 1, Duration.ZERO);
+    }
+  }
+
+  @Test
+  void cursorOfAFirstReadThatMissedAShardIsRepeatableAfterACommit() {
+    cluster.addConsumer("history-holder", false, Origin.CLIENT);
+    cluster.commitWrites(50);
+    client.readToEnd(100);
+    client.commitCursor();
+    cluster.commitWrites(100);
+    client.unreachableShards.add(cluster.getShards().getFirst());
+    client.cursor = null;
+    client.readPage(5);
+    client.readPage(5);
+    client.unreachableShards.clear();
+
+    assertRepeatableAfterCommit(client, 90);
+  }
+
+  @Test
+  void cursorOfAFormerFeedIsRepeatableAfterACommit() {
+    cluster.addConsumer("history-holder", false, Origin.CLIENT);
+    ConsumerConfig former = cluster.addConsumer("former", false, Origin.CLIENT);
+    ModelPullClient restored =
+        new ModelPullClient(cluster, consumer.withFormerFeeds(former.listFeeds()), null);
+    restored.cursor = new ModelPullClient(cluster, former, null).readPage(1).cursor();
+    cluster.commitWrites(100);
+
+    assertRepeatableAfterCommit(restored, 100);
+  }
+
   @Test
   void oneHotShardFillsAPage() {
     for (int i = 0; i < 150; i++) {

@@ -9,6 +9,7 @@ import io.cedarline.common.sink.AppendRequest;
 import io.cedarline.common.sink.AppendRequestJson;
 import io.cedarline.feed.ConsumerConfig;
 import io.cedarline.feed.ShardLag;
+import io.cedarline.feed.SinkConfig;
 import io.cedarline.feed.lag.LagMeter;
 import io.cedarline.feed.push.DeliveryProgress;
 import io.cedarline.shard.event.Origin;
@@ -16,6 +17,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Scripted failures of push delivery, in virtual time. */
 class PushDeliveryTest {
@@ -400,6 +403,26 @@ class PushDeliveryTest {
 
     for (int eventCount = 1; eventCount <= 10; eventCount++) {
       shared.commitWrites(1);
+      shared.scheduler.runFor(Duration.ofMillis(300));
+      assertThat(shared.sink.getTopic("fast").getEventCount()).isEqualTo(eventCount);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 200", "40, 4000"})
+  void hungSinksDoNotDelayLargeEventsOfAnotherSink(int addressCount, int outageMillis) {
+    ModelCluster shared = new ModelCluster(1, 1);
+    shared.addConsumer("fast", true, Origin.CLIENT);
+    for (int i = 0; i < 40; i++) {
+      SinkConfig sink = new SinkConfig("http://127.0.0.1:" + (1 + i % addressCount), "hung-" + i);
+      shared.updateConsumer(shared.addConsumer(sink.topic(), true, Origin.EXPIRY).withSink(sink));
+      shared.sink.getTopic(sink.topic()).dropAppends();
+    }
+    shared.commitEvent("large", Origin.EXPIRY, 1 << 20);
+    shared.scheduler.runFor(Duration.ofMillis(outageMillis));
+
+    for (int eventCount = 1; eventCount <= 10; eventCount++) {
+      shared.commitEvent("order", Origin.CLIENT, 1 << 20);
       shared.scheduler.runFor(Duration.ofMillis(300));
       assertThat(shared.sink.getTopic("fast").getEventCount()).isEqualTo(eventCount);
     }

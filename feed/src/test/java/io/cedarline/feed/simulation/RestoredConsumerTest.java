@@ -7,6 +7,7 @@ import io.cedarline.common.id.RangePositions;
 import io.cedarline.common.sink.FeedId;
 import io.cedarline.feed.ConsumerConfig;
 import io.cedarline.feed.ConsumerConfig.KeyedFeed;
+import io.cedarline.shard.consumer.ConsumerStart;
 import io.cedarline.shard.event.Origin;
 import java.time.Duration;
 import java.util.List;
@@ -96,5 +97,13 @@ class RestoredConsumerTest {
       cluster.scheduler.runFor(Duration.ofMillis(300));
       assertThat(cluster.sink.getTopic("fast").getEventCount()).isEqualTo(eventCount);
     }
+  }
+
+  @Test
+  void newSinkIsRefusedIfItLacksTheSnapshot() {
+    ConsumerConfig consumer = addRestoredConsumer("pricing").withStart(ConsumerStart.SNAPSHOT);
+    cluster.updateConsumer(consumer);
+
+    assertThat(listFailuresByShard(consumer)).containsExactly(true, true);
   }
 }

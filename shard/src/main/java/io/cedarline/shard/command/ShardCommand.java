@@ -4,6 +4,7 @@ import io.cedarline.common.codec.BinaryReader;
 import io.cedarline.common.codec.BinaryWriter;
 import io.cedarline.common.codec.Codec;
 import io.cedarline.common.codec.CorruptDataException;
+import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.RangePositions;
 import io.cedarline.common.id.ReplicaId;
 import io.cedarline.common.index.IndexDefinition;
@@ -69,6 +70,13 @@ public sealed interface ShardCommand {
    * feature level 2 on.
    */
   record BeginEpoch(long id) implements ShardCommand {}
+
+  /**
+   * Makes the committed positions of {@code range} the start of the cursors with {@code
+   * firstReadId}, where they have none yet. Needs feature level 2.
+   */
+  record RecordReadStart(UUID consumerUuid, long firstReadId, HashRange range)
+      implements ShardCommand {}
 
   /** Replaces the limit of a known consumer, if {@code limit} has a higher version. */
   record SetCursorLimit(UUID consumerUuid, CursorLimit limit) implements ShardCommand {}
@@ -146,6 +154,7 @@ public sealed interface ShardCommand {
       case 23 -> new BeginEpoch(input.readLong());
       case 24 -> new CommitCursor(Acknowledge.readFields(input), RangePositions.read(input));
       case 25 -> new AcknowledgeDelivery(Acknowledge.readFields(input), input.readVarLong());
+      case 26 -> new RecordReadStart(input.readUuid(), input.readLong(), HashRange.read(input));
       case 30 ->
           new ImportEvents(
               input.readVarLong(),
@@ -172,6 +181,9 @@ public sealed interface ShardCommand {
         output.writeByte(22).writeUuid(rewind.consumerUuid).writeVarLong(rewind.position);
         rewind.limit.write(output, true);
       }
+      case RecordReadStart start ->
+          start.range.write(
+              output.writeByte(26).writeUuid(start.consumerUuid).writeLong(start.firstReadId));
       case BeginEpoch begin -> output.writeByte(23).writeLong(begin.id);
       case CommitCursor commit ->
           commit.epochIds.write(commit.acknowledgement.writeFields(output.writeByte(24)));

@@ -19,7 +19,8 @@ public record ConsumerPosition(
     long startSequence,
     RangePositions acknowledged,
     CursorLimit cursorLimit,
-    SnapshotScan snapshot) {
+    SnapshotScan snapshot,
+    ReadStarts readStarts) {
   /** Returns the position of a new consumer of a shard with {@code range}. */
   public static ConsumerPosition startAt(
       ConsumerRegistration registration, HashRange range, long sequence) {
@@ -28,12 +29,17 @@ public record ConsumerPosition(
             ? SnapshotScan.INITIAL
             : SnapshotScan.NONE;
     return new ConsumerPosition(
-        registration, sequence, RangePositions.of(range, sequence), CursorLimit.NONE, snapshot);
+        registration,
+        sequence,
+        RangePositions.of(range, sequence),
+        CursorLimit.NONE,
+        snapshot,
+        ReadStarts.EMPTY);
   }
 
   /**
    * {@code formatVersion} is that of the shard state. Version 2 added the cursor limit, version 3
-   * the snapshot, and version 4 the refused cursors.
+   * the snapshot, and version 4 the refused cursors and the read starts.
    */
   public static ConsumerPosition read(BinaryReader input, int formatVersion) {
     return new ConsumerPosition(
@@ -41,7 +47,8 @@ public record ConsumerPosition(
         input.readVarLong(),
         RangePositions.read(input),
         formatVersion == 1 ? CursorLimit.NONE : CursorLimit.read(input, formatVersion >= 4),
-        formatVersion < 3 ? SnapshotScan.NONE : SnapshotScan.read(input));
+        formatVersion < 3 ? SnapshotScan.NONE : SnapshotScan.read(input),
+        formatVersion < 4 ? ReadStarts.EMPTY : ReadStarts.read(input));
   }
 
   public void write(BinaryWriter output, int formatVersion) {
@@ -49,16 +56,25 @@ public record ConsumerPosition(
     acknowledged.write(output.writeVarLong(startSequence));
     cursorLimit.write(output, formatVersion >= 4);
     snapshot.write(output);
+    if (formatVersion >= 4) {
+      readStarts.write(output);
+    }
   }
 
   public ConsumerPosition withAcknowledged(RangePositions positions) {
-    return new ConsumerPosition(registration, startSequence, positions, cursorLimit, snapshot);
+    return new ConsumerPosition(
+        registration, startSequence, positions, cursorLimit, snapshot, readStarts);
   }
 
   /** Ignores {@code limit} unless its version is higher than the current one. */
   public ConsumerPosition withCursorLimit(CursorLimit limit) {
     return new ConsumerPosition(
-        registration, startSequence, acknowledged, cursorLimit.selectLatest(limit), snapshot);
+        registration,
+        startSequence,
+        acknowledged,
+        cursorLimit.selectLatest(limit),
+        snapshot,
+        readStarts);
   }
 
   /**
@@ -77,8 +93,24 @@ public record ConsumerPosition(
     return withCursorLimit(limit).withAcknowledged(new RangePositions(lowered));
   }
 
+  /** Records the acknowledged positions of {@code range} as the start of {@code firstReadId}. */
+  public ConsumerPosition recordReadStart(long firstReadId, HashRange range) {
+    return new ConsumerPosition(
+        registration,
+        startSequence,
+        acknowledged,
+        cursorLimit,
+        snapshot,
+        readStarts.addPositions(firstReadId, acknowledged.restrictTo(range)));
+  }
+
+  public boolean hasSecondLevelFields() {
+    return cursorLimit.hasSecondLevelFields() || !readStarts.entries().isEmpty();
+  }
+
   public ConsumerPosition withSnapshot(SnapshotScan scan) {
-    return new ConsumerPosition(registration, startSequence, acknowledged, cursorLimit, scan);
+    return new ConsumerPosition(
+        registration, startSequence, acknowledged, cursorLimit, scan, readStarts);
   }
 
   /**

@@ -60,7 +60,7 @@ public record FeedHistory(
   boolean needsFormatVersion4() {
     return !epochs.entries().isEmpty()
         || importedPageNumber > 0
-        || consumers.stream().anyMatch(each -> each.cursorLimit().hasSecondLevelFields());
+        || consumers.stream().anyMatch(ConsumerPosition::hasSecondLevelFields);
   }
 
   /** Returns the consumer that holds the oldest history. */
@@ -167,6 +167,10 @@ public record FeedHistory(
 
   FeedHistory rewindConsumer(UUID consumerUuid, long position, CursorLimit limit) {
     return updateConsumer(consumerUuid, consumer -> consumer.rewindTo(position, limit));
+  }
+
+  FeedHistory recordReadStart(UUID consumerUuid, long firstReadId, HashRange range) {
+    return updateConsumer(consumerUuid, consumer -> consumer.recordReadStart(firstReadId, range));
   }
 
   FeedHistory beginEpoch(long id, long firstSequence) {

@@ -123,6 +123,9 @@ final class StateTransition {
       case ShardCommand.RewindConsumer rewind ->
           history =
               history.rewindConsumer(rewind.consumerUuid(), rewind.position(), rewind.limit());
+      case ShardCommand.RecordReadStart start ->
+          history =
+              history.recordReadStart(start.consumerUuid(), start.firstReadId(), start.range());
       case ShardCommand.BeginEpoch begin -> beginEpoch(begin.id(), timestampMillis);
       case ShardCommand.CommitCursor _, ShardCommand.AcknowledgeDelivery _ ->
           throw new IllegalStateException("a leader logs only the acknowledgement of " + command);
