@@ -21,6 +21,6 @@ An event of over 64 KiB still waited for the budget.
 - **Limit.** Until hung sinks have timed out once, a large event still waits if it has their address, or if they have many addresses and large events of their own.
   Before that timeout, they look like slow sinks, and the memory has to be bounded.
 
-`feed/silent_sink_stalls_large_events.py` passed in three of five runs without this fix. The first guess was that the queue froze before its first answers,
+`feed/silent_sink_stalls_large_events.py` had once passed without this fix. With the freeze at different times, it passed in two of four more runs. The first guess was that the queue froze before its first answers,
 but the script also passed after waiting for an append to every topic. By the code, a frozen queue gets only the requests that are in flight or collected at that
 moment, and queries afterwards, so a race decides whether they fill the budget. `feed/hung_appends_stall_large_events.py` has a sink that keeps getting full requests.

@@ -427,3 +427,9 @@ Each verdict is from a model that had not written the change.
 | Test | Change |
 |---|---|
 | `restore_at_level_1_doubles_retry.py` | It accepts a refusal that names the level and leaves no index. It then raises the level, restores, and checks the retry as before. |
+
+## clients-51
+
+| Test | Change |
+|---|---|
+| `RestoreIT.cursorContinuesThroughTwoRestoresOfItsBacklog` | It expected a 400 for the committed cursor of a consumer without a backlog. It now expects a 200 for that cursor, and a 410 for the one before it. |
