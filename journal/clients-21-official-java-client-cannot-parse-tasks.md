@@ -7,5 +7,6 @@ trigger, and a cause that was read in the code but not confirmed.
 - **Fix.** New task ids are strings of digits, which the client accepts. The description has those fields, and each element of the list repeats it.
 - **Test.** `OfficialClientTasksIT` and `official_java_client_cannot_parse_tasks.py`.
 - **Cost.** Ids are no longer UUIDs. They are stored as strings, so no format changes.
-- **Limit.** A task that 0.2.0 started has id 0 in the client's list, and its `get` still fails there.
+- **Limit.** A task that 0.2.0 started has id 0 in the client's list. Its `get` failed there too, and now has id 0 if the `User-Agent` is that client's
+  (`TaskRoutesTest`, `official_java_client_cannot_parse_released_task.py`). A number for all clients would break programs that look for their UUID.
 - **Rejected on paper.** A JSON number, or OpenSearch's list alone, would break programs that follow the released docs.

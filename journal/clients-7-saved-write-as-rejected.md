@@ -7,5 +7,5 @@
 - **Test.** The row `disconnect, item 400 illegal_argument_exception` of `WriteRetryTest` fails without the fix.
   `clients/java_reports_saved_write_as_rejected.py` passes.
 - **Cost.** A stored 400 of another type, such as `illegal_argument_exception`, gives `Unknown` after a lost response. `load` then stops, and must be resumed.
-- **Limit, read in the code.** The client remembers attempts for one call. If a `Write` is sent again after `Unknown`, a 403 for its item is `Rejected`.
+- **Limit, read in the code.** The client remembers attempts for one call. If a `Write` is sent again after `Unknown`, a 403 for its item was `Rejected`, until [clients-57](clients-57-rejected-during-restore.md).
 - No attempt failed.

@@ -42,4 +42,7 @@ The first draft of the test of step 4 failed, because a running measurement does
 - While an index is marked, each such write takes a read on a second shard, and gets a 503 if that shard is unavailable.
 - Items without an id can no longer share one `idempotency_key`: other content gets a 422, and equal content is one write.
 - A retry with other bytes of a bulk item that was saved at level 1 stays undetectable, because only its bytes lead to its id.
+  Finding it by its key would need a scan of every shard's outcomes for each write, and would not decide the case. In 0.2.0 a key is scoped to one
+  document, so two items with one key and other bytes were two writes. If only the first was saved, the resend of the second is the same request on
+  the same state as this retry, and a 422 would drop it. That is an argument; nothing was built.
 - A bulk's header key still derives ids from the content, because a partial resend changes the items' positions.

@@ -23,6 +23,9 @@ final class PendingWrite {
           "document_missing_exception",
           "idempotency_key_reused_exception");
 
+  /** Any other status concerns the index or the credential, and says nothing about the write. */
+  private static final Set<Integer> INVALID_WRITE_STATUSES = Set.of(400, 413, 422);
+
   private final Write write;
   private boolean maybeApplied;
   private boolean retryable = true;
@@ -58,7 +61,9 @@ final class PendingWrite {
     // An expired key may have been used by an earlier call or process.
     recordFailure(
         details, RetryPolicy.isRetryable(status), mayCommit(details) || type.equals(KEY_EXPIRED));
-    if (!retryable && (!maybeApplied || CONCLUSIVE_ERROR_TYPES.contains(type))) {
+    if (!retryable
+        && ((!maybeApplied && INVALID_WRITE_STATUSES.contains(status))
+            || CONCLUSIVE_ERROR_TYPES.contains(type))) {
       result = new WriteResult.Rejected(write, details);
     }
   }

@@ -48,7 +48,9 @@ class WriteRetryTest {
 
   @ParameterizedTest
   @CsvSource({
-    "item 429 rejected_execution_exception, item 403 security_exception, Rejected",
+    "item 429 rejected_execution_exception, item 403 security_exception, NotApplied",
+    "item 503 no_quorum_exception, item 409 index_restoring_exception, NotApplied",
+    "item 503 no_quorum_exception, item 404 index_not_found_exception, NotApplied",
     "item 503 no_quorum_exception, request 401 security_exception, NotApplied",
     "item 504 outcome_unknown_exception, item 409 version_conflict_engine_exception, Rejected",
     "item 504 outcome_unknown_exception, item 400 mapper_parsing_exception, Rejected",

@@ -301,12 +301,14 @@ public final class KafkaRelay {
                     || cause instanceof InvalidProducerEpochException);
   }
 
-  private static void checkRetryable(KafkaException failure)
-      throws RelayException, InterruptedException {
+  private void checkRetryable(KafkaException failure) throws RelayException, InterruptedException {
     if (failure instanceof InterruptException interrupt) {
       throw convertInterrupt(interrupt);
     }
+    // A new client reports an unresolvable host name as an error in properties that have worked.
     if (streamCauses(failure)
+        .filter(
+            cause -> sessionOffset == CursorLog.NO_OFFSET || !(cause instanceof ConfigException))
         .anyMatch(cause -> PERMANENT_FAILURES.stream().anyMatch(type -> type.isInstance(cause)))) {
       throw new RelayException("Kafka refused the relay: " + describeFailure(failure), failure);
     }

@@ -17,12 +17,14 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A slow start of a session must not make two relays keep fencing each other. */
+/** The start of a session after a kill, a takeover, an outage or a restore. */
 class KafkaRelayRestartIT {
   private static final String NAME = "restart";
   private static final int PARTITION_COUNT = 64;
@@ -102,6 +104,68 @@ class KafkaRelayRestartIT {
     } finally {
       proxy.removeInterceptors();
     }
+  }
+
+  @Test
+  void aRunningRelayWaitsUntilTheBootstrapNameResolvesAgain() throws Exception {
+    String hosts = "127.0.0.1 localhost kafka.test\n";
+    Path hostsFile = Files.writeString(directory.resolve("hosts"), hosts);
+    try (RelayFixture fixture = new RelayFixture(cluster, broker, directory, "unresolved")) {
+      CommandProcess relay =
+          fixture.startRelay(
+              List.of("-Djdk.net.hosts.file=" + hostsFile, "-Dsun.net.inetaddr.ttl=0"),
+              broker.getAddress().replace("127.0.0.1", "kafka.test"),
+              "--partitions=1");
+      awaitSession(relay, 1);
+      Files.writeString(hostsFile, "127.0.0.1 localhost\n");
+      try (Producer<String, String> producer =
+          broker.createProducer("cedarline-relay/unresolved/unresolved")) {
+        // This ends the relay's session like an expired transaction.
+        producer.initTransactions();
+        producer.beginTransaction();
+        producer.send(new ProducerRecord<>("unresolved", "key", "value")).get();
+        producer.abortTransaction();
+      }
+      List<EditLoad.Edit> edits = List.of(fixture.writeEdit(1), fixture.writeEdit(2));
+      Polling.waitUntil(
+          "a new client has failed",
+          () -> Files.readString(relay.outputFile()).contains("No resolvable bootstrap"));
+      Files.writeString(hostsFile, hosts);
+      awaitSession(relay, 2);
+      fixture.checkTopic(edits);
+    }
+  }
+
+  @Test
+  void aCursorStaysValidIfARestoreIsRepeated() throws Exception {
+    String name = "restored";
+    try (RelayFixture fixture = new RelayFixture(cluster, broker, directory, name)) {
+      EditLoad.Edit firstEdit = fixture.writeEdit(1);
+      runBackupCommand("backup", name);
+      CommandProcess relay = awaitSession(fixture.startRelay("--partitions=1"), 1);
+      fixture.checkTopic(List.of(firstEdit));
+      for (int i = 0; i < 2; i++) {
+        relay.kill();
+        cluster.getClient().send("DELETE", "/_feed/" + name, null).requireSuccess();
+        cluster.getClient().send("DELETE", "/" + name, null).requireSuccess();
+        runBackupCommand("restore", name);
+        relay = awaitSession(fixture.startRelay(), 1);
+      }
+      cluster.getClient().send("POST", "/_feed/" + name + "/_resume", null).requireSuccess();
+      fixture.checkTopic(List.of(firstEdit, fixture.writeEdit(2)));
+    }
+  }
+
+  private void runBackupCommand(String command, String index) throws Exception {
+    CommandProcess.Result result =
+        CommandProcess.runToExit(
+            directory,
+            List.of(
+                command,
+                directory.resolve("backup").toString(),
+                "--index=" + index,
+                "--url=" + EditLoad.joinUrls(cluster)));
+    assertThat(result.exitCode()).as(result.output()).isZero();
   }
 
   /** Transactions start small and double, so by then the last one spans most partitions. */

@@ -7,6 +7,7 @@ import io.cedarline.acceptance.client.EditLoad.Edit;
 import io.cedarline.acceptance.fixture.CommandProcess;
 import io.cedarline.acceptance.fixture.Polling;
 import io.cedarline.acceptance.fixture.TestCluster;
+import io.cedarline.cli.Main;
 import io.cedarline.client.CedarlineClient;
 import io.cedarline.client.Write;
 import io.cedarline.client.WriteResult;
@@ -59,11 +60,16 @@ final class RelayFixture implements AutoCloseable {
   }
 
   CommandProcess startRelay(String... options) throws Exception {
+    return startRelay(List.of(), broker.getAddress(), options);
+  }
+
+  CommandProcess startRelay(List<String> jvmOptions, String bootstrapServers, String... options)
+      throws Exception {
     List<String> arguments = new ArrayList<>(List.of("relay", "kafka", name, "--topic", name));
     arguments.add("--url=" + EditLoad.joinUrls(cluster));
-    arguments.add("--bootstrap-servers=" + broker.getAddress());
+    arguments.add("--bootstrap-servers=" + bootstrapServers);
     arguments.addAll(List.of(options));
-    relays.add(CommandProcess.start(directory, arguments));
+    relays.add(CommandProcess.start(directory, jvmOptions, Main.class.getName(), arguments));
     return relays.getLast();
   }
 

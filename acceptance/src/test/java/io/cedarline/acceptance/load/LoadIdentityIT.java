@@ -283,10 +283,11 @@ class LoadIdentityIT {
     assertThat(readValues("title")).containsExactly("lamp", "sofa", "desk", "rug");
   }
 
-  @Test
-  void aRespelledRowKeepsItsIdInACopyOfItsIndex() throws IOException {
-    assertExit(loadText("price\n12.50\n"), 0, "1 written");
-    assertExit(loadText("price\n12.5\n", "--restart"), 0, "1 unchanged");
+  @ParameterizedTest
+  @ValueSource(strings = {"price,size\n12.5,7\n", "size,price\n7,12.50\n"})
+  void aRespelledRowKeepsItsIdInACopyOfItsIndex(String content) throws IOException {
+    assertExit(loadText("price,size\n12.50,7\n"), 0, "1 written");
+    assertExit(loadText(content, "--restart"), 0, "1 unchanged");
     String copy = createName();
     loads.createIndex(copy, "{}");
     String id = feed.readAvailableEvents().getFirst().get("id").asText();

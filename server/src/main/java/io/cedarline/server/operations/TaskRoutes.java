@@ -24,6 +24,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Starts reshard, rollover and repair tasks, and reports on them. */
 public record TaskRoutes(TaskService tasks) {
@@ -91,9 +92,9 @@ public record TaskRoutes(TaskService tasks) {
     ObjectNode body = Json.MAPPER.createObjectNode();
     ArrayNode list = body.putArray("tasks");
     for (Task task : tasks.getTasks()) {
-      // OpenSearch lists bare descriptions, with numeric ids. A task of release 0.2.0 has a UUID.
-      ObjectNode element = describeTask(task).put("id", task.id().contains("-") ? "0" : task.id());
-      element.setAll(renderTask(task, request.getPrincipal()));
+      // OpenSearch lists bare descriptions, with numeric ids.
+      ObjectNode element = describeTask(task).put("id", formatNumericId(task.id()));
+      element.setAll(renderTask(task, request));
       list.add(element);
     }
     return RestResponse.ofJson(200, body).toFuture();
@@ -109,12 +110,26 @@ public record TaskRoutes(TaskService tasks) {
       String taskId, Duration timeout, RestRequest request) {
     return request
         .failWhenClientGone(tasks.awaitTask(taskId, timeout))
-        .thenApply(task -> RestResponse.ofJson(200, renderTask(task, request.getPrincipal())));
+        .thenApply(task -> RestResponse.ofJson(200, renderTask(task, request)));
   }
 
-  private static ObjectNode renderTask(Task task, Principal principal) {
+  /** A task of release 0.2.0 has a UUID. */
+  private static String formatNumericId(String taskId) {
+    return taskId.contains("-") ? "0" : taskId;
+  }
+
+  /** opensearch-java parses the id as a long. Other programs may compare it with a UUID. */
+  static String formatId(String taskId, @Nullable String userAgent) {
+    return userAgent != null && userAgent.startsWith("opensearch-java")
+        ? formatNumericId(taskId)
+        : taskId;
+  }
+
+  private static ObjectNode renderTask(Task task, RestRequest request) {
     ObjectNode body = Json.MAPPER.createObjectNode().put("completed", task.isCompleted());
-    body.set("task", describeTask(task));
+    body.set(
+        "task",
+        describeTask(task).put("id", formatId(task.id(), request.findHeader("User-Agent"))));
     Task.Progress progress = task.progress();
     ObjectNode progressJson =
         body.putObject("progress")
@@ -129,7 +144,7 @@ public record TaskRoutes(TaskService tasks) {
     if (task.error() != null) {
       body.putObject("error")
           .put("type", "task_failed_exception")
-          .put("reason", redactError(task.type(), task.error(), principal));
+          .put("reason", redactError(task.type(), task.error(), request.getPrincipal()));
     }
     return body;
   }
