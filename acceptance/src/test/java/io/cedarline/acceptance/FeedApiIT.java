@@ -21,6 +21,7 @@ import io.cedarline.common.json.Json;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -337,5 +338,24 @@ class FeedApiIT {
 
     createPullConsumer(cluster, "moved-pull", config);
     assertStatus(send("PUT", "/_feed/moved-pull/_sink", emptySink), 400);
+  }
+
+  @Test
+  void javaClientCreatesAConsumerAtATime() throws Exception {
+    createIndex("client-time");
+    writeDocuments("client-time", 0, 5);
+    Instant start = Instant.now().plusMillis(2);
+    Polling.waitUntil("the start time has passed", () -> Instant.now().isAfter(start));
+    writeDocuments("client-time", 5, 10);
+
+    CedarlineClient.create(List.of(cluster.getNode(0).getUrl()))
+        .getConsumer("client-time")
+        .createAtTime("client-time", start);
+
+    List<JsonNode> events = new ArrayList<>();
+    for (String line : runTail("client-time", "--exit-at-end")) {
+      events.add(Json.MAPPER.readTree(line));
+    }
+    assertThat(getIds(events)).containsExactlyInAnyOrderElementsOf(listRange(5, 10));
   }
 }

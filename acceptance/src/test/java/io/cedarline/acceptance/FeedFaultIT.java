@@ -18,10 +18,14 @@ import io.cedarline.cli.launcher.ManagedProcess;
 import io.cedarline.client.http.ApiClient;
 import io.cedarline.client.http.ApiResponse;
 import io.cedarline.client.http.ConnectionSettings;
+import io.cedarline.client.http.RetryPolicy;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -31,6 +35,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -40,6 +45,7 @@ class FeedFaultIT {
   @RegisterExtension static final TestCluster cluster = new TestCluster(3);
 
   private static final int WRITER_COUNT = 4;
+  private static final RetryPolicy RETRY_POLICY = RetryPolicy.withTimeout(Duration.ofMinutes(2));
 
   private final Queue<JsonNode> acknowledged = new ConcurrentLinkedQueue<>();
   private final ExecutorService threads = Executors.newCachedThreadPool();
@@ -141,6 +147,8 @@ class FeedFaultIT {
   void sinkIsDownWhileShardsSplitTwiceAndHistoryIsTrimmedEagerly() throws Exception {
     cluster.createIndex(
         "split", "{\"settings\":{\"number_of_shards\":2,\"feed.retention_bytes\":\"0b\"}}");
+    createPullConsumer(cluster, "preload", "{\"index\":\"split\"}");
+    fillLogSegment("split");
     FeedReader push = createPushConsumer(cluster, "fraud", "{\"index\":\"split\"}");
     FeedReader pull = createPullConsumer(cluster, "archive", "{\"index\":\"split\"}");
     startWriters("split");
@@ -170,7 +178,42 @@ class FeedFaultIT {
     assertFields(getStatus("fraud"), "{\"state\":\"retrying\"}");
     assertThat(cluster.getClient().get("/_cat/shards/split?format=json").requireSuccess())
         .hasSize(24);
+    deleteConsumerAndAwaitTrim("preload");
     cluster.restart(List.of(cluster.getQueue()));
     stopWritersAndAssertFeeds("fraud", push, pull);
+  }
+
+  /** Writes 32 MiB to one shard. A segment of a test node holds about 11 MiB. */
+  private static void fillLogSegment(String index) throws Exception {
+    ApiClient client = cluster.getClient();
+    client.send("PUT", "/" + index + "/_mapping", "{\"dynamic\":false}").requireSuccess();
+    byte[] bytes = new byte[512 << 10];
+    new SplittableRandom(0).nextBytes(bytes);
+    String source = "{\"padding\":\"" + HexFormat.of().formatHex(bytes) + "\"}";
+    for (int i = 0; i < 32; i++) {
+      client
+          .sendWithRetries("PUT", "/" + index + "/_doc/padding", source, RETRY_POLICY)
+          .requireSuccess();
+    }
+  }
+
+  /** The consumer must be the only one that holds some segment. */
+  private static void deleteConsumerAndAwaitTrim(String consumer) throws Exception {
+    List<List<Path>> segmentsByNode = new ArrayList<>();
+    for (ManagedProcess node : cluster.getNodes()) {
+      try (Stream<Path> files = Files.list(node.getDataDirectory().resolve("log/segments"))) {
+        segmentsByNode.add(files.toList());
+      }
+    }
+    assertThat(
+            cluster
+                .getClient()
+                .sendWithRetries("DELETE", "/_feed/" + consumer, null, RETRY_POLICY)
+                .status())
+        .isIn(200, 404);
+    Polling.waitUntil(
+        "every node has deleted a log segment",
+        Duration.ofMinutes(5),
+        () -> segmentsByNode.stream().allMatch(files -> files.stream().anyMatch(Files::notExists)));
   }
 }

@@ -11,7 +11,6 @@ import io.cedarline.acceptance.fixture.Polling;
 import io.cedarline.acceptance.fixture.TestCluster;
 import io.cedarline.acceptance.housekeeping.Editor.Write;
 import io.cedarline.cli.launcher.ManagedProcess;
-import io.cedarline.client.http.ApiResponse;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -35,14 +34,12 @@ class HousekeepingUnderLoadIT {
 
   private static final String CONSUMER = "{\"index\": \"listings\"}";
   private static final String RETRIED_WRITE = "{\"index\":{\"_id\":\"retried\"}}\n{\"price\":1}\n";
-  private static final String NEVER_EXPIRING =
-      """
-      {"query": {"bool": {"must_not": {"ids": {"values": ["retried"]}}}}}
-      """;
 
   private final Catalog catalog = new Catalog(cluster);
   private volatile boolean editing = true;
   private volatile boolean searching = true;
+  private final Searcher searcher = new Searcher(catalog, () -> searching);
+  private Future<Void> searches;
   private int crashCount;
   private FeedReader createdMidway;
   private long createdMidwayNanos;
@@ -65,7 +62,8 @@ class HousekeepingUnderLoadIT {
               .mapToObj(i -> clients.submit(new Editor(catalog, i, () -> editing)))
               .toList();
       try {
-        runOperations(clients.submit(this::searchContinuously));
+        searches = clients.submit(searcher);
+        runOperations();
       } finally {
         searching = false;
         editing = false;
@@ -92,13 +90,14 @@ class HousekeepingUnderLoadIT {
         writes.values().stream().mapToInt(List::size).sum(), crashCount);
   }
 
-  private void runOperations(Future<Integer> searcher) throws Exception {
+  private void runOperations() throws Exception {
     runWithCrashes("_reshard", "{\"number_of_shards\": " + 2 * SHARD_COUNT + "}");
     runWithCrashes("_reshard", "{\"number_of_shards\": " + 4 * SHARD_COUNT + "}");
     runWithCrashes("_rollover", Catalog.NEW_MAPPINGS);
     assertThat(runWithCrashes("_repair", null).get("repaired").asInt()).isZero();
     searching = false;
-    assertThat(searcher.get()).as("answered searches").isPositive();
+    searches.get();
+    searcher.assertFewFailures(crashCount);
 
     catalog.enableExpiry();
     Polling.waitUntil("expiry begins", () -> catalog.countListings() <= LISTING_COUNT);
@@ -126,30 +125,12 @@ class HousekeepingUnderLoadIT {
   private void crashNextNode() throws Exception {
     ManagedProcess node = cluster.getNode(crashCount++ % cluster.getNodes().size());
     node.kill();
+    // The first answer may predate the kill.
+    int targetCount = searcher.getAnsweredCount() + 2;
+    Polling.waitUntil(
+        "the other nodes answer a search",
+        () -> searches.isDone() || searcher.getAnsweredCount() >= targetCount);
     cluster.restart(List.of(node));
-  }
-
-  /** Any search that is answered must count each listing exactly once. */
-  private int searchContinuously() throws InterruptedException {
-    int answeredCount = 0;
-    int failedCount = 0;
-    while (searching) {
-      try {
-        ApiResponse response = catalog.getClient().send("POST", "/listings/_count", NEVER_EXPIRING);
-        if (response.isSuccessful()) {
-          assertThat(response.parseJson().get("count").asInt()).isEqualTo(LISTING_COUNT);
-          answeredCount++;
-        } else {
-          assertThat(response.status()).as("%s", response).isIn(429, 503);
-          failedCount++;
-        }
-      } catch (IOException _) {
-        failedCount++;
-      }
-      Thread.sleep(20);
-    }
-    System.out.printf("%d searches answered, %d failed%n", answeredCount, failedCount);
-    return answeredCount;
   }
 
   private void checkOnlyUnrenewedListingsExpire(Map<String, List<Write>> writes) throws Exception {
