@@ -9,16 +9,20 @@ import io.cedarline.common.simulation.SimulatedScheduler;
 import io.cedarline.simulation.cluster.ClusterInspector;
 import io.cedarline.simulation.cluster.Environment;
 import io.cedarline.simulation.cluster.Machine;
+import io.cedarline.simulation.fault.ClusterShrink;
 import io.cedarline.simulation.fault.DiskFaults;
 import io.cedarline.simulation.fault.DiskOverride;
 import io.cedarline.simulation.fault.FaultTimer;
+import io.cedarline.simulation.fault.IdentityFaults;
 import io.cedarline.simulation.fault.NetworkFaults;
 import io.cedarline.simulation.fault.ProcessFaults;
+import io.cedarline.simulation.fault.SinkRestores;
 import io.cedarline.simulation.history.FeedRecord;
 import io.cedarline.simulation.history.History;
 import io.cedarline.simulation.history.Invariant;
 import io.cedarline.simulation.history.NameHistory;
 import io.cedarline.simulation.workload.Clients;
+import io.cedarline.simulation.workload.ConsumerChanges;
 import io.cedarline.simulation.workload.NameChanges;
 import io.cedarline.simulation.workload.Operator;
 import java.time.Duration;
@@ -57,6 +61,9 @@ final class ClusterSimulation {
   private final Clients clients;
   private final NameHistory nameHistory = new NameHistory();
   private final NameChanges nameChanges;
+  private final ConsumerChanges consumerChanges;
+  private final SinkRestores sinkRestores;
+  private final ClusterShrink shrink;
   private final boolean forgetsOutcomes;
 
   /** {@code excludedActions} names faults and operations to leave out, to narrow a failure down. */
@@ -73,6 +80,9 @@ final class ClusterSimulation {
     diskFaults = new DiskFaults(environment, faultTimer, inspector, override);
     operator = new Operator(environment, history);
     nameChanges = new NameChanges(environment, nameHistory);
+    consumerChanges = new ConsumerChanges(environment);
+    sinkRestores = new SinkRestores(environment, inspector, history);
+    shrink = new ClusterShrink(environment, faultTimer, diskFaults);
     forgetsOutcomes = random.nextInt(4) == 0;
     clients = new Clients(environment, history, forgetsOutcomes || random.nextBoolean());
   }
@@ -150,12 +160,14 @@ final class ClusterSimulation {
     schedule.repeatSometimes("create-consumer", 2, 10_000, operator::createRandomConsumer);
     schedule.repeatSometimes("snapshot", 2, 8000, operator::createSnapshotConsumer);
     schedule.repeatSometimes("pause-consumer", 5, 6000, operator::pauseOrResumeConsumer);
+    schedule.repeatSometimes("delete-consumer", 3, 600, consumerChanges::changeOrCheckConsumer);
     schedule.repeatSometimes("other-index", 6, 6000, operator::createOrDeleteOtherIndex);
     schedule.repeatSometimes("change-name", 3, 1500, nameChanges::changeRandomName);
     schedule.repeat(300, nameChanges::useRandomName);
     schedule.repeatSometimes("add-machine", 4, 15_000, operator::addMachine);
     schedule.repeatSometimes("replica-count", 8, 8000, operator::changeReplicaCount);
     schedule.repeatOnMachine("drain", 3, 10_000, operator::drainMachine);
+    schedule.repeatOnMachine("shrink", 4, 3000, shrink::drainOrWipe);
   }
 
   private void startFaults() {
@@ -176,10 +188,12 @@ final class ClusterSimulation {
     schedule.repeatSometimes("one-way-partition", 4, 8000, network::cutOneWayLinks);
     schedule.repeatSometimes("split-partition", 6, 12_000, network::splitNodes);
     schedule.repeatOnMachine("metadata-partition", 5, 8000, network::cutMetadataLinks);
+    schedule.repeatOnMachine("delayed-metadata", 4, 4000, network::delayMetadataRequests);
     schedule.repeatSometimes("total-partition", 6, 15_000, network::cutAllLinks);
     schedule.repeatSometimes("lossy-clients", 2, 4000, network::disturbClients);
     schedule.repeatSometimes("lossy-sink", 2, 4000, network::disturbSink);
     schedule.repeatSometimes("sink-down", 3, 15_000, network::stopSink);
+    schedule.repeatSometimes("restored-sink", 4, 5000, sinkRestores::backUpOrRestoreSink);
 
     schedule.repeatOnMachine("failed-fsync", 8, 15_000, diskFaults::failFsync);
     schedule.repeatOnMachine("store-overload", 8, 6000, diskFaults::overloadStore);
@@ -189,6 +203,12 @@ final class ClusterSimulation {
     schedule.repeatOnMachine("recent-rollback", 4, 3000, diskFaults::rollBackRecentWrites);
     schedule.repeatOnMachine("bit-flip", 8, 15_000, diskFaults::flipLogBit);
     schedule.repeatOnMachine("destroy-machine", 12, 15_000, diskFaults::destroyMachine);
+
+    if (environment.getCluster().verifiesIdentities()) {
+      IdentityFaults identities = new IdentityFaults(environment, faultTimer, diskFaults, override);
+      schedule.repeatOnMachine("duplicate-node", 2, 8000, identities::startDuplicate);
+      schedule.repeatOnMachine("foreign-node", 2, 8000, identities::startForeignNode);
+    }
 
     schedule.injectAtTransitions(
         "fault-at-transition",
@@ -207,11 +227,18 @@ final class ClusterSimulation {
     environment.trace("all faults have ended");
     environment.getMachines().forEach(Machine::start);
     if (!poll(() -> inspector.findReplicationProblem().isEmpty(), OVERRIDE_DELAY)) {
+      diskFaults.restartIrreplaceableReplicas();
+      await(
+          "a node does not start",
+          () ->
+              environment.getMachines().stream()
+                  .allMatch(machine -> machine.isReady() || machine.isRetired()));
       override.releasePermanentStalls(PROGRESS_TIMEOUT);
     }
     clients.updateAllDocuments(/* upserts= */ false);
     await("a write does not finish", () -> !clients.hasOpenWrites());
     await("a change to a name is not acknowledged", () -> !nameChanges.isChanging());
+    await("a change to a consumer does not finish", () -> !consumerChanges.isBusy());
     awaitConsumers();
     awaitRest();
   }
@@ -250,6 +277,7 @@ final class ClusterSimulation {
     awaitAbsence(
         () -> {
           operator.drainDestroyedNodes();
+          shrink.cancelDrain();
           Optional<String> problem =
               inspector.findUnfinishedWork().or(this::findUnjoinedNode).or(this::findFeedLag);
           if (problem.isPresent()) {
@@ -281,7 +309,9 @@ final class ClusterSimulation {
       if (status.config().paused()) {
         operator.setPaused(status.config().name(), false);
       }
-      if (!operator.isDrained(status)) {
+      if (!(sinkRestores.isRestored(status)
+          ? sinkRestores.isDrained(status)
+          : operator.isDrained(status))) {
         return Optional.of("a feed lags: " + status);
       }
     }
@@ -292,6 +322,8 @@ final class ClusterSimulation {
     int expectedReadCount = history.reads.size() + clients.getDocumentIds().size();
     clients.getDocuments(clients.getDocumentIds(), Invariant.P1_SAVED_WRITES_SURVIVE);
     await("the final get fails", () -> history.reads.size() >= expectedReadCount);
+    consumerChanges.checkConsumer();
+    await("the metadata is unreadable", () -> !consumerChanges.isBusy());
     nameHistory.checkAll();
     history.checkAll(splitCount);
     // Balancing may have started another move during the final get.

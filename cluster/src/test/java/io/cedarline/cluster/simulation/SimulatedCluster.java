@@ -73,6 +73,7 @@ public final class SimulatedCluster {
   private final Options options;
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private long minWarmUpDocumentCount = NodeStartup.MIN_DOCUMENT_COUNT;
+  private boolean verifiesIdentities;
 
   /** Creates a cluster without nodes. */
   public SimulatedCluster(long seed, Options options) {
@@ -103,18 +104,40 @@ public final class SimulatedCluster {
     minWarmUpDocumentCount = 0;
   }
 
+  /** Makes later processes admit their peers by identity, and not by name alone. */
+  public void enableIdentityChecks() {
+    verifiesIdentities = true;
+  }
+
+  public boolean verifiesIdentities() {
+    return verifiesIdentities;
+  }
+
   /** Starts a node with an empty disk, and does not wait for it. */
   public SimulatedNode addNode(@Nullable String zone) {
+    String name = "n" + nodes.size();
+    SimulatedNode node = createNode(name, name, zone, getSeeds());
+    nodes.add(node);
+    node.start();
+    return node;
+  }
+
+  public SortedMap<NodeId, String> getSeeds() {
     SortedMap<NodeId, String> seeds = new TreeMap<>();
     for (int i = 0; i < options.seedCount; i++) {
       seeds.put(new NodeId("n" + i), "n" + i + ":9300");
     }
-    String name = "n" + nodes.size();
+    return seeds;
+  }
+
+  /** Returns a stopped node with an empty disk, which is not among {@link #getNodes}. */
+  public SimulatedNode createNode(
+      String name, String host, @Nullable String zone, SortedMap<NodeId, String> seeds) {
     ClusterConfig config =
         new ClusterConfig(
             "simulated",
-            name + ":9300",
-            name + ":9200",
+            host + ":9300",
+            host + ":9200",
             zone,
             seeds,
             SimulatedNode.DATA_DIRECTORY,
@@ -123,10 +146,7 @@ public final class SimulatedCluster {
             PlacementSettings.createForSeeds(options.deadNodeTimeout, options.seedCount),
             options.maxInFlightWriteBytes,
             minWarmUpDocumentCount);
-    SimulatedNode node = new SimulatedNode(this, new NodeId(name), config);
-    nodes.add(node);
-    node.start();
-    return node;
+    return new SimulatedNode(this, new NodeId(name), config);
   }
 
   /** Waits until every running node has recovered its replicas. */

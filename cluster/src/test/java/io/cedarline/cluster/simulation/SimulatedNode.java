@@ -5,10 +5,16 @@ import io.cedarline.cluster.ClusterNode;
 import io.cedarline.cluster.NodePorts;
 import io.cedarline.cluster.metadata.LocalState;
 import io.cedarline.cluster.startup.RequestWarmer;
+import io.cedarline.cluster.transport.AdmittingTransport;
+import io.cedarline.cluster.transport.HostAndPort;
+import io.cedarline.cluster.transport.LocalNode;
+import io.cedarline.cluster.transport.NodeRun;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.runtime.LevelRange;
 import io.cedarline.common.simulation.SimulatedRuntime;
+import io.cedarline.common.transport.Transport;
+import io.cedarline.replication.DiskIncarnation;
 import io.cedarline.search.index.InMemorySearchIndexStore;
 import io.cedarline.shard.DiskExportFiles;
 import io.cedarline.storage.disk.SimulatedDisk;
@@ -29,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One machine: its disks, and the process that runs on them. The scheduler's thread owns it. */
 public final class SimulatedNode {
+  public static final String LOST_NAME_MESSAGE = "the process has lost its node name";
   static final Path DATA_DIRECTORY = Path.of("/data");
 
   private static final Path RUNTIME_DIRECTORY = Path.of("/run");
@@ -97,17 +104,42 @@ public final class SimulatedNode {
             DATA_DIRECTORY.resolve("log"),
             new RestartMarker(markerDisk, RUNTIME_DIRECTORY.resolve("marker"), new UUID(0, 0)),
             LogStoreOptions.createMinimal());
+    NodeId host = new NodeId(HostAndPort.parse(config.address()).host());
+    Transport transport = cluster.getNetwork().createTransport(host, runtime);
     NodePorts ports =
         new NodePorts(
             runtime,
-            cluster.getNetwork().createTransport(id, runtime),
+            cluster.verifiesIdentities() ? new AdmittingTransport(id, transport) : transport,
             disk,
             logStore,
             documentStores,
             searchIndices,
             cluster.getSink().createClient(runtime));
     process = new ClusterNode(config, ports);
+    if (ports.transport() instanceof AdmittingTransport admitting) {
+      admitting.verifyIdentities(describeLocalNode());
+    }
     startup = process.start(RequestWarmer.NONE);
+  }
+
+  private LocalNode describeLocalNode() {
+    DiskIncarnation incarnation = process.getInfo().incarnation();
+    NodeRun run =
+        new NodeRun(
+            incarnation.continuityId(),
+            logStore.getRunNumber(),
+            incarnation.incarnationId(),
+            HostAndPort.parse(config.address()));
+    return new LocalNode(
+        run,
+        runtime,
+        disk,
+        config.getMetadataDirectory().resolve("runs"),
+        process.getMetadata()::getState,
+        reason -> {
+          markerDisk = createDisk();
+          runtime.reportFatalError(LOST_NAME_MESSAGE, new IllegalStateException(reason));
+        });
   }
 
   /** Ends the process, as kill -9 does. */

@@ -31,6 +31,12 @@ import java.util.random.RandomGenerator;
 public final class SimulatedSink {
   private static final Duration CLIENT_TIMEOUT = Duration.ofSeconds(1);
 
+  /** The content of a topic at one moment. */
+  public record Backup(
+      List<JsonNode> events,
+      Map<FeedId, RangePositions> cursors,
+      Map<FeedId, RangePositions> tokens) {}
+
   /** One topic, and the faults of the requests that go to it. */
   public static final class Topic {
     private final List<JsonNode> events = new ArrayList<>();
@@ -41,6 +47,7 @@ public final class SimulatedSink {
     private boolean reachable = true;
     private boolean dropsAppends;
     private double faultRate;
+    private int restoreCount;
     private Duration requestDelay = Duration.ofMillis(1);
 
     public List<JsonNode> getEvents() {
@@ -103,6 +110,25 @@ public final class SimulatedSink {
       cursors.put(feed, cursor);
     }
 
+    public RangePositions getCursor(FeedId feed) {
+      return cursors.getOrDefault(feed, RangePositions.EMPTY);
+    }
+
+    public Backup createBackup() {
+      return new Backup(getEvents(), Map.copyOf(cursors), Map.copyOf(tokens));
+    }
+
+    /** Restarts the queue on {@code backup}, which drops the requests that are on their way. */
+    public void restoreBackup(Backup backup) {
+      restoreCount++;
+      events.clear();
+      events.addAll(backup.events);
+      cursors.clear();
+      cursors.putAll(backup.cursors);
+      tokens.clear();
+      tokens.putAll(backup.tokens);
+    }
+
     /** Replaces a part of the cursor, and keeps the events. */
     public void setCursor(FeedId feed, RangePositions part) {
       setStoresTokens(false);
@@ -163,7 +189,8 @@ public final class SimulatedSink {
         || drawFault(topic)) {
       return future;
     }
-    scheduler.schedule(
+    scheduleArrival(
+        topic,
         topic.requestDelay,
         () -> {
           byte[] response = topic.append(body);
@@ -172,12 +199,23 @@ public final class SimulatedSink {
           }
         });
     if (drawFault(topic)) {
-      scheduler.schedule(Duration.ofMillis(random.nextInt(4000)), () -> topic.append(body));
+      scheduleArrival(topic, Duration.ofMillis(random.nextInt(4000)), () -> topic.append(body));
     }
     return future;
   }
 
   private boolean drawFault(Topic topic) {
     return random.nextDouble() < topic.faultRate;
+  }
+
+  private void scheduleArrival(Topic topic, Duration delay, Runnable arrival) {
+    int restoreCount = topic.restoreCount;
+    scheduler.schedule(
+        delay,
+        () -> {
+          if (topic.restoreCount == restoreCount) {
+            arrival.run();
+          }
+        });
   }
 }

@@ -87,6 +87,31 @@ public final class ClusterInspector {
                         && route.membership().equals(status.membership()));
   }
 
+  /** Returns whether all voters are healthy, and none has been deposed without knowing it. */
+  public boolean hasOnlyCurrentLeaders() {
+    List<ReplicaStatus> statuses =
+        environment.getReadyMachines().stream()
+            .flatMap(machine -> machine.getNode().getReplication().getStatuses().stream())
+            .toList();
+    return findReplicationProblem().isEmpty()
+        && statuses.stream()
+            .filter(status -> status.state() == ReplicaState.LEADER)
+            .noneMatch(leader -> statuses.stream().anyMatch(other -> contradicts(other, leader)));
+  }
+
+  private static boolean contradicts(ReplicaStatus other, ReplicaStatus leader) {
+    return other.shardId().equals(leader.shardId())
+        ? other.term() > leader.term()
+        : other.shardId().overlaps(leader.shardId());
+  }
+
+  public List<ShardReplica> listReplicas(UUID indexUuid) {
+    return environment.getReadyMachines().stream()
+        .flatMap(machine -> machine.getNode().getLocalShards().getReplicas().stream())
+        .filter(replica -> replica.getShardId().indexUuid().equals(indexUuid))
+        .toList();
+  }
+
   /** Returns why the cluster is not at rest, if that is so. */
   public Optional<String> findUnfinishedWork() {
     ClusterState state = environment.getLatestState();
@@ -108,6 +133,11 @@ public final class ClusterInspector {
       for (ShardReplica replica : machine.getNode().getLocalShards().getReplicas()) {
         if (replica.getStatus().cleanupPending() || !replica.getStatus().searchable()) {
           return Optional.of(machine + " reports " + replica.getStatus());
+        }
+        if (replica.getFeedState().consumers().size()
+            != state.getConsumers(replica.getShardId().indexUuid()).size()) {
+          return Optional.of(
+              machine + " has other consumers than the metadata: " + replica.getFeedState());
         }
       }
     }

@@ -68,6 +68,9 @@ public final class Environment {
     if (seed % 8 == 0) {
       cluster.enableWarmUp();
     }
+    if (seed % 5 == 2) {
+      cluster.enableIdentityChecks();
+    }
     scheduler = cluster.getScheduler();
     for (int i = 0; i < machineCount; i++) {
       addMachine();
@@ -75,13 +78,18 @@ public final class Environment {
   }
 
   public boolean canAddMachine() {
-    return machines.size() < MAX_MACHINE_COUNT;
+    return machines.size() < MAX_MACHINE_COUNT
+        && machines.stream().noneMatch(Machine::isAddressTaken);
   }
 
   /** Starts a node with an empty disk. */
   public void addMachine() {
     machines.add(new Machine(this, cluster.addNode(null)));
     trace("added {}", machines.getLast());
+  }
+
+  public SimulatedCluster getCluster() {
+    return cluster;
   }
 
   public SimulatedScheduler getScheduler() {

@@ -27,6 +27,8 @@ public final class Machine {
   private final SimulatedNode node;
   private Duration wallClockOffset = Duration.ZERO;
   private boolean retired;
+  private boolean addressTaken;
+  private boolean mayLoseName;
   private boolean permitsFailedReplicas;
   private List<Object> lastLayout = List.of();
 
@@ -77,9 +79,18 @@ public final class Machine {
     retired = true;
   }
 
+  boolean isAddressTaken() {
+    return addressTaken;
+  }
+
+  /** Prevents starts while another process has this address. */
+  public void setAddressTaken(boolean taken) {
+    addressTaken = taken;
+  }
+
   /** Starts a process, unless one is running. */
   public void start() {
-    if (isRunning() || retired) {
+    if (isRunning() || retired || addressTaken) {
       return;
     }
     environment.trace("start {}", this);
@@ -139,7 +150,9 @@ public final class Machine {
   private void handleFatalError(String message, Throwable cause) {
     environment.trace("{} stopped: {}", this, message);
     kill();
-    if (!isCausedByFsync(cause)) {
+    if (mayLoseName && message.equals(SimulatedNode.LOST_NAME_MESSAGE)) {
+      environment.getScheduler().schedule(Duration.ofSeconds(1), this::start);
+    } else if (!isCausedByFsync(cause)) {
       throw new InvariantViolation(
           Invariant.NO_UNEXPECTED_ERRORS, this + " stopped: " + message, cause);
     }
@@ -183,6 +196,11 @@ public final class Machine {
 
   public void permitFailedReplicas() {
     permitsFailedReplicas = true;
+  }
+
+  /** A duplicate may supersede this node, which then exits and is restarted. */
+  public void permitLossOfName() {
+    mayLoseName = true;
   }
 
   public void failNextFsync() {

@@ -4,6 +4,7 @@ import io.cedarline.cluster.simulation.SimulatedNode;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.id.RoutingHash;
 import io.cedarline.common.id.ShardId;
+import io.cedarline.replication.ReplicaState;
 import io.cedarline.shard.Document;
 import io.cedarline.shard.store.StoreChange;
 import io.cedarline.shard.store.StoredValue;
@@ -44,6 +45,7 @@ public final class DiskFaults {
   private boolean hasFlippedBit;
 
   private boolean rollbackPending;
+  private boolean dataLossForbidden;
 
   public DiskFaults(
       Environment environment,
@@ -63,11 +65,24 @@ public final class DiskFaults {
         () -> {
           machine.cancelDiskFaults();
           // A failed write to the document store stops only one replica, until the next restart.
-          if (machine.hasFailedReplica()) {
+          if (machine.hasFailedReplica() && random.nextBoolean()) {
             machine.kill();
           }
           machine.start();
         });
+  }
+
+  /** Restarts a node only for a failed replica whose group has no leader that could replace it. */
+  public void restartIrreplaceableReplicas() {
+    for (Machine machine : environment.getReadyMachines()) {
+      if (machine.getNode().getReplication().getStatuses().stream()
+          .anyMatch(
+              status ->
+                  status.state() == ReplicaState.FAILED && !override.hasLeader(status.shardId()))) {
+        machine.kill();
+        machine.start();
+      }
+    }
   }
 
   /** Makes the document store report a write stall, which stops its replicas from applying. */
@@ -89,8 +104,24 @@ public final class DiskFaults {
         });
   }
 
+  private boolean canLoseData() {
+    return !hasFlippedBit
+        && !rollbackPending
+        && !dataLossForbidden
+        && inspector.findReplicationProblem().isEmpty();
+  }
+
+  /** Prevents all later faults that lose synced data, unless one is still in effect. */
+  boolean tryForbidDataLoss() {
+    if (!canLoseData()) {
+      return false;
+    }
+    dataLossForbidden = true;
+    return true;
+  }
+
   private boolean tryBeginDataLoss(Machine machine) {
-    if (hasFlippedBit || rollbackPending || inspector.findReplicationProblem().isPresent()) {
+    if (!canLoseData()) {
       environment.trace("skipped, because the cluster has no redundancy to spare");
       return false;
     }
@@ -99,10 +130,15 @@ public final class DiskFaults {
   }
 
   public void wipeDisk(Machine machine) {
-    if (tryBeginDataLoss(machine)) {
-      timer.stopTemporarily(machine, Machine::losePower);
-      machine.getSimulatedNode().wipeDisk();
+    if (canLoseData()) {
+      wipeDiskUnconditionally(machine);
     }
+  }
+
+  void wipeDiskUnconditionally(Machine machine) {
+    override.recordDataLoss(machine);
+    timer.stopTemporarily(machine, Machine::losePower);
+    machine.getSimulatedNode().wipeDisk();
   }
 
   /** Ends one machine per run permanently, so that seeds remain, and adds another. */
@@ -162,7 +198,7 @@ public final class DiskFaults {
 
   private void restoreBackup(Machine machine, SimulatedNode.Backup backup) {
     timer.stopTemporarily(machine, random.nextBoolean() ? Machine::kill : Machine::losePower);
-    override.recordReplicas();
+    override.recordReplicas(machine.getSimulatedNode());
     machine.getSimulatedNode().restoreBackup(backup);
     machine.getSimulatedNode().getDisk().removeCapacityLimit();
   }

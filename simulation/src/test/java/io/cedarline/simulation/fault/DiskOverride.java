@@ -1,5 +1,6 @@
 package io.cedarline.simulation.fault;
 
+import io.cedarline.cluster.simulation.SimulatedNode;
 import io.cedarline.cluster.state.ShardRoute;
 import io.cedarline.common.id.ReplicaId;
 import io.cedarline.common.id.ShardId;
@@ -41,12 +42,12 @@ public final class DiskOverride {
   void recordDataLoss(Machine machine) {
     damagedMachine = machine;
     formerReplicas.clear();
-    recordReplicas();
+    recordReplicas(machine.getSimulatedNode());
   }
 
-  /** Adds the replicas that the damaged machine holds now. */
-  void recordReplicas() {
-    damagedMachine.getSimulatedNode().getLogStore().getGroups().values().stream()
+  /** Adds the replicas that {@code node} holds now, under the name of the damaged machine. */
+  void recordReplicas(SimulatedNode node) {
+    node.getLogStore().getGroups().values().stream()
         .map(log -> new Replica(log.getShardId(), log.getReplicaId()))
         .forEach(formerReplicas::add);
   }
@@ -98,7 +99,7 @@ public final class DiskOverride {
                 status.suspect() && findVoters(status.shardId()).contains(status.replicaId()));
   }
 
-  private boolean hasLeader(ShardId shardId) {
+  boolean hasLeader(ShardId shardId) {
     return environment.getReadyMachines().stream()
         .flatMap(DiskOverride::streamStatuses)
         .anyMatch(

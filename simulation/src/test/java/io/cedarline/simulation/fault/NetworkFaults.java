@@ -70,6 +70,17 @@ public final class NetworkFaults {
                         && (packet.sender().equals(node) || packet.target().equals(node))));
   }
 
+  /** Delivers a node's metadata changes only after their timeout, as a stalled connection does. */
+  public void delayMetadataRequests(Machine machine) {
+    partitionBeyondLeases(
+        () ->
+            network.setDelayFilter(
+                packet ->
+                    packet.rpcName().equals("metadata.submit")
+                        && !packet.isResponse()
+                        && packet.sender().equals(machine.getId())));
+  }
+
   private void partitionBeyondLeases(Runnable cut) {
     partition(
         cut,

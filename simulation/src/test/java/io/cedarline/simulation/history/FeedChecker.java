@@ -145,7 +145,7 @@ final class FeedChecker {
         if (expected.documentId() != null) {
           startedDocuments.add(expected.documentId());
         }
-      } else if (feed.isSubscribedTo(expected)) {
+      } else if (feed.isSubscribedTo(expected) && !feed.isRefusedBefore(expected)) {
         boolean followsStart =
             feed.isSelectedByStart(expected)
                 || (precedesAllWrites && expected.documentId() != null)

@@ -31,6 +31,9 @@ public final class FeedRecord {
   /** The shards that trimmed its start time before they logged it, as its failed status reports. */
   public final Set<HashRange> trimmedStartRanges = new TreeSet<>();
 
+  /** The part of its restored sink's cursor that is below the retained history. */
+  public RangePositions refusedCursor = RangePositions.EMPTY;
+
   private final Supplier<List<JsonNode>> output;
   private final List<ObservedEvent> events = new ArrayList<>();
 
@@ -63,12 +66,17 @@ public final class FeedRecord {
 
   /** Returns whether an error told the operator that the start of {@code event}'s shard is lost. */
   boolean hasFailedStart(ObservedEvent event) {
-    return refused
-        || trimmedStartRanges.stream()
-            .anyMatch(
-                range ->
-                    event.documentId() == null
-                        || range.contains(RoutingHash.compute(event.documentId())));
+    return refused || trimmedStartRanges.stream().anyMatch(range -> isInRange(event, range));
+  }
+
+  /** Returns whether its failed status reports that delivery stopped before {@code event}. */
+  boolean isRefusedBefore(ObservedEvent event) {
+    return refusedCursor.entries().stream()
+        .anyMatch(entry -> event.sequence() >= entry.position() && isInRange(event, entry.range()));
+  }
+
+  private static boolean isInRange(ObservedEvent event, HashRange range) {
+    return event.documentId() == null || range.contains(RoutingHash.compute(event.documentId()));
   }
 
   boolean startsAtCreation() {

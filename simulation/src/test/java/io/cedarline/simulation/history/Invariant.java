@@ -29,7 +29,8 @@ public enum Invariant {
   /** At rest, all replicas of a shard hold the same documents, outcomes and search entries. */
   REPLICAS_CONVERGE,
   /**
-   * No request that starts after an acknowledged deletion or alias switch uses the former index.
+   * No request that starts after an acknowledged deletion or alias switch uses the former index,
+   * and no delayed request undoes an acknowledged change of a consumer.
    */
   ACKNOWLEDGED_METADATA_HOLDS,
   /** No node stops and no request gets an unexpected error, unless a fault explains it. */
