@@ -14,24 +14,19 @@ from cluster import CONTROL, Network, run_reproduction, send_checked
 def main():
     with FaultCluster(3) as cluster:
         network, url = Network(cluster), cluster.urls[0]
-        names = [f"listings-{number}" for number in range(6)]
-        for name in names:
-            send_checked(url, "PUT", f"/{name}")
+        settings = {"number_of_shards": 3, "number_of_replicas": 0}
+        send_checked(url, "PUT", "/listings", {"settings": settings})
         cluster.wait_for_green()
-        rows = send_checked(url, "GET", "/_cat/nodes?format=json")
-        leader = next(int(row["name"][1:]) for row in rows if row["cluster_manager"] == "*")
-        index, third = next(
-            (name, position)
-            for name in names
-            if (position := cluster.nodes.index(cluster.find_shard_leader(name))) != leader
-        )
-        stale = 3 - leader - third
         if not CONTROL:
-            network.set_links([(leader, stale)], network.RESETTING)
+            network.isolate_nodes([2], network.RESETTING)
         time.sleep(5)
-        send_checked(cluster.urls[third], "PUT", f"/{index}/_doc/L1", {"price": 1})
-        status, response = try_request(cluster.urls[stale], "GET", f"/{index}/_mapping")
-        if status == 200 and "price" not in response[index]["mappings"].get("properties", {}):
+        if not any(
+            try_request(url, "PUT", f"/listings/_doc/L{number}?timeout=3s", {"price": 1})[0] == 201
+            for number in range(10)
+        ):
+            raise RuntimeError("no write was acknowledged")
+        status, response = try_request(cluster.urls[2], "GET", "/listings/_mapping")
+        if status == 200 and "price" not in response["listings"]["mappings"].get("properties", {}):
             return "GET _mapping omits the dynamic field of an acknowledged write"
 
 

@@ -18,13 +18,12 @@ def main():
         cluster.wait_for_green()
         leader = find_metadata_leader_index(cluster)
         other = (leader + 1) % 3
+        links = [(leader, other), (3 - leader - other, other)]
         if not CONTROL:
-            network.set_links(
-                [(leader, other)], Network.BUFFERING, trigger_pattern=b"CreateConsumer"
-            )
+            network.set_links(links, Network.BUFFERING, trigger_pattern=b"CreateConsumer")
         status = send_request(cluster.urls[other], "PUT", "/_feed/audit", {"index": "listings"})[0]
         if not CONTROL:
-            network.set_links([(leader, other)], Network.RESETTING)
+            network.set_links(links, Network.RESETTING)
             time.sleep(1)
         network.open_links()
         cluster.wait_for_green()
