@@ -17,7 +17,7 @@ Scripts are in AREA/ beside this file. They run from a checkout, with `acceptanc
 - **Trigger.** Ordinary fault: Kafka is down for about two minutes and its name does not resolve meanwhile (stopped container, headless service, network outage that includes DNS).
 - **Effect.** Exit code 1, "Kafka refused the relay". Nothing is lost; delivery stops until a restart.
 - **Cause.** Each retry constructs new Kafka clients (`CursorLog.hasNewerOwner`, `runSession`). Their constructor throws `ConfigException` for unresolvable names, which is in `KafkaRelay.PERMANENT_FAILURES`.
-- **Script.** clients/relay_exits_when_broker_name_does_not_resolve.py: `the relay exited with 1 during the outage: ... No resolvable bootstrap urls given in bootstrap.servers`. 2 of 2 (once with default timeouts, once with the script's shorter ones). A draft whose outage of 45 s ended before `max.block.ms` did not trigger it. DNSCONTROL
+- **Script.** clients/relay_exits_when_broker_name_does_not_resolve.py: `the relay exited with 1 during the outage: ... No resolvable bootstrap urls given in bootstrap.servers`. 2 of 2 (once with default timeouts, once with the script's shorter ones). A draft whose outage of 45 s ended before `max.block.ms` did not trigger it.
 - **0.2.0.** Not run.
 
 ## clients-53: a cursor from before a restore skips to the committed position, with a 200
@@ -50,7 +50,6 @@ Scripts are in AREA/ beside this file. They run from a checkout, with `acceptanc
 - **Effect.** That shard's retained events up to the commit are skipped with a 200; the other shards replay.
 - **Cause.** As clients-53: a gap in `FeedCursor.positions` means whatever is committed at the time of the read.
 - **Script.** feed/cursor_with_unavailable_range_skips_events.py: `after a later commit, the cursor got 172 of 270 events`. 2 of 2. The control passes.
-- **0.2.0.** GAPOLD
 
 ## clients-57: during a restore, the Java client reports the retry of a saved write as `Rejected`
 - **Promise.** C2, B2. docs/client.md: `Rejected` means "the write itself was refused ... Make a new `Write`".

@@ -1,0 +1,11 @@
+"""J7 (K8): the relay reports that records without a commit marker have expired, but cannot send
+their events again.
+
+--control omits the relay's kill, and the expiry. Needs KAFKA_CLASSPATH.
+"""
+
+from relay_loses_events_after_lost_commit_marker import main
+
+from cluster import run_reproduction
+
+run_reproduction(lambda: main(expires_records=True, accepts_exit=False))
