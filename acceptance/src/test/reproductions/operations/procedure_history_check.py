@@ -171,7 +171,9 @@ class History:
     def repeat_write(self) -> None:
         if self.requests:
             request, expected_items = random.choice(self.requests)
-            for expected, actual in zip(expected_items, list_items(*self.send_retried(*request))):
+            for expected, actual in zip(
+                expected_items, list_items(*self.send_retried(*request)), strict=False
+            ):
                 if any(
                     expected.get(key) != actual.get(key)
                     for key in {*expected, *actual} - {"error", "_shards"}
