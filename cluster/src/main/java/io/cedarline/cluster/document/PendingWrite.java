@@ -5,6 +5,7 @@ import io.cedarline.cluster.state.IndexMetadata;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.RoutingHash;
+import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.shard.mutation.ClientMutation;
 import io.cedarline.shard.mutation.NameResolution;
 import io.cedarline.shard.mutation.Operation;
@@ -103,6 +104,9 @@ final class PendingWrite implements ShardBatches.Part<ClientMutation, WriteOutco
     }
     template.requireStableNumber(resolved);
     mutation = template.createMutation(resolved, indexName, IdDerivation.CURRENT, resolution);
+    if (resolved.recordsName() && !mutation.key().generated()) {
+      mutation = mutation.withName(item.index());
+    }
     hash = RoutingHash.compute(mutation.documentId());
   }
 
@@ -115,12 +119,12 @@ final class PendingWrite implements ShardBatches.Part<ClientMutation, WriteOutco
 
   /** Returns what an earlier request sent for this item, if it went to {@code location}. */
   ClientMutation createFormerMutation(OutcomeLocation location) {
-    return Objects.requireNonNull(template)
-        .createMutation(
-            Objects.requireNonNull(target),
-            location.indexName(),
-            location.derivation(),
-            getRequest().resolution());
+    WriteTarget resolved = Objects.requireNonNull(target);
+    ClientMutation former =
+        Objects.requireNonNull(template)
+            .createMutation(
+                resolved, location.indexName(), location.derivation(), getRequest().resolution());
+    return resolved.featureLevel() >= FeatureLevel.SECOND ? former.withName(item.index()) : former;
   }
 
   void completeFromFormerIndex(

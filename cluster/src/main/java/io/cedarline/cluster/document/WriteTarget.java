@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param stateVersion the version of the cluster state that resolved the name
  * @param legacyFenceVersions the fence of each current or former write index with legacy ids
+ * @param recordsName whether outcomes must record the name, because another alias looks up its
+ *     retries in {@code index}
  * @param refusal if not null, the name has no write index: {@code index} is the latest former one,
  *     and a write without a stored outcome gets this error
  */
@@ -23,6 +25,7 @@ record WriteTarget(
     int featureLevel,
     WriteHistory history,
     Map<UUID, Long> legacyFenceVersions,
+    boolean recordsName,
     boolean keyRequired,
     int copyCount,
     @Nullable Refusal refusal) {

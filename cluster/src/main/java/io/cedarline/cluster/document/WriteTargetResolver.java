@@ -14,6 +14,7 @@ import io.cedarline.cluster.state.WriteHistory;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.index.IndexSettings;
+import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.shard.write.StoredOutcomes;
 import java.util.Map;
 import java.util.Optional;
@@ -215,6 +216,7 @@ final class WriteTargetResolver {
         state.featureLevel(),
         state.getWriteHistory(name),
         collectLegacyFenceVersions(state, name, index),
+        state.featureLevel() >= FeatureLevel.SECOND && isFormerWriteIndex(state, index),
         settings.isIdempotencyRequired(),
         settings.getReplicaCount() + 1,
         refusal);
@@ -231,5 +233,11 @@ final class WriteTargetResolver {
         .distinct()
         .collect(
             Collectors.toMap(uuid -> uuid, uuid -> state.fenceVersions().getOrDefault(uuid, 0L)));
+  }
+
+  private static boolean isFormerWriteIndex(ClusterState state, IndexMetadata index) {
+    return state.writeHistories().values().stream()
+        .flatMap(history -> history.formerIndices().stream())
+        .anyMatch(former -> former.uuid().equals(index.uuid()));
   }
 }

@@ -1,5 +1,6 @@
 package io.cedarline.cluster.feed;
 
+import io.cedarline.cluster.index.AliasConsumers;
 import io.cedarline.cluster.metadata.CommandTarget;
 import io.cedarline.cluster.metadata.CommandTarget.Access;
 import io.cedarline.cluster.metadata.MetadataClient;
@@ -37,8 +38,14 @@ public final class ConsumerCommands {
 
     @Override
     public ClusterState apply(ClusterState state, long epochMillis) {
-      IndexMetadata index = IndexNames.resolveSingleOrRestoring(state, spec.index());
       ConsumerConfig existing = state.consumers().get(spec.name());
+      // The alias of an existing consumer may have gained further indices.
+      IndexMetadata index =
+          IndexNames.resolveSingleOrRestoring(
+              state,
+              existing != null && followsRequestedAlias(state, existing)
+                  ? existing.indexName()
+                  : spec.index());
       if (existing != null) {
         ConsumerConfig requested = spec.toConfig(index, existing.uuid(), existing.cursorKey());
         if (!requested.equals(
@@ -62,6 +69,11 @@ public final class ConsumerCommands {
                 .formatted(spec.name(), MAX_CONSUMER_COUNT));
       }
       return state.toBuilder().putConsumer(spec.toConfig(index, uuid, cursorKey)).build();
+    }
+
+    private boolean followsRequestedAlias(ClusterState state, ConsumerConfig consumer) {
+      return consumer.findAlias().filter(spec.index()::equals).isPresent()
+          && !AliasConsumers.isLeftBehind(state, consumer);
     }
   }
 

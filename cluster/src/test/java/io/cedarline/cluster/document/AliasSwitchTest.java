@@ -282,6 +282,29 @@ class AliasSwitchTest {
     assertThat(getStatus(awaitWrite("a", createDatedKey()))).isEqualTo(200);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"first", "previous"})
+  void laterWriteToTheFormerIndexIsNoAttemptOfAWriteToTheAlias(String name) {
+    updateAlias(AliasAction.Type.ADD, "first", "previous");
+    WriteItem earlier = createIndexItem(name, "b", "{}", "earlier");
+    WriteResult earlierResult = cluster.await(write(node, earlier));
+    switchAlias("second");
+    WriteItem later = createIndexItem(name, "a", "{}", "later");
+    WriteResult laterResult = cluster.await(write(node, later));
+
+    assertThat(awaitWrite("a", "later").indexName()).isEqualTo("second");
+
+    for (String index : List.of("first", "third")) {
+      updateAlias(AliasAction.Type.REMOVE, "*", "previous");
+      updateAlias(AliasAction.Type.ADD, index, "previous");
+      assertThat(cluster.await(write(node, earlier))).isEqualTo(earlierResult);
+      assertThat(cluster.await(write(node, later))).isEqualTo(laterResult);
+      switchAlias("first");
+    }
+    assertThat(countWrites("a")).isEqualTo(2);
+    assertThat(countWrites("b")).isOne();
+  }
+
   @Test
   void onlyANewWriteCreatesAnIndexUnderARemovedAlias() {
     List<WriteItem> items = new ArrayList<>(List.of(createIndexItem(ALIAS, "a", "{}", null)));

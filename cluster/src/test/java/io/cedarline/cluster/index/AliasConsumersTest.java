@@ -65,6 +65,32 @@ class AliasConsumersTest {
     assertThat(removeAlias().aliases()).isEmpty();
   }
 
+  @Test
+  void creationCanBeRepeatedAfterItsAliasGainsAnIndex() {
+    var creation =
+        new ConsumerCommands.CreateConsumer(
+            new ConsumerSpec("pricing", "shop", SPEC.origins(), SPEC.start(), false, null),
+            new UUID(1, 1),
+            new UUID(2, 2));
+    state = creation.apply(state, 0);
+    setWriteIndex("items");
+    state =
+        new UpdateAliases(
+                List.of(new AliasAction(AliasAction.Type.ADD, "other", "shop", null, false)))
+            .apply(state, 0);
+
+    assertThat(creation.apply(state, 0).consumers()).isEqualTo(state.consumers());
+
+    state =
+        new UpdateAliases(
+                List.of(
+                    new AliasAction(
+                        AliasAction.Type.ADD, "items", "shop", false, false, List.of("pricing")),
+                    new AliasAction(AliasAction.Type.ADD, "other", "shop", true, false)))
+            .apply(state, 0);
+    assertThatThrownBy(() -> creation.apply(state, 0)).hasMessageContaining("[shop]");
+  }
+
   private void setWriteIndex(String indexName) {
     AliasAction action =
         new AliasAction(AliasAction.Type.ADD, indexName, "shop", true, false, List.of("pricing"));

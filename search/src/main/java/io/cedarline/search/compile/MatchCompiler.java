@@ -86,11 +86,15 @@ final class MatchCompiler {
     return queries.size() == 1 ? queries.getFirst() : new DisjunctionMaxQuery(queries, tieBreaker);
   }
 
-  /** The boosts of patterns that name the same field multiply. */
+  /**
+   * The boosts of different patterns that name one field multiply. A repeated pattern has its last.
+   */
   static List<BoostedField> resolveFields(
       CompileContext context, List<QueryNode.FieldBoost> patterns) {
     Map<String, BoostedField> fields = new LinkedHashMap<>();
-    for (QueryNode.FieldBoost pattern : patterns) {
+    Map<String, QueryNode.FieldBoost> distinctPatterns = new LinkedHashMap<>();
+    patterns.forEach(pattern -> distinctPatterns.put(pattern.pattern(), pattern));
+    for (QueryNode.FieldBoost pattern : distinctPatterns.values()) {
       for (FieldType field : findFields(context, pattern.pattern())) {
         fields.merge(
             field.getName(),

@@ -200,6 +200,16 @@ class RankingTest {
     assertThat(ids).hasSize(20).doesNotHaveDuplicates();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"multi_match", "simple_query_string"})
+  void repeatedFieldHasItsLastBoost(String type) {
+    String body = "{'query': {'%s': {'query': 'wool', 'fields': [%s]}}}";
+
+    assertThat(
+            shards.search(body.formatted(type, "'title^2', 'title^3'")).hits().getFirst().score())
+        .isEqualTo(shards.search(body.formatted(type, "'title^3'")).hits().getFirst().score());
+  }
+
   @Test
   void secondStageSeesOrderOfFirst() {
     QueryResult result =

@@ -47,6 +47,12 @@ public record ClientMutation(
     return new ClientMutation(documentId, operation, precondition, key, fingerprint, newResolution);
   }
 
+  /** Adds the index or alias name that the client addressed to the fingerprint. */
+  public ClientMutation withName(String name) {
+    return new ClientMutation(
+        documentId, operation, precondition, key, fingerprint.withName(name), resolution);
+  }
+
   public OutcomeQuery toOutcomeQuery() {
     return new OutcomeQuery(documentId, key, fingerprint);
   }

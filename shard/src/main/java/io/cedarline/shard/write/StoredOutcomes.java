@@ -92,7 +92,8 @@ public final class StoredOutcomes {
         TableKey.ofDocument(state.shardId().indexUuid(), query.documentId())
             .toOutcomeKey(query.key());
     if (key.readValue(store) instanceof StoredValue.Outcome stored
-        && !state.retention().isForgotten(key, stored)) {
+        && !state.retention().isForgotten(key, stored)
+        && !query.fingerprint().hasDifferentName(stored.fingerprint())) {
       return Optional.of(answerRetry(query, stored.fingerprint(), stored.outcome()));
     }
     return state.retention().isBelowWatermark(query.key())
@@ -103,7 +104,7 @@ public final class StoredOutcomes {
   /** Returns {@code outcome} if {@code retry} repeats the request with {@code fingerprint}. */
   static WriteOutcome answerRetry(
       OutcomeQuery retry, Fingerprint fingerprint, WriteOutcome outcome) {
-    return retry.key().generated() || retry.fingerprint().equals(fingerprint)
+    return retry.key().generated() || retry.fingerprint().matchesRequest(fingerprint)
         ? outcome
         : new WriteOutcome.Failed(
             KEY_REUSED,

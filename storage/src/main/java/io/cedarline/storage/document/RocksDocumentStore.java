@@ -2,6 +2,7 @@ package io.cedarline.storage.document;
 
 import io.cedarline.storage.document.StoreFormat.KeyRange;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +43,7 @@ final class RocksDocumentStore extends EncodedStore implements MemtableBudget.Me
   private final Set<RocksSnapshot> snapshots = ConcurrentHashMap.newKeySet();
 
   /** This process has deleted the files of all partitions below these numbers. */
-  private final Map<Table, Integer> purgedNumbers = new ConcurrentHashMap<>();
+  private final Map<Table, BitSet> purgedNumbers = new ConcurrentHashMap<>();
 
   private volatile long nextLoadCheckNanos = System.nanoTime();
   private volatile boolean overloaded;
@@ -111,14 +112,21 @@ final class RocksDocumentStore extends EncodedStore implements MemtableBudget.Me
 
   /** A deleted file is gone for every snapshot and after a crash, so both must exclude it first. */
   private void purgeDroppedPartitions(Table table, Partitions durablePartitions) {
-    int oldestNumber = durablePartitions.getWindow(table).oldestNumber();
+    BitSet unused = new BitSet();
+    unused.set(0, durablePartitions.getWindow(table).oldestNumber());
     for (RocksSnapshot snapshot : snapshots) {
-      oldestNumber = Math.min(oldestNumber, snapshot.partitions.getWindow(table).oldestNumber());
+      Partitions.Window window = snapshot.partitions.getWindow(table);
+      unused.clear(window.oldestNumber(), window.getNewestNumber() + 1);
     }
-    if (oldestNumber > purgedNumbers.getOrDefault(table, 0)) {
-      purgeRanges(List.of(StoreFormat.getPartitionsRange(table, 0, oldestNumber)));
-      purgedNumbers.put(table, oldestNumber);
+    BitSet due = (BitSet) unused.clone();
+    due.andNot(purgedNumbers.getOrDefault(table, new BitSet()));
+    int start = due.nextSetBit(0);
+    while (start >= 0) {
+      int end = due.nextClearBit(start);
+      purgeRanges(List.of(StoreFormat.getPartitionsRange(table, start, end)));
+      start = due.nextSetBit(end);
     }
+    purgedNumbers.put(table, unused);
   }
 
   /** Deletes whole files at once. Range tombstones leave the rest to ordinary compactions. */

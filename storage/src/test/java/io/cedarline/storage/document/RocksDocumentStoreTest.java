@@ -8,6 +8,7 @@ import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.ShardId;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.AfterAll;
@@ -96,15 +97,37 @@ final class RocksDocumentStoreTest extends DocumentStoreContract {
     }
   }
 
-  @Test
-  void fileOfADroppedPartitionIsDeletedAfterItsLastSnapshot() {
+  private Path ingestOutcome(int partitionNumber) {
     byte[] key = StoreFormat.encodeKey(Table.OUTCOMES, createKey(1, "a"));
     try (SstFiles files = new SstFiles(engine.getOptions(), directory)) {
-      files.add(StoreFormat.addPartition(key, 0), StoreFormat.encodeValue(key, encode("old")));
+      files.add(
+          StoreFormat.addPartition(key, partitionNumber),
+          StoreFormat.encodeValue(key, encode("old")));
       files.finishFile();
       ((RocksDocumentStore) store).ingestFiles(files.getPaths());
     }
-    Path partitionFile = listTableFiles().getFirst();
+    return listTableFiles().stream().max(Comparator.naturalOrder()).orElseThrow();
+  }
+
+  @Test
+  void snapshotDoesNotRetainALaterPartition() {
+    store.write(new StoreBatch().put(Table.OUTCOMES, createKey(2, "b"), encode("visible")));
+    try (StoreSnapshot snapshot = store.openSnapshot()) {
+      store.sealPartition(Table.OUTCOMES, 1);
+      Path partitionFile = ingestOutcome(1);
+      store.sealPartition(Table.OUTCOMES, 2);
+      store.dropOldestPartition(Table.OUTCOMES);
+      store.dropOldestPartition(Table.OUTCOMES);
+      store.flush();
+
+      assertThat(listTableFiles()).doesNotContain(partitionFile);
+      assertThat(snapshot.get(Table.OUTCOMES, createKey(2, "b"))).isEqualTo(encode("visible"));
+    }
+  }
+
+  @Test
+  void fileOfADroppedPartitionIsDeletedAfterItsLastSnapshot() {
+    Path partitionFile = ingestOutcome(0);
     store.sealPartition(Table.OUTCOMES, 1);
 
     try (StoreSnapshot snapshot = store.openSnapshot()) {
