@@ -304,13 +304,17 @@ final class OutboundConnection {
     /** Without this, TCP's retransmission backoff keeps a connection dead after a partition. */
     private void checkLiveness() {
       if (awaitingAnswer && ++silentIntervalCount > MAX_SILENT_INTERVALS) {
-        if (!established) {
-          // The kernel accepts connections for a hung process.
-          connector.skipAddress(address);
-        }
+        skipAddressIfUnanswered();
         fail("no answer for " + config.keepAliveInterval().multipliedBy(MAX_SILENT_INTERVALS));
       } else if (silentIntervalCount > MAX_SILENT_INTERVALS / 2) {
         failureListener.run();
+      }
+    }
+
+    /** A hung process, and a port forwarder without a backend, still accept connections. */
+    private void skipAddressIfUnanswered() {
+      if (!established && equals(session)) {
+        connector.skipAddress(address);
       }
     }
 
@@ -432,11 +436,13 @@ final class OutboundConnection {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
+      skipAddressIfUnanswered();
       fail("the peer closed the connection");
     }
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      skipAddressIfUnanswered();
       if (cause.getCause() instanceof SSLException tlsError && equals(session)) {
         handleRefusal("failed in TLS: " + tlsError.getMessage());
       } else {

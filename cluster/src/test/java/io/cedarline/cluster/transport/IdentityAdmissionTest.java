@@ -385,6 +385,23 @@ class IdentityAdmissionTest {
   }
 
   @Test
+  void registeredAddressReplacesASeedAddressThatClosesConnections() throws IOException {
+    TestProcess moved = startProcess("n2", 1, 1);
+    NodeId peer = moved.transport.getLocalNode();
+    witness.registerNode(moved);
+    try (ServerSocket forwarder = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
+      witness.transport.setAddress(peer, "127.0.0.1:" + forwarder.getLocalPort());
+      CompletableFuture<String> first = witness.transport.request(peer, ECHO, "first", TIMEOUT);
+      forwarder.accept().close();
+
+      assertThatThrownBy(first::join).isInstanceOf(CompletionException.class);
+      witness.transport.request(peer, CONTROL_ECHO, "second", TIMEOUT).join();
+    }
+
+    assertThat(moved.receivedTexts).containsExactly("second");
+  }
+
+  @Test
   void emptyNodeIgnoresTheAddressPublishedUnderASeedName() throws IOException {
     witness.state = ClusterState.EMPTY;
     TestProcess foreign = startProcess("n1", 1, 1);
