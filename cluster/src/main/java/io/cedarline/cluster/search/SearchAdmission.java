@@ -43,7 +43,10 @@ final class SearchAdmission {
   /** Until the oldest search has waited this long, the throughput is not yet known. */
   private static final Duration MIN_SHEDDING_DELAY = ConcurrencyLimit.INTERVAL.multipliedBy(2);
 
-  /** Only if the throughput falls after its arrival does a search wait this long, and fail. */
+  /**
+   * After this wait, a search starts if the queue is short. Otherwise the throughput has fallen
+   * since its arrival, and it fails.
+   */
   private static final Duration MAX_DELAY = Duration.ofSeconds(2);
 
   private record Waiter(CompletableFuture<Empty> permit, long startNanos) {}
@@ -88,7 +91,7 @@ final class SearchAdmission {
     }
     if (waiters.isEmpty()) {
       queueStartNanos = now - sheddingEndNanos >= 0 ? now : queueStartNanos;
-    } else if (isQueueFull(now)) {
+    } else if (!isQueueShort() && isQueueFull(now)) {
       sheddingEndNanos = now + MAX_REFUSAL_GAP.toNanos();
       return CompletableFuture.failedFuture(createRejection());
     }
@@ -96,6 +99,10 @@ final class SearchAdmission {
     waiters.add(waiter);
     scheduleTick();
     return waiter.permit;
+  }
+
+  private boolean isQueueShort() {
+    return waiters.size() < SearchQueue.SHORT_LENGTH;
   }
 
   private boolean isQueueFull(long nowNanos) {
@@ -125,12 +132,13 @@ final class SearchAdmission {
   }
 
   private void serveWaiters(long nowNanos) {
-    while (hasWaited(MAX_DELAY, nowNanos)) {
+    while (!isQueueShort() && hasWaited(MAX_DELAY, nowNanos)) {
       Waiter waiter = waiters.remove();
       CedarlineException rejection = createRejection();
       loop.execute(() -> waiter.permit.completeExceptionally(rejection));
     }
-    while (!waiters.isEmpty() && runningCount < limit.getLimit()) {
+    while (!waiters.isEmpty()
+        && (runningCount < limit.getLimit() || hasWaited(MAX_DELAY, nowNanos))) {
       Waiter waiter = waiters.remove();
       runningCount++;
       counters.add(NodeCounter.SEARCH_ADMISSION_WAIT_NANOS, nowNanos - waiter.startNanos);

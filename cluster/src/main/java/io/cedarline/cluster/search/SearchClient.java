@@ -48,12 +48,10 @@ import org.jspecify.annotations.Nullable;
 final class SearchClient {
   private static final Duration TICK = Duration.ofMillis(10);
 
-  /** A delay is late beyond this, plus a multiple of the median over all nodes. */
-  private static final Duration MIN_LATE_DELAY = Duration.ofMillis(10);
-
-  private static final int LATE_DELAY_PER_MEDIAN = 3;
-
-  /** Every wait scales with that delay, so that an overloaded cluster gets no additional work. */
+  /**
+   * Every wait scales with the {@link LatenessThreshold}, so that an overloaded cluster gets no
+   * additional work.
+   */
   private static final Duration MAX_LATE_DELAY = Duration.ofSeconds(2);
 
   private static final Duration MIN_PING_TIMEOUT = Duration.ofMillis(200);
@@ -86,6 +84,7 @@ final class SearchClient {
   private final EventLoop loop;
   private final NodeCounters counters;
   private final ColdClusterDetector detector;
+  private final LatenessThreshold threshold;
   private final Map<NodeId, SearchPeer> peers = new ConcurrentHashMap<>();
   private final Semaphore veryLateHedgePermits = new Semaphore(MAX_VERY_LATE_HEDGE_COUNT);
 
@@ -93,7 +92,6 @@ final class SearchClient {
   private final AtomicBoolean tickScheduled = new AtomicBoolean();
 
   private volatile int meanCallCount;
-  private volatile long lateDelayNanos = MIN_LATE_DELAY.toNanos();
 
   /**
    * When each search that counts in {@link #MAX_HEDGED_SEARCH_COUNT} was hedged. Owned by the
@@ -113,6 +111,7 @@ final class SearchClient {
     this.loop = loop;
     clock = runtime.getClock();
     counters = runtime.getCounters();
+    threshold = new LatenessThreshold(transport, runtime);
   }
 
   /** Calls {@code hedge} at most once if another node should be asked too. */
@@ -139,7 +138,10 @@ final class SearchClient {
             long now = clock.getNanoTime();
             long delay = Math.max(0, now - call.startNanos - result.cpuNanos());
             peer.recordDelay(
-                call.startNanos, now, delay, delay > lateDelayNanos + result.cpuNanos());
+                call.startNanos,
+                now,
+                delay,
+                delay > threshold.getRecentPeakNanos() + result.cpuNanos());
           } else if (Failures.hasType(failure, SearchErrors.WARMING_UP)) {
             sendPing(peer, 0);
           }
@@ -226,10 +228,9 @@ final class SearchClient {
     List<SearchPeer> known = new ArrayList<>(peers.values());
     known.sort(Comparator.comparing(SearchPeer::getNode));
     meanCallCount = known.stream().mapToInt(SearchPeer::countCalls).sum() / known.size();
-    long[] delays = known.stream().mapToLong(SearchPeer::getMeanDelayNanos).sorted().toArray();
-    lateDelayNanos =
-        MIN_LATE_DELAY.toNanos() + LATE_DELAY_PER_MEDIAN * delays[(delays.length - 1) / 2];
-    long lateTickCount = 1 + Math.min(lateDelayNanos, MAX_LATE_DELAY.toNanos()) / TICK.toNanos();
+    threshold.updateThreshold(known);
+    long lateTickCount =
+        1 + Math.min(threshold.getCurrentNanos(), MAX_LATE_DELAY.toNanos()) / TICK.toNanos();
     if (!hedgeNanosBySearchId.isEmpty()) {
       removeAnsweredHedges(known);
     }
@@ -237,7 +238,11 @@ final class SearchClient {
       peer.agePing(lateTickCount);
       for (PendingCall call : peer.listCalls()) {
         scheduleTick();
-        examineCall(peer, call, ++call.tickCount >= lateTickCount);
+        boolean isLate = ++call.tickCount >= lateTickCount;
+        if (isLate && call.isReplicated) {
+          threshold.requestReports(known);
+        }
+        examineCall(peer, call, isLate);
       }
     }
   }
@@ -259,7 +264,7 @@ final class SearchClient {
         counters.add(NodeCounter.SEARCH_HEDGES, 1);
         call.startHedge();
       } else {
-        sendPing(peer, lateDelayNanos);
+        sendPing(peer, threshold.getCurrentNanos());
       }
     } else if (peer.isRepeatedlyLate(now) && !peer.hasReportedOn(call)) {
       // The answer is then here when the call becomes late.
@@ -324,7 +329,7 @@ final class SearchClient {
 
   private void sendPing(SearchPeer peer, long minIntervalNanos) {
     if (peer.startPing(clock.getNanoTime(), minIntervalNanos)) {
-      Duration timeout = MIN_PING_TIMEOUT.plusNanos(lateDelayNanos);
+      Duration timeout = MIN_PING_TIMEOUT.plusNanos(threshold.getCurrentNanos());
       transport
           .request(peer.getNode(), SearchMessages.PING, Empty.INSTANCE, timeout)
           .whenComplete((response, _) -> peer.finishPing(response));

@@ -95,6 +95,10 @@ final class SearchMessages {
           new Codec<>((indexUuid, output) -> output.writeUuid(indexUuid), BinaryReader::readUuid),
           Empty.CODEC);
 
+  /** Yields {@link SearchQueue#measureDelayNanos}, from feature level 2. */
+  static final Rpc<Empty, Long> QUEUE_DELAY =
+      new Rpc<>("search.queue_delay", Lane.SEARCH, Empty.CODEC, ID_CODEC);
+
   private SearchMessages() {}
 
   static long sumSourceBytes(List<DocumentRead> documents) {

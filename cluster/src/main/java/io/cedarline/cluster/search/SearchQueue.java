@@ -32,6 +32,12 @@ final class SearchQueue {
   /** Slow searches would otherwise fill the capacity, and each would wait for many seconds. */
   private static final Duration MAX_QUERY_DELAY = Duration.ofSeconds(1);
 
+  /** A queue below this length may be that of a few clients that each await an expensive search. */
+  static final int SHORT_LENGTH = 32;
+
+  /** Half of a search's default timeout. */
+  private static final Duration MAX_SHORT_QUEUE_DELAY = Duration.ofSeconds(15);
+
   private record Item(Runnable task, long admittedNanos) {}
 
   /** A queue of at most {@code capacity} items. {@code size} is never below their number. */
@@ -75,15 +81,17 @@ final class SearchQueue {
   }
 
   <T> CompletableFuture<T> submitQuery(boolean isBatched, Supplier<T> task) {
-    if (isOldestQueryLate()) {
-      return reject("a search has waited for over " + MAX_QUERY_DELAY.toSeconds() + " s");
+    Duration maxDelay = queries.size.get() < SHORT_LENGTH ? MAX_SHORT_QUEUE_DELAY : MAX_QUERY_DELAY;
+    if (measureDelayNanos() > maxDelay.toNanos()) {
+      return reject("a search has waited for over " + maxDelay.toSeconds() + " s");
     }
     return submit(queries, isBatched ? batchExecutor : executor, task);
   }
 
-  private boolean isOldestQueryLate() {
+  /** Returns how long the oldest query has waited, or 0 if none waits. */
+  long measureDelayNanos() {
     Item oldest = queries.items.peek();
-    return oldest != null && clock.getNanoTime() - oldest.admittedNanos > MAX_QUERY_DELAY.toNanos();
+    return oldest == null ? 0 : clock.getNanoTime() - oldest.admittedNanos;
   }
 
   private static <T> CompletableFuture<T> reject(String cause) {

@@ -86,6 +86,8 @@ final class SearchServer {
                 new SearchMessages.PingResponse(
                     running.listComputingSearches(), gate.getStatus())));
     transport.register(
+        SearchMessages.QUEUE_DELAY, (_, _) -> completedFuture(queue.measureDelayNanos()));
+    transport.register(
         SearchMessages.COPY,
         (coordinator, request) -> {
           gate.submitCopy(

@@ -3,6 +3,7 @@ package io.cedarline.cluster.search;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.runtime.NodeCounter;
 import io.cedarline.common.runtime.WorkerPool;
 import io.cedarline.common.simulation.KnownIssue;
@@ -40,6 +41,8 @@ class SearchOverloadTest {
   @BeforeEach
   void startCluster(@TempDir Path directory) {
     cluster = new SearchCluster(1, ROW_SIZE, directory);
+    cluster.nodes.forEach(
+        node -> node.runtime.getFeatureLevel().recordCommitted(FeatureLevel.SECOND));
   }
 
   @AfterEach
@@ -166,7 +169,6 @@ class SearchOverloadTest {
   }
 
   @Test
-  @KnownIssue(id = "J32", message = "successes at half of saturation")
   void stallsUnderOneRepeatedQueryShedNothing() {
     assertStallsShedNothing(6, 800, 5, 2);
   }
@@ -193,6 +195,26 @@ class SearchOverloadTest {
     assertThat(countSuccesses(searches))
         .as("successes around a slowdown")
         .isEqualTo(searches.size());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 300", "1, 800", "3, 300", "3, 800"})
+  void sixteenClientsWithExpensiveSearchesAreQueued(int replicaCount, int serviceMillis) {
+    cluster.publishState(1, false, replicaCount);
+    varyQueries();
+    setServiceTime(Duration.ofMillis(serviceMillis));
+    List<CompletableFuture<SearchResponse>> clients = new ArrayList<>();
+    for (int client = 0; client < 16; client++) {
+      CompletableFuture<SearchResponse> search = startSearch(0);
+      for (int i = 1; i < 10; i++) {
+        search = search.thenCompose(_ -> startSearch(0));
+      }
+      clients.add(search);
+    }
+
+    cluster.scheduler.runFor(Duration.ofMinutes(3));
+
+    assertThat(clients).allSatisfy(client -> assertThat(client).isCompleted());
   }
 
   private void assertStallsShedNothing(
@@ -247,6 +269,10 @@ class SearchOverloadTest {
     for (SearchNode node : cluster.nodes) {
       node.runtime.setServiceTime(WorkerPool.SEARCH, Duration.ofSeconds(10));
       node.service.runOnSearchThread(() -> "blocked");
+      node.runtime.setServiceTime(WorkerPool.SEARCH, SERVICE_TIME);
+      for (int i = 0; i < SearchQueue.SHORT_LENGTH; i++) {
+        node.service.runOnSearchThread(() -> "queued");
+      }
     }
     cluster.scheduler.runFor(Duration.ofSeconds(2));
     AtomicInteger retryCount = new AtomicInteger();

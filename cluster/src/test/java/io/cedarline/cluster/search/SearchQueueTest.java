@@ -14,17 +14,21 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SearchQueueTest {
-  @Test
-  void lateQueueShedsNewSearchesButFinishesStartedOnes() {
+  @ParameterizedTest
+  @CsvSource({"32, 1100", "1, 15100"})
+  void lateQueueShedsNewSearchesButFinishesStartedOnes(int queueLength, int delayMillis) {
     SimulatedScheduler scheduler = new SimulatedScheduler(1);
     List<Runnable> tasks = new ArrayList<>();
     SearchQueue queue =
         new SearchQueue(
             tasks::add, tasks::add, new SimulatedRuntime(scheduler, "n0").getClock(), 0);
     CompletableFuture<String> waiting = queue.submitQuery(() -> "waiting");
-    scheduler.runFor(Duration.ofMillis(1100));
+    IntStream.range(1, queueLength).forEach(_ -> queue.submitQuery(() -> "behind"));
+    scheduler.runFor(Duration.ofMillis(delayMillis));
 
     assertThat(queue.submitQuery(() -> "shed").exceptionNow()).hasMessageContaining("has waited");
     CompletableFuture<String> fetch = queue.submitContinuation(() -> "fetch");
