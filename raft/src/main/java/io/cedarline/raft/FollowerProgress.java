@@ -20,6 +20,12 @@ final class FollowerProgress {
   /** This many appends and one response within a tick replace the next heartbeat. */
   private static final int STEADY_APPEND_COUNT = 3;
 
+  /** After this silence, the heartbeats may be queued behind a long transfer. */
+  private static final int KEEP_ALIVE_TICKS = 2;
+
+  /** Keep-alives end once no entry has arrived for this many election timeouts. */
+  private static final int MAX_TRANSFER_TIMEOUTS = 10;
+
   private record InflightBatch(long lastIndex, long byteCount) {}
 
   private final ReplicaState state;
@@ -50,6 +56,8 @@ final class FollowerProgress {
   private boolean applyBlocked;
   private int ticksSinceResponse;
   private int appendsSinceTick;
+  private long ticksWithoutProgress;
+  private boolean keepAliveDue;
   private @Nullable CatchUpTarget catchUpTarget;
 
   FollowerProgress(ReplicaState state, ReplicaId follower, LongSupplier epochSource) {
@@ -84,6 +92,11 @@ final class FollowerProgress {
       requireResponse();
     }
     appendsSinceTick = 0;
+    ticksWithoutProgress = matchIndex < log.getLastIndex() ? ticksWithoutProgress + 1 : 0;
+    keepAliveDue =
+        ticksSinceResponse >= KEEP_ALIVE_TICKS
+            && getStatus().active()
+            && ticksWithoutProgress / state.config.maxElectionTicks() < MAX_TRANSFER_TIMEOUTS;
     ticksSinceResponse++;
   }
 
@@ -128,7 +141,10 @@ final class FollowerProgress {
     }
     probing = false;
     needsCopy = false;
-    matchIndex = Math.max(matchIndex, durableIndex);
+    if (durableIndex > matchIndex) {
+      matchIndex = durableIndex;
+      ticksWithoutProgress = 0;
+    }
     sentIndex = Math.max(sentIndex, matchIndex);
     while (!inflight.isEmpty() && inflight.element().lastIndex() <= matchIndex) {
       inflightBytes -= inflight.remove().byteCount();
@@ -156,6 +172,10 @@ final class FollowerProgress {
 
   /** Sends the entries that flow control admits, or else any heartbeat or new commit index. */
   void flush(long currentReadRound, long lastSendableIndex) {
+    if (keepAliveDue) {
+      keepAliveDue = false;
+      state.send(follower, Append.ofKeepAlive(state.getTerm(), currentReadRound));
+    }
     if (sentIndex < log.getBaseIndex()) {
       boolean wasResponseRequired = responseRequired;
       startProbing(log.getBaseIndex());

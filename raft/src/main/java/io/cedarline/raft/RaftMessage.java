@@ -51,6 +51,18 @@ public sealed interface RaftMessage {
       @Nullable CatchUpTarget catchUpTarget)
       implements RaftMessage {
     /**
+     * Returns a heartbeat that may overtake entries. It has no epoch, so it does not make the
+     * follower's response count as the answer to a probe.
+     */
+    static Append ofKeepAlive(long term, long readRound) {
+      return new Append(term, 0, new LogPosition(0, 0), List.of(), 0, readRound, true, null);
+    }
+
+    public boolean isKeepAlive() {
+      return epoch == 0;
+    }
+
+    /**
      * Returns a message that every log accepts and that appends nothing. A follower that cannot
      * store entries handles it instead: a rejection would make the leader resend them at once.
      */

@@ -4,6 +4,7 @@ import io.cedarline.common.id.NodeId;
 import io.cedarline.common.transport.Lane;
 import io.cedarline.common.transport.Rpc;
 import io.cedarline.common.transport.Transport;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -118,6 +119,13 @@ public final class SimulatedNetwork {
 
   boolean shouldDuplicate() {
     return random.nextDouble() < conditions.duplicationProbability();
+  }
+
+  /** Occupies each used connection of {@code lane}, as a large message on a slow link does. */
+  public void occupyLane(Lane lane, Duration duration) {
+    long endNanos = scheduler.getNanoTime() + duration.toNanos();
+    lastArrivalNanos.replaceAll(
+        (connection, nanos) -> connection.lane() == lane ? Math.max(nanos, endNanos) : nanos);
   }
 
   /** Runs {@code arrival} when the packet arrives, unless it is lost. */

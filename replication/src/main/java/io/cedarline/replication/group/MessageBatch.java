@@ -19,6 +19,10 @@ public record MessageBatch(long usableDiskBytes, List<Envelope> envelopes) {
           new Codec<>(MessageBatch::write, MessageBatch::read),
           Empty.CODEC);
 
+  /** Reaches the handler of {@link #RPC} on a connection that carries no entries. */
+  static final Rpc<MessageBatch, Empty> KEEP_ALIVE_RPC =
+      new Rpc<>(RPC.name(), Lane.CONTROL, RPC.requestCodec(), Empty.CODEC);
+
   /** Layout: format version (1 byte), usable bytes (varint), the list of envelopes. */
   private static MessageBatch read(BinaryReader input) {
     input.expectVersion("replication message batch", FORMAT_VERSION);

@@ -1,6 +1,7 @@
 package io.cedarline.replication.group;
 
 import io.cedarline.common.id.NodeId;
+import io.cedarline.common.transport.Rpc;
 import io.cedarline.raft.LogEntry;
 import io.cedarline.raft.RaftMessage;
 import java.util.ArrayList;
@@ -18,9 +19,11 @@ final class Outbox {
   }
 
   private final NodeContext context;
+  private final Rpc<MessageBatch, ?> rpc;
   private final Map<NodeId, Batch> batches = new LinkedHashMap<>();
 
-  Outbox(NodeContext context) {
+  Outbox(NodeContext context, Rpc<MessageBatch, ?> rpc) {
+    this.rpc = rpc;
     this.context = context;
   }
 
@@ -45,8 +48,6 @@ final class Outbox {
 
   private void sendBatch(NodeId target, Batch batch) {
     long usableBytes = context.logStore().getUsableBytes();
-    context
-        .transport()
-        .send(target, MessageBatch.RPC, new MessageBatch(usableBytes, batch.envelopes));
+    context.transport().send(target, rpc, new MessageBatch(usableBytes, batch.envelopes));
   }
 }

@@ -61,6 +61,7 @@ public final class Replica {
 
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private @Nullable StateMachineRunner runner;
+  private boolean keepAliveResponseDue;
   private volatile boolean stopped;
 
   /** Everything in {@code groupLog} must be durable. */
@@ -269,6 +270,7 @@ public final class Replica {
                 && (log.hasUnsyncedEntries() || context.logStore().isExhausted())
             ? append.toHeartbeat()
             : envelope.message();
+    keepAliveResponseDue |= isKeepAlive(message);
     if (message instanceof RaftMessage.ReadRequest) {
       readHistory.recordRequest(sender);
     }
@@ -277,9 +279,21 @@ public final class Replica {
   }
 
   private void sendMessage(ReplicaId target, RaftMessage message) {
-    loop.send(
-        target.node(),
-        new Envelope(getShardId(), getReplicaId().number(), target.number(), message));
+    Envelope envelope =
+        new Envelope(getShardId(), getReplicaId().number(), target.number(), message);
+    if (isKeepAlive(message)) {
+      loop.sendKeepAlive(target.node(), envelope);
+      return;
+    }
+    if (keepAliveResponseDue && message instanceof RaftMessage.AppendResponse) {
+      keepAliveResponseDue = false;
+      loop.sendKeepAlive(target.node(), envelope);
+    }
+    loop.send(target.node(), envelope);
+  }
+
+  private static boolean isKeepAlive(RaftMessage message) {
+    return message instanceof RaftMessage.Append append && append.isKeepAlive();
   }
 
   void tick() {

@@ -18,6 +18,7 @@ public final class ReplicationLoop {
 
   private final EventLoop eventLoop;
   private final Outbox outbox;
+  private final Outbox keepAliveOutbox;
   private final Duration tickInterval;
   private final SequencedSet<Replica> replicas = new LinkedHashSet<>();
   private final SequencedSet<Replica> flushQueue = new LinkedHashSet<>();
@@ -27,7 +28,8 @@ public final class ReplicationLoop {
 
   public ReplicationLoop(NodeContext context, String name) {
     eventLoop = context.runtime().createEventLoop(name);
-    outbox = new Outbox(context);
+    outbox = new Outbox(context, MessageBatch.RPC);
+    keepAliveOutbox = new Outbox(context, MessageBatch.KEEP_ALIVE_RPC);
     tickInterval = context.settings().tickInterval();
   }
 
@@ -47,6 +49,10 @@ public final class ReplicationLoop {
 
   void send(NodeId target, Envelope envelope) {
     outbox.add(target, envelope);
+  }
+
+  void sendKeepAlive(NodeId target, Envelope envelope) {
+    keepAliveOutbox.add(target, envelope);
   }
 
   void requestFlush(Replica replica) {
@@ -83,6 +89,7 @@ public final class ReplicationLoop {
     flushQueue.clear();
     flushed.forEach(Replica::flush);
     outbox.flush();
+    keepAliveOutbox.flush();
 
     applyQueue.addAll(flushed);
     long appliedByteCount = 0;
