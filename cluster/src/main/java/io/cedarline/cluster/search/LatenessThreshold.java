@@ -67,8 +67,9 @@ final class LatenessThreshold {
 
   private long estimateDelay(SearchPeer peer, long nowNanos) {
     QueueReport report = reportsByNode.get(peer.getNode());
-    boolean isRecent = report != null && nowNanos - report.requestNanos < REPORT_LIFETIME.toNanos();
-    return Math.max(peer.getMeanDelayNanos(), isRecent ? report.delayNanos : 0);
+    return report != null && nowNanos - report.requestNanos < REPORT_LIFETIME.toNanos()
+        ? Math.max(peer.getMeanDelayNanos(), report.delayNanos)
+        : peer.getMeanDelayNanos();
   }
 
   /** Asks {@code peers} for the delays of their queues, at most once per interval. */
