@@ -14,6 +14,11 @@ An application that creates its consumer at each start failed, although the cons
 
 The request of a consumer that still follows its alias resolves to the index of that consumer.
 
+## Failed attempt
+
+The first fix changed only the command. Its unit test passed, but the script still failed, because two checks before the command resolve the
+alias too. All three now use `ConsumerSpec.resolveIndex`, and `AliasApiIT` repeats the request over HTTP.
+
 ## Test
 
 `AliasConsumersTest.creationCanBeRepeatedAfterItsAliasGainsAnIndex` fails without the fix.

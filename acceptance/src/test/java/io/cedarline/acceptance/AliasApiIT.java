@@ -134,6 +134,15 @@ class AliasApiIT {
     assertThat(getConsumerState("pricing")).isEqualTo("left_behind");
   }
 
+  @Test
+  void consumerCreationCanBeRepeatedAfterItsAliasGainsAnIndex() throws Exception {
+    change("PUT", "/current", "{'aliases': {'offers': {'is_write_index': true}}}").requireSuccess();
+    change("PUT", "/_feed/offer-audit", "{'index': 'offers'}").requireSuccess();
+    change("PUT", "/archive", "{'aliases': {'offers': {}}}").requireSuccess();
+
+    assertStatus(change("PUT", "/_feed/offer-audit", "{'index': 'offers'}"), 200);
+  }
+
   private static String getConsumerState(String name) throws IOException {
     return read("GET", "/_feed/" + name).requireSuccess().get("state").asText();
   }

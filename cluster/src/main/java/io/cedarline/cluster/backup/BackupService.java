@@ -16,7 +16,6 @@ import io.cedarline.cluster.routing.ShardRouter;
 import io.cedarline.cluster.routing.ShardRpc;
 import io.cedarline.cluster.state.ClusterState;
 import io.cedarline.cluster.state.IndexMetadata;
-import io.cedarline.cluster.state.IndexNames;
 import io.cedarline.common.codec.Codec;
 import io.cedarline.common.codec.CorruptDataException;
 import io.cedarline.common.codec.Empty;
@@ -228,7 +227,7 @@ public final class BackupService {
    */
   public CompletableFuture<Void> checkNewConsumer(ConsumerSpec consumer) {
     return metadata
-        .resolve(state -> IndexNames.resolveSingleOrRestoring(state, consumer.index()))
+        .resolve(consumer::resolveIndex)
         .thenCompose(
             index ->
                 canAddConsumer(index, consumer.start())

@@ -1,13 +1,11 @@
 package io.cedarline.cluster.feed;
 
-import io.cedarline.cluster.index.AliasConsumers;
 import io.cedarline.cluster.metadata.CommandTarget;
 import io.cedarline.cluster.metadata.CommandTarget.Access;
 import io.cedarline.cluster.metadata.MetadataClient;
 import io.cedarline.cluster.metadata.MetadataCommand;
 import io.cedarline.cluster.state.ClusterState;
 import io.cedarline.cluster.state.IndexMetadata;
-import io.cedarline.cluster.state.IndexNames;
 import io.cedarline.cluster.state.PendingFence;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
@@ -39,13 +37,7 @@ public final class ConsumerCommands {
     @Override
     public ClusterState apply(ClusterState state, long epochMillis) {
       ConsumerConfig existing = state.consumers().get(spec.name());
-      // The alias of an existing consumer may have gained further indices.
-      IndexMetadata index =
-          IndexNames.resolveSingleOrRestoring(
-              state,
-              existing != null && followsRequestedAlias(state, existing)
-                  ? existing.indexName()
-                  : spec.index());
+      IndexMetadata index = spec.resolveIndex(state);
       if (existing != null) {
         ConsumerConfig requested = spec.toConfig(index, existing.uuid(), existing.cursorKey());
         if (!requested.equals(
@@ -69,11 +61,6 @@ public final class ConsumerCommands {
                 .formatted(spec.name(), MAX_CONSUMER_COUNT));
       }
       return state.toBuilder().putConsumer(spec.toConfig(index, uuid, cursorKey)).build();
-    }
-
-    private boolean followsRequestedAlias(ClusterState state, ConsumerConfig consumer) {
-      return consumer.findAlias().filter(spec.index()::equals).isPresent()
-          && !AliasConsumers.isLeftBehind(state, consumer);
     }
   }
 

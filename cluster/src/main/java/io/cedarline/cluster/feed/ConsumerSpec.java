@@ -1,6 +1,9 @@
 package io.cedarline.cluster.feed;
 
+import io.cedarline.cluster.index.AliasConsumers;
+import io.cedarline.cluster.state.ClusterState;
 import io.cedarline.cluster.state.IndexMetadata;
+import io.cedarline.cluster.state.IndexNames;
 import io.cedarline.feed.ConsumerConfig;
 import io.cedarline.feed.SinkConfig;
 import io.cedarline.shard.consumer.ConsumerRegistration;
@@ -36,5 +39,18 @@ public record ConsumerSpec(
         index,
         null,
         List.of());
+  }
+
+  /**
+   * Returns the index of this request. The alias of an existing consumer may have gained others.
+   */
+  public IndexMetadata resolveIndex(ClusterState state) {
+    ConsumerConfig existing = state.consumers().get(name);
+    if (existing != null
+        && existing.findAlias().filter(index::equals).isPresent()
+        && !AliasConsumers.isLeftBehind(state, existing)) {
+      return IndexNames.resolveSingleOrRestoring(state, existing.indexName());
+    }
+    return IndexNames.resolveSingleOrRestoring(state, index);
   }
 }

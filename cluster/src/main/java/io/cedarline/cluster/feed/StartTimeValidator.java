@@ -4,7 +4,6 @@ import io.cedarline.cluster.fence.Fences;
 import io.cedarline.cluster.routing.ShardRouter;
 import io.cedarline.cluster.routing.ShardRpc;
 import io.cedarline.cluster.state.IndexMetadata;
-import io.cedarline.cluster.state.IndexNames;
 import io.cedarline.common.codec.Codec;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
@@ -44,7 +43,7 @@ final class StartTimeValidator {
       return CompletableFuture.completedFuture(null);
     }
     return fences
-        .resolveIndex(state -> IndexNames.resolveSingleOrRestoring(state, spec.index()))
+        .resolveIndex(spec::resolveIndex)
         .thenCompose(
             index ->
                 index.state().consumers().containsKey(spec.name())
