@@ -24,12 +24,14 @@ UPDATE_COUNT = 150
 
 
 class ThrottledSocket:
+    bytes_per_second: int
+
     def __init__(self, connection: socket.socket) -> None:
         self.connection = connection
         self.setsockopt, self.shutdown = connection.setsockopt, connection.shutdown
 
     def sendall(self, data: bytes) -> None:
-        time.sleep(len(data) / BYTES_PER_SECOND)
+        time.sleep(len(data) / self.bytes_per_second)
         self.connection.sendall(data)
 
 
@@ -60,7 +62,8 @@ def write_listings(url: str, stopping: threading.Event) -> str:
     )
 
 
-def main() -> str | None:
+def main(bytes_per_second: int = BYTES_PER_SECOND) -> str | None:
+    ThrottledSocket.bytes_per_second = bytes_per_second
     with Cluster(3, memory="6gb", executable=EXECUTABLE) as cluster:
         for node in cluster.nodes if CONTROL else []:
             node["command"][node["command"].index("--heartbeat-interval") + 1] = "500ms"

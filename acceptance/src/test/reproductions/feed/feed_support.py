@@ -76,7 +76,8 @@ class Sink:
         self.event_ids = []
         self.delay_seconds = 0
         self.is_available = True
-        sink = self
+        self.sinks_by_topic = {}  # These answer in place of this sink, at its address.
+        default_sink = self
 
         class Handler(http.server.BaseHTTPRequestHandler):
             protocol_version = "HTTP/1.1"
@@ -85,6 +86,7 @@ class Sink:
                 pass
 
             def do_POST(self):
+                sink = default_sink.sinks_by_topic.get(self.path.split("/")[2], default_sink)
                 request = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
                 if any(batch["events"] for batch in request["batches"]):
                     time.sleep(sink.delay_seconds)

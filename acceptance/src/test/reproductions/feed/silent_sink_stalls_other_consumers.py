@@ -24,7 +24,9 @@ def create_consumer(url: str, name: str, index_name: str, sink_url: str) -> None
     call_checked(url, "PUT", f"/_feed/{name}", {"index": index_name, "sink": sink})
 
 
-def main(order_length: int = 0, has_hung_appends: bool = HAS_HUNG_APPENDS) -> str | None:
+def main(
+    order_length: int = 0, has_hung_appends: bool = HAS_HUNG_APPENDS, shares_address: bool = False
+) -> str | None:
     with Deployment() as deployment:
         (node,) = deployment.form_cluster(1, executable=EXECUTABLE)
         url, queue = node.url, deployment.start_queue(5, EXECUTABLE)
@@ -34,7 +36,10 @@ def main(order_length: int = 0, has_hung_appends: bool = HAS_HUNG_APPENDS) -> st
         settings = {"number_of_replicas": 0, "number_of_shards": 1}
         for index_name in ("listings", "orders"):
             call_checked(url, "PUT", f"/{index_name}", {"settings": settings})
-        create_consumer(url, "billing", "orders", healthy_sink.url)
+        hung_sink.sinks_by_topic["billing"] = healthy_sink
+        create_consumer(
+            url, "billing", "orders", (hung_sink if shares_address else healthy_sink).url
+        )
         for number in range(32 if has_hung_appends else 64):
             sink_url = hung_sink.url if has_hung_appends else queue.url
             create_consumer(url, f"consumer-{number}", "listings", sink_url)

@@ -2,6 +2,7 @@ package io.cedarline.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cedarline.common.runtime.ThreadPriority;
 import io.cedarline.common.simulation.SeedRange;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -13,7 +14,12 @@ class ClusterSimulationTest {
   @Test
   void invariantsHoldUnderRandomFaults() {
     SeedRange.fromProperty("1..3000")
-        .runAll(seed -> new ClusterSimulation(seed, EXCLUDED_ACTIONS).run());
+        .runAll(
+            seed -> {
+              // At normal priority, it starves the paced tasks of the real-process tests beside it.
+              ThreadPriority.lowerCurrentThread();
+              new ClusterSimulation(seed, EXCLUDED_ACTIONS).run();
+            });
   }
 
   @Test
