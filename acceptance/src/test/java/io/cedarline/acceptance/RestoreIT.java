@@ -473,6 +473,24 @@ class RestoreIT {
   }
 
   @Test
+  void lostWriteIsAppliedAgainAfterItsAliasMovesToTheRestoreOfARestore() throws Exception {
+    putInSource("/notes-1", "{'aliases':{'notes':{}}}");
+    JsonNode included = sendKeyedWrite(source, "notes", "included").requireSuccess();
+    for (int number = 1; number <= 2; number++) {
+      runCommand(source, "backup", "notes-" + number, "--index=notes-" + number);
+      runCommand(source, "restore", "notes-" + number, "--as=notes-" + (number + 1));
+    }
+    sendKeyedWrite(source, "notes", "lost").checkSuccess();
+
+    moveAlias("notes", "notes-3", "[]");
+
+    assertThat(sendKeyedWrite(source, "notes", "included").requireSuccess().path("_event_id"))
+        .isEqualTo(included.path("_event_id"));
+    assertThat(sendKeyedWrite(source, "notes", "lost").requireSuccess().path("_index").asText())
+        .isEqualTo("notes-3");
+  }
+
+  @Test
   void consumerStaysLeftBehindAfterItsAliasHasReturned() throws Exception {
     putInSource("/trips-1", "{'aliases':{'trips':{}}}");
     putInSource("/trips-2", "{}");

@@ -122,6 +122,7 @@ final class IndexBackup {
         new Manifest.Index(
             indexName,
             uuid,
+            description.path("original_uuid").textValue(),
             description.withObjectProperty("definition").set("aliases", aliases),
             description.get("mapping_history"),
             description.get("write_histories"),

@@ -59,6 +59,7 @@ record Manifest(int formatVersion, String startTime, String endTime, List<Index>
     return new Index(
         json.required("name").asText(),
         json.required("uuid").asText(),
+        json.path("original_uuid").textValue(),
         (ObjectNode) json.required("definition"),
         json.get("mapping_history"),
         json.get("write_histories"),
@@ -74,6 +75,7 @@ record Manifest(int formatVersion, String startTime, String endTime, List<Index>
   /**
    * One index. Its histories are null if it was read at feature level 1.
    *
+   * @param originalUuid the first index in its chain of restores; null if no restore has created it
    * @param definition its settings, mappings and aliases, as in the request that creates an index
    * @param mappingHistory the replaced definitions under which its documents are indexed
    * @param writeHistories by alias, the former write indices that may hold the outcome of a retry
@@ -86,6 +88,7 @@ record Manifest(int formatVersion, String startTime, String endTime, List<Index>
   record Index(
       String name,
       String uuid,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String originalUuid,
       ObjectNode definition,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable JsonNode mappingHistory,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable JsonNode writeHistories,

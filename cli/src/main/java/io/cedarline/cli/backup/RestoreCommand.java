@@ -233,6 +233,8 @@ public final class RestoreCommand implements Callable<Integer> {
                 Map.of(
                     "uuid",
                     index.uuid(),
+                    "original_uuid",
+                    Objects.requireNonNullElse(index.originalUuid(), index.uuid()),
                     "backup_millis",
                     Instant.parse(manifest.startTime()).toEpochMilli()))
         : request;

@@ -46,8 +46,12 @@ public record IndexMetadata(
    */
   public record LegacyIds(long ageMillis, long stateVersion) {}
 
-  /** The index that a backup was taken of, and the start of that backup in epoch milliseconds. */
-  public record RestoreSource(UUID indexUuid, long backupMillis) {}
+  /**
+   * The index that a backup was taken of, and the start of that backup in epoch milliseconds.
+   *
+   * @param originalUuid the first index in the chain of restores that led to {@code indexUuid}
+   */
+  public record RestoreSource(UUID indexUuid, UUID originalUuid, long backupMillis) {}
 
   public static IndexMetadata create(IndexDefinition definition, long epochMillis) {
     return new IndexMetadata(
@@ -152,14 +156,15 @@ public record IndexMetadata(
   }
 
   /**
-   * Returns whether this index restores a backup of {@code other}, or is a later restore of the
-   * same source.
+   * Returns whether this index restores a backup of {@code other}, or is a later descendant of the
+   * same original index.
    */
   public boolean supersedes(IndexMetadata other) {
     return restoreSource != null
         && (restoreSource.indexUuid.equals(other.uuid())
+            || restoreSource.originalUuid.equals(other.uuid())
             || (other.restoreSource != null
-                && restoreSource.indexUuid.equals(other.restoreSource.indexUuid)
+                && restoreSource.originalUuid.equals(other.restoreSource.originalUuid)
                 && other.creationMillis < creationMillis));
   }
 

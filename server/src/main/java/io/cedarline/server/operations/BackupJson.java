@@ -145,9 +145,12 @@ final class BackupJson {
 
   private static IndexMetadata.RestoreSource parseSource(JsonNode body) {
     JsonOptions options = new JsonOptions("source", body);
+    String uuid = options.requireString("uuid");
     IndexMetadata.RestoreSource source =
         new IndexMetadata.RestoreSource(
-            parseUuid(options.requireString("uuid")), readPosition(options, "backup_millis"));
+            parseUuid(uuid),
+            parseUuid(options.getString("original_uuid", uuid)),
+            readPosition(options, "backup_millis"));
     options.rejectUnreadKeys();
     return source;
   }

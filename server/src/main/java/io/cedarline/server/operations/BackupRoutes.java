@@ -120,6 +120,7 @@ public record BackupRoutes(BackupService backups, Fences fences) {
     body.put("feature_level", state.featureLevel()).set("definition", creation);
     if (index.restoreSource() != null) {
       body.put("source_backup_millis", index.restoreSource().backupMillis());
+      body.put("original_uuid", index.restoreSource().originalUuid().toString());
     }
     ObjectNode aliases = creation.putObject("aliases");
     for (Alias alias : state.aliases().values()) {
