@@ -51,5 +51,9 @@ pull cursors, whose keys are in the backup. The first plan refused to commit suc
 ## Remaining cases
 
 - A backup from feature level 1 has no events. `restore` prints the lag, but the consumer's status shows no gap.
-- A second restore of one backup repeats the restored events that the first delivered, because it cannot know that consumer's UUID.
+- A second restore of one backup repeats the restored events that the first delivered, because it cannot know that consumer's UUID. A pull client gets a 400
+  for its cursor. For a sink, it takes events that the source never delivered. No fix was attempted; these were weighed:
+  - Deliver restored events under the source's feed id. That is exact, but needs a second delivery path by the source's shard ranges, and moves the cursor of a source that still runs.
+  - Store a marker cursor in the sink once a shard's restored events are delivered. It is not atomic with them, so it misses a first restore that was abandoned midway.
+  - Record each restore in the backup's directory. That fails for a read-only backup or a copy of it.
 - A pull client without a stored cursor gets the events again that it committed after the backup. That commit is lost with the cluster.

@@ -31,3 +31,13 @@ Fences are checked by shards, and these answers reached none. No fence covered a
 ## Cost and limits
 
 Without a metadata leader, such a 400 takes a round trip.
+
+## Open: a dynamic field
+
+A node that is cut off with one shard of an index omits a field that a write to another shard has added. That node sees exactly what it would see if the other
+nodes were down, and it must then describe the index, because `load` needs that without a metadata majority (metadata-6). So either that read is refused,
+which was tried and undone, or the write waits for a fence in every shard. With that fence, one unavailable shard would fail such writes to
+the others, which are promised to continue. No implementation keeps all three properties.
+
+Asking every reachable shard for its definition would help a node that reaches the written shard but not the metadata leader. That was not built: from feature level 2,
+a tunnel ends such a state within seconds.

@@ -1,6 +1,8 @@
 package io.cedarline.cluster.health;
 
+import io.cedarline.cluster.search.SearchOutcomes;
 import io.cedarline.cluster.search.SearchOutcomes.Counts;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,16 +29,30 @@ final class SearchHealth {
   }
 
   ClusterHealth applyTo(ClusterHealth health) {
+    List<String> problems = new ArrayList<>();
+    for (ShardHealth shard : health.shards()) {
+      if (shard.ordinal() == 0 && computeStatus(getCounts(shard)) != HealthStatus.GREEN) {
+        problems.add(describeFailures(shard.indexName(), getCounts(shard)));
+      }
+    }
+    Counts unattributed = countUnattributedFailures();
+    HealthStatus commonStatus = computeStatus(unattributed);
+    if (commonStatus != HealthStatus.GREEN) {
+      problems.add(describeFailures("_all", unattributed));
+    }
     return health.withIndexProblems(
         health.shards().stream()
-            .map(shard -> shard.degradeTo(computeStatus(getCounts(shard))))
+            .map(shard -> shard.degradeTo(computeStatus(getCounts(shard))).degradeTo(commonStatus))
             .toList(),
-        health.shards().stream()
-            .filter(
-                shard ->
-                    shard.ordinal() == 0 && computeStatus(getCounts(shard)) != HealthStatus.GREEN)
-            .map(this::describeFailures)
-            .toList());
+        problems);
+  }
+
+  /** Relates them to the searches of all indices, so that a few do not make an idle index red. */
+  private Counts countUnattributedFailures() {
+    long failureCount =
+        countsByIndex.getOrDefault(SearchOutcomes.UNKNOWN_INDEX, Counts.ZERO).failureCount();
+    long totalCount = countsByIndex.values().stream().mapToLong(Counts::computeTotal).sum();
+    return new Counts(totalCount - failureCount, failureCount);
   }
 
   private Counts getCounts(ShardHealth shard) {
@@ -54,11 +70,10 @@ final class SearchHealth {
     return failurePercent >= YELLOW_FAILURE_PERCENT ? HealthStatus.YELLOW : HealthStatus.GREEN;
   }
 
-  private String describeFailures(ShardHealth shard) {
-    Counts counts = getCounts(shard);
+  private static String describeFailures(String indexName, Counts counts) {
     return "[%s]: %d of %d searches failed in the last %d s"
         .formatted(
-            shard.indexName(),
+            indexName,
             counts.failureCount(),
             counts.computeTotal(),
             ProgressMonitor.SEARCH_WINDOW.toSeconds());

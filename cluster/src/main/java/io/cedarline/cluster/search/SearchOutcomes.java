@@ -19,6 +19,9 @@ import java.util.stream.Collectors;
 
 /** Counts the searches that this node coordinated, by index and outcome. Thread-safe. */
 public final class SearchOutcomes {
+  /** Stands for the index of a refused search whose unparsed body may name any index. */
+  public static final UUID UNKNOWN_INDEX = new UUID(0, 0);
+
   /** A search that its client abandons sooner says nothing about the cluster. */
   private static final Duration MIN_SIGNIFICANT_TIMEOUT = Duration.ofSeconds(1);
 
@@ -58,7 +61,7 @@ public final class SearchOutcomes {
     return search.whenComplete(
         (_, failure) -> {
           if (failure == null) {
-            indices.forEach(index -> getAdders(index).successes.increment());
+            indices.forEach(index -> getAdders(index.uuid()).successes.increment());
           } else if (isClusterFailure(failure, context.getElapsedTime(), indices.size())) {
             indices.forEach(this::countFailure);
           } else if (Failures.hasType(failure, SearchErrors.UNAVAILABLE)
@@ -71,12 +74,16 @@ public final class SearchOutcomes {
   }
 
   void countFailure(IndexDefinition index) {
-    getAdders(index).failures.increment();
+    getAdders(index.uuid()).failures.increment();
   }
 
-  private Adders getAdders(IndexDefinition index) {
+  void countFailureOfUnknownIndex() {
+    getAdders(UNKNOWN_INDEX).failures.increment();
+  }
+
+  private Adders getAdders(UUID indexUuid) {
     return addersByIndex.computeIfAbsent(
-        index.uuid(), _ -> new Adders(new LongAdder(), new LongAdder()));
+        indexUuid, _ -> new Adders(new LongAdder(), new LongAdder()));
   }
 
   static boolean isClusterFailure(Throwable failure, Duration elapsedTime, int indexCount) {
@@ -95,7 +102,7 @@ public final class SearchOutcomes {
 
   /** Returns the counts since the last call, and forgets the indices that no longer exist. */
   public Map<UUID, Counts> drainCounts(Predicate<UUID> indexExists) {
-    addersByIndex.keySet().removeIf(indexExists.negate());
+    addersByIndex.keySet().removeIf(indexExists.or(UNKNOWN_INDEX::equals).negate());
     Map<UUID, Counts> counts = new TreeMap<>();
     addersByIndex.forEach(
         (uuid, adders) ->

@@ -196,6 +196,10 @@ public final class SearchService {
         });
   }
 
+  public void countRefusalOfUnknownIndex() {
+    outcomes.countFailureOfUnknownIndex();
+  }
+
   /** Health must see the searches that are refused before their indices are resolved. */
   public void countRefusal(Function<ClusterState, List<IndexMetadata>> resolver) {
     try {

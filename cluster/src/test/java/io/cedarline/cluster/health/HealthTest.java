@@ -175,6 +175,18 @@ class HealthTest {
   }
 
   @Test
+  void refusedSearchesOfUnknownIndicesAreNotGreen() {
+    for (int i = 0; i < 50; i++) {
+      cluster.getProcess(1).getSearch().countRefusalOfUnknownIndex();
+    }
+    cluster.runFor(Duration.ofSeconds(1));
+    assertThat(cluster.await(requestHealth(INDEX)).getStatus()).isEqualTo(HealthStatus.RED);
+
+    cluster.runFor(Duration.ofSeconds(6));
+    assertThat(cluster.await(requestHealth(INDEX)).getStatus()).isEqualTo(HealthStatus.GREEN);
+  }
+
+  @Test
   void invalidSearchesLeaveHealthGreen() {
     sendFailingSearches(INDEX, "not a number");
 

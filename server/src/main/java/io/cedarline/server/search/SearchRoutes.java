@@ -59,6 +59,8 @@ public final class SearchRoutes {
     String expression = pathParameters.get("index");
     if (expression != null) {
       searches.countRefusal(new IndexSelection(expression, true, true).createOpenLookup());
+    } else {
+      searches.countRefusalOfUnknownIndex();
     }
   }
 
