@@ -42,6 +42,13 @@ def main() -> str | None:
             lag = send_checked(url, "GET", "/_feed/events")["lag_events"]
             return lag == 0 or kafka.relays[-1].poll() is not None
 
+        for topic in () if CONTROL else ("events.cursors", "events"):
+            relay = kafka.start_relay([url], "events", "events")
+            relay.wait(60)
+            last_line = relay.log_file.read_text().splitlines()[-1]
+            if f"[DescribeConfigs] permission for topic [{topic}]" not in last_line:
+                return f"the relay exited with {relay.returncode}: {last_line}"
+            grant_operations(kafka, f"{topic}:DESCRIBE_CONFIGS")
         for _ in range(2):
             event_ids += write_documents(url, "listings", 100)
             relay = kafka.start_relay([url], "events", "events")

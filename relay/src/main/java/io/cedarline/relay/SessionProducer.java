@@ -37,7 +37,14 @@ final class SessionProducer {
   /** Returns once all in-sync replicas have the records, which a deposed leader cannot achieve. */
   List<RecordMetadata> writeRecords(List<ProducerRecord<byte[], byte[]>> records)
       throws InterruptedException {
-    List<Future<RecordMetadata>> futures = records.stream().map(producer::send).toList();
+    List<Future<RecordMetadata>> futures = new ArrayList<>(records.size());
+    for (ProducerRecord<byte[], byte[]> record : records) {
+      futures.add(producer.send(record));
+      // In an outage, each further send could block for max.block.ms.
+      if (futures.getLast().isDone()) {
+        Topics.await(futures.getLast());
+      }
+    }
     producer.flush();
     List<RecordMetadata> results = new ArrayList<>(futures.size());
     for (Future<RecordMetadata> future : futures) {

@@ -22,6 +22,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -225,8 +226,13 @@ final class Topics {
 
   private String fetchSetting(String topic, String name) throws InterruptedException {
     ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
-    Map<ConfigResource, Config> settings = await(admin.describeConfigs(List.of(resource)).all());
-    return settings.values().iterator().next().get(name).value();
+    try {
+      Map<ConfigResource, Config> settings = await(admin.describeConfigs(List.of(resource)).all());
+      return settings.values().iterator().next().get(name).value();
+    } catch (TopicAuthorizationException _) {
+      throw new TopicAuthorizationException(
+          "the relay needs the [DescribeConfigs] permission for topic [" + topic + "]");
+    }
   }
 
   static <T> T await(Future<T> future) throws InterruptedException {

@@ -243,6 +243,29 @@ class LoadIT {
   }
 
   @Test
+  void aWholeFirstValueDoesNotSelectTheTemplateOfAFieldWithFractions() throws Exception {
+    sendRequest(
+        "PUT",
+        "/" + index + "/_mapping",
+"""
+{"dynamic_templates": [
+  {"a": {"match": "a*", "match_mapping_type": "double", "mapping": {"type": "scaled_float", "scaling_factor": 100}}},
+  {"b": {"match": "b*", "match_mapping_type": "long", "mapping": {"type": "integer"}}},
+  {"c": {"match": "c*", "mapping": {"type": "{dynamic_type}"}}}]}
+""");
+    assertExit(restartLoad("a.csv", "_id,a,b,c\n1,20.00,20,20\n1,19.99,0.5,0.5\n"), 0, "2 written");
+    assertExit(
+        restartLoad("a.ndjson", "{\"_id\":\"1\",\"a2\":20}\n{\"_id\":\"1\",\"a2\":19.99}\n"),
+        0,
+        "2 written");
+    assertThat(
+            sendRequest("GET", "/" + index + "/_mapping", null)
+                .findPath("properties")
+                .findValuesAsText("type"))
+        .containsExactlyInAnyOrder("scaled_float", "scaled_float", "double", "double");
+  }
+
+  @Test
   void failsIfTheIndexIsDeleted() throws Exception {
     writeFile(ROW_COUNT);
     sendRequest("DELETE", "/_feed/" + index, null);

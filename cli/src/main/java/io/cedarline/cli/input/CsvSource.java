@@ -144,8 +144,9 @@ final class CsvSource implements RowSource {
       String type = mappings.findType(path);
       if (type == null) {
         type = i == idColumn ? "keyword" : profile.inferType(warnings);
-        if (type != null && mappings.acceptsNewField(path, type)) {
-          newFields.put(path, type);
+        String newType = type == null ? null : mappings.selectNewType(path, type);
+        if (newType != null) {
+          newFields.put(path, newType);
         } else if (type != null && mappings.hasTextTemplate(path, type)) {
           type = "text";
         }

@@ -91,15 +91,14 @@ final class JsonProfile {
         });
     Map<String, String> newFields = new LinkedHashMap<>();
     for (String path : decimalFields) {
-      if (!integerFields.contains(path)
-          || mappings.findType(path) != null
-          || !mappings.acceptsNewField(path, "double")) {
+      String newType = mappings.selectNewType(path, "double");
+      if (!integerFields.contains(path) || mappings.findType(path) != null || newType == null) {
         continue;
       }
       long textCount = textCounts.getOrDefault(path, 0L);
       if (ColumnProfile.toleratesMisfits(
           textCount, textCount + numberCounts.getOrDefault(path, 0L))) {
-        newFields.put(path, "double");
+        newFields.put(path, newType);
       } else if (mappings.acceptsNewField(path, "text")) {
         newFields.put(path, "text");
         warnings.accept(

@@ -1,6 +1,7 @@
 package io.cedarline.cli.load;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.cli.input.FieldMappings;
 import io.cedarline.cli.input.InputOptions;
 import io.cedarline.cli.input.Row;
 import io.cedarline.cli.input.RowSource;
@@ -122,7 +123,7 @@ public final class LoadCommand implements Callable<Integer> {
         if (idLog != null && !description.isNew() && state.needsLegacyLookup()) {
           assignLegacyIds(source, store, checkpoint, idLog, existingIdFinder);
         }
-        mapNewFields(index, newFields);
+        mapNewFields(index, newFields, description.mappings());
         checkpoint = checkpoint.withState(state.beginWriting(source.getColumnTypes()));
         BulkSender sender =
             new BulkSender(new CedarlineClient(client, retryPolicy), index, description);
@@ -174,9 +175,10 @@ public final class LoadCommand implements Callable<Integer> {
     }
   }
 
-  private void mapNewFields(TargetIndex index, Map<String, String> newFields) throws IOException {
+  private void mapNewFields(
+      TargetIndex index, Map<String, String> newFields, FieldMappings mappings) throws IOException {
     if (!newFields.isEmpty()) {
-      index.addFields(newFields);
+      index.addFields(newFields, mappings);
       printResult("Mapped new fields: " + newFields);
     }
   }

@@ -149,11 +149,15 @@ final class TargetIndex {
   }
 
   /** Maps new fields. Text gets the same keyword multi-field as in dynamic mapping. */
-  void addFields(Map<String, String> typesByField) throws IOException {
+  void addFields(Map<String, String> typesByField, FieldMappings mappings) throws IOException {
     ObjectNode body = Json.MAPPER.createObjectNode();
     ObjectNode properties = body.putObject("properties");
     typesByField.forEach(
         (field, type) -> {
+          if (type.equals(FieldMappings.DECIMAL_TEMPLATE)) {
+            properties.set(field, mappings.instantiateDecimalTemplate(field));
+            return;
+          }
           ObjectNode mapping = properties.putObject(field).put("type", type);
           if (type.equals("text")) {
             mapping
