@@ -6,6 +6,7 @@ import static io.cedarline.cluster.simulation.SimulatedCluster.TIMEOUT;
 import static io.cedarline.cluster.simulation.TestDocuments.getStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cedarline.cluster.document.WriteItem;
 import io.cedarline.cluster.document.WriteResult;
 import io.cedarline.cluster.health.ClusterHealth;
 import io.cedarline.cluster.health.HealthStatus;
@@ -90,7 +91,7 @@ class DiskFaultTest {
 
   @Test
   void voterThatTheMajorityHasFilledStillDeletesAnIndex() {
-    cluster.createIndex("other", "{}");
+    cluster.createIndex("other", "{\"settings\": {\"number_of_shards\": 8}}");
     SimulatedNode node = selectNode(false);
     limitUsableSpace(node, 0);
     for (int round = 0; round < 20; round++) {
@@ -100,7 +101,7 @@ class DiskFaultTest {
         cluster.await(
             TestDocuments.write(
                 fixture.getProcess(),
-                TestDocuments.createIndexItem("other", "d" + i, SOURCE, null)));
+                TestDocuments.createIndexItem("other", round + "-" + i, SOURCE, null)));
       }
       cluster.runFor(Duration.ofSeconds(1));
     }
@@ -114,6 +115,26 @@ class DiskFaultTest {
         .noneMatch(replica -> replica.shardId().equals(shard));
     node.getDisk().removeCapacityLimit();
     cluster.awaitStatus(HealthStatus.GREEN);
+  }
+
+  @Test
+  void writesToOneIndexLeaveAFullVoterAvailableForOthers() {
+    cluster.createIndex("other", "{}");
+    fixture.saveDocuments("d", 1, "{}");
+    SimulatedNode node = selectNode(false);
+    limitUsableSpace(node, 0);
+    for (int i = 0; i < 400; i++) {
+      WriteItem item = TestDocuments.createIndexItem("other", "d" + i, SOURCE, "k" + i);
+      assertThat(getStatus(cluster.await(TestDocuments.write(fixture.getProcess(), item))))
+          .isEqualTo(200);
+    }
+
+    selectNode(true).kill();
+    cluster.runFor(SETTLE_DURATION);
+
+    assertThat(node.getLogStore().isOverloaded()).isFalse();
+    assertThat(cluster.await(TestDocuments.getDocument(node.getProcess(), INDEX, "d0")).document())
+        .isNotNull();
   }
 
   @Test

@@ -49,6 +49,7 @@ public final class Replica {
   private final PendingReads reads;
   private final ReadIndexHistory readHistory;
   private final LogRetention retention;
+  private final FullDiskQuota fullDiskQuota;
   private final MembershipAge membershipAge;
   private final FollowerMonitor followers;
   private final MembershipChanger membershipChanger;
@@ -91,6 +92,7 @@ public final class Replica {
     membershipAge = new MembershipAge(context.runtime().getClock(), log.getMembershipIndex());
     readHistory = new ReadIndexHistory(raft, context.runtime().getClock());
     retention = new LogRetention(context, raft, log);
+    fullDiskQuota = new FullDiskQuota(context);
     followers = new FollowerMonitor(context, this, raft, listener);
     membershipChanger = new MembershipChanger(this, raft, log, followers);
     handle =
@@ -263,11 +265,8 @@ public final class Replica {
 
   /** Handles a message that is addressed to this replica, on its loop. */
   public void receiveMessage(NodeId sender, Envelope envelope) {
-    // An overloaded log takes one write at a time from each replica, so trims still get through.
     RaftMessage message =
-        envelope.message() instanceof RaftMessage.Append append
-                && isLogOverloaded()
-                && (log.hasUnsyncedEntries() || context.logStore().isExhausted())
+        envelope.message() instanceof RaftMessage.Append append && !admitAppend(append)
             ? append.toHeartbeat()
             : envelope.message();
     keepAliveResponseDue |= isKeepAlive(message);
@@ -276,6 +275,15 @@ public final class Replica {
     }
     runGuarded(() -> raft.step(new ReplicaId(sender, envelope.senderNumber()), message));
     requestFlush();
+  }
+
+  private boolean admitAppend(RaftMessage.Append append) {
+    // An overloaded log takes one write at a time from each replica, so trims still get through.
+    if (isLogOverloaded() && (log.hasUnsyncedEntries() || context.logStore().isExhausted())) {
+      return false;
+    }
+    return getShardId().equals(ShardId.METADATA)
+        || fullDiskQuota.admitAppend(append, log.getLastIndex());
   }
 
   private void sendMessage(ReplicaId target, RaftMessage message) {
