@@ -76,12 +76,18 @@ final class IdentityProbe {
     }
   }
 
+  /** A tunnel starts at the intermediary's address, so its answer names the published one. */
+  private Answer createAnswer(@Nullable PeerIdentity identity) {
+    return new Answer(
+        route.isTunnel() && identity != null ? identity.run().address() : address, identity);
+  }
+
   private final class AnswerHandler extends SimpleChannelInboundHandler<Frame> {
     @Override
     protected void channelRead0(ChannelHandlerContext context, Frame frame) {
       result.complete(
           frame.kind() == Frame.Kind.ACCEPT && route.connector().isAuthenticated(context.channel())
-              ? Optional.of(new Answer(address, Acceptance.read(frame.body()).identity()))
+              ? Optional.of(createAnswer(Acceptance.read(frame.body()).identity()))
               : Optional.empty());
     }
 
