@@ -28,7 +28,7 @@ a follower learns of a consumer's progress only from entries.
 learned of that disk. It now awaits three started replicas and requires yellow. The scripts `hung_follower_*`, `rollover_pins_*`,
 `rebuild_fills_*` and `full_voter_*` took a successful write as proof of 512 MiB on every voter, and now also measure that space.
 
-**Cost.** New documents can now fill the one disk completely, and its replicas then lag until space is freed. If the leaders have trimmed their logs
+**Cost.** New documents can now take all usable space of the one disk, and its replicas then [lag](cluster-7-majority-fills-a-voter.md) until space is freed. If the leaders have trimmed their logs
 by then, each replica needs room for a copy.
 
 **Also open.** A start without a reserve exits, and a replica that failed an fsync waits for a restart.
