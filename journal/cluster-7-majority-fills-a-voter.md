@@ -20,3 +20,6 @@ nothing without it for a second, the quota is renewed: client writes are then re
 **What remains.** A shard that has written past its full voter has two current replicas. If one stops, that shard serves no reads until it
 returns, or until the full voter has space and catches up. Health is yellow before that. No design avoids it while writes continue, because
 the voter cannot store them. 0.2.0 refused those writes, and kept the reads.
+
+**A simulator seed.** With this change, seed 90 reached a [documented wait](../docs/recovery.md#the-price-of-the-suspect-rule): the sole metadata
+voter had rebooted, and its only peer that was not draining was wiped. `DiskOverride` did not know that case, and now accepts it.

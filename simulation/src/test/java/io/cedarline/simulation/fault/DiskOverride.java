@@ -1,10 +1,14 @@
 package io.cedarline.simulation.fault;
 
 import io.cedarline.cluster.simulation.SimulatedNode;
+import io.cedarline.cluster.state.NodeInfo;
+import io.cedarline.cluster.state.NodeMetadata;
 import io.cedarline.cluster.state.ShardRoute;
+import io.cedarline.common.id.NodeId;
 import io.cedarline.common.id.ReplicaId;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.simulation.InvariantViolation;
+import io.cedarline.replication.DiskIncarnation;
 import io.cedarline.replication.ReplicaState;
 import io.cedarline.replication.ReplicaStatus;
 import io.cedarline.replication.testing.LatestMembership;
@@ -66,7 +70,8 @@ public final class DiskOverride {
       List<ShardId> groups = streamSuspectVoters(machine).map(ReplicaStatus::shardId).toList();
       if (!machine.equals(damagedMachine) && groups.stream().anyMatch(stalledGroups::contains)) {
         InvariantViolation.check(
-            groups.stream().allMatch(this::hasLostVoter),
+            groups.stream()
+                .allMatch(group -> hasLostVoter(group) || hasLostConfirmer(machine, group)),
             Invariant.PROGRESS_AFTER_HEALING,
             "{} is suspect in {}, but only {} have lost a voter",
             machine,
@@ -113,6 +118,26 @@ public final class DiskOverride {
         shardId);
   }
 
+  /** A suspect sole metadata voter needs the answer of a peer that is on its registered disk. */
+  private boolean hasLostConfirmer(Machine suspect, ShardId shardId) {
+    List<NodeInfo> confirmers =
+        suspect.getNode().getMetadata().getState().nodes().values().stream()
+            .filter(node -> node.acceptsReplicas() && !node.id().equals(suspect.getId()))
+            .map(NodeMetadata::info)
+            .toList();
+    return shardId.equals(ShardId.METADATA)
+        && findVoters(shardId).size() == 1
+        && !confirmers.isEmpty()
+        && confirmers.stream().allMatch(node -> isLostDisk(node.id(), node.incarnation()));
+  }
+
+  private boolean isLostDisk(NodeId node, DiskIncarnation disk) {
+    return damagedMachine != null
+        && node.equals(damagedMachine.getId())
+        && (damagedMachine.isRetired()
+            || !disk.diskId().equals(damagedMachine.getNode().getInfo().incarnation().diskId()));
+  }
+
   private boolean hasLostVoter(ShardId shardId) {
     List<ReplicaId> voters = findVoters(shardId);
     return voters.size() <= MAX_STALLING_VOTER_COUNT
@@ -146,12 +171,6 @@ public final class DiskOverride {
     }
     return route.initialMembers().stream()
         .filter(member -> member.node().equals(voter.node()))
-        .anyMatch(
-            member ->
-                damagedMachine.isRetired()
-                    || !member
-                        .incarnation()
-                        .diskId()
-                        .equals(damagedMachine.getNode().getInfo().incarnation().diskId()));
+        .anyMatch(member -> isLostDisk(member.node(), member.incarnation()));
   }
 }
