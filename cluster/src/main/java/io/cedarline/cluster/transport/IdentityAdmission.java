@@ -1,5 +1,6 @@
 package io.cedarline.cluster.transport;
 
+import java.util.concurrent.atomic.AtomicLong;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.cedarline.cluster.state.ClusterState;
@@ -49,7 +50,8 @@ final class IdentityAdmission implements PeerAdmission {
   private final Prober prober;
 
   private final Set<HostAndPort> addressesAdmittedBeforeJoin = new HashSet<>();
-  private boolean needsInheritedMarks;
+  private final AtomicLong registeredStateVersion = new AtomicLong();
+private boolean needsInheritedMarks;
 
   /** Reads the registry, so it blocks. */
   IdentityAdmission(NodeId localName, LocalNode local, Prober prober) {
@@ -95,8 +97,12 @@ final class IdentityAdmission implements PeerAdmission {
 
   @Override
   public PeerIdentity getLocalIdentity() {
-    return new PeerIdentity(
-        getClusterUuid(), local.run(), registry.listSupersededIds(MAX_SENT_ID_COUNT));
+    ClusterState state = local.stateSupplier().get();
+if (local.run().continuityId().equals(findRegisteredId(state, localName))) {
+ registeredStateVersion.accumulateAndGet(state.version(), Math::max);
+}
+return new PeerIdentity(
+        getClusterUuid(), local.run(), registry.listSupersededIds(MAX_SENT_ID_COUNT), registeredStateVersion.get());
   }
 
   /** The registry still names the cluster if the stored state is damaged. */
@@ -150,8 +156,10 @@ final class IdentityAdmission implements PeerAdmission {
     if (holders.isEmpty() || holders.getFirst().equals(Holder.of(run))) {
       return recordAdmission(peer, identity, List.of());
     }
-    return prober
-        .probePeer(peer, run.address())
+    if (hasLostRegistration(peer, identity)) {
+ return refusePeer(Refusal.Kind.SUPERSEDED, describeSupersession(peer, run));
+}
+return prober.probePeer(peer, run.address())
         .thenCompose(answers -> replaceHolders(peer, identity, holders, answers));
   }
 
@@ -210,7 +218,25 @@ final class IdentityAdmission implements PeerAdmission {
         || (admitted != null && run.isBehind(admitted));
   }
 
-  /** Returns the admitted holder of the name and then the registered one, unless superseded. */
+  /**
+ * The cluster state also shows a replacement that the registry lacks, such as one under a release
+ * without this check.
+ */
+private boolean hasLostRegistration(NodeId node, PeerIdentity identity) {
+ ClusterState state = local.stateSupplier().get();
+ UUID registeredId = findRegisteredId(state, node);
+ return identity.registeredStateVersion() > 0
+   && identity.registeredStateVersion() < state.version()
+   && registeredId != null
+   && !registeredId.equals(identity.run().continuityId());
+}
+
+private static @Nullable UUID findRegisteredId(ClusterState state, NodeId node) {
+ NodeMetadata metadata = state.nodes().get(node);
+ return metadata == null ? null : metadata.info().incarnation().continuityId();
+}
+
+/** Returns the admitted holder of the name and then the registered one, unless superseded. */
   private List<Holder> listHolders(NodeId node) {
     return Stream.concat(
             Stream.ofNullable(registry.findRun(node)).map(Holder::of),
