@@ -13,6 +13,7 @@ import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.RoutingHash;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.index.IndexDefinition;
+import io.cedarline.common.sink.FeedId;
 import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.search.mapping.TestSchemas;
 import io.cedarline.shard.backup.BackupRows;
@@ -78,6 +79,37 @@ class BackupTest {
   private void importRows(long keyWatermark) {
     target.execute(ROOT, new ShardCommand.BeginImport(FIRST_SEQUENCE, keyWatermark));
     target.nodes.awaitResult(target.getLeader(ROOT).importRows(rows));
+  }
+
+  @Test
+  void restoredEventsAreLimitedToTheOriginsOfTheirConsumer() {
+    source.write(index("a", "1", "{}"));
+    Event edit = source.readEvents(ROOT, 0).getFirst();
+    List<Event> events =
+        Stream.of(Origin.ROLLOVER, Origin.CLIENT, Origin.SNAPSHOT, Origin.RESHARD)
+            .map(
+                origin ->
+                    new Event(
+                            edit.id(),
+                            origin,
+                            edit.type(),
+                            edit.hash(),
+                            "a",
+                            1,
+                            0,
+                            null,
+                            edit.after(),
+                            null)
+                        .exportFrom(new FeedId(INDEX_UUID, ShardCluster.CONSUMER_UUID)))
+            .toList();
+    target.execute(ROOT, new ShardCommand.BeginImport(FIRST_SEQUENCE, 0));
+    target.addConsumer(Origin.CLIENT);
+
+    target.execute(ROOT, new ShardCommand.ImportEvents(1, ShardCluster.CONSUMER_UUID, events));
+
+    assertThat(target.readEvents(ROOT, FIRST_SEQUENCE))
+        .extracting(Event::origin)
+        .containsExactly(Origin.CLIENT, Origin.SNAPSHOT);
   }
 
   private void restoreSource() {

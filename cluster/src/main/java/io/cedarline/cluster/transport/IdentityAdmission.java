@@ -1,6 +1,5 @@
 package io.cedarline.cluster.transport;
 
-import java.util.concurrent.atomic.AtomicLong;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.cedarline.cluster.state.ClusterState;
@@ -15,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +51,7 @@ final class IdentityAdmission implements PeerAdmission {
 
   private final Set<HostAndPort> addressesAdmittedBeforeJoin = new HashSet<>();
   private final AtomicLong registeredStateVersion = new AtomicLong();
-private boolean needsInheritedMarks;
+  private boolean needsInheritedMarks;
 
   /** Reads the registry, so it blocks. */
   IdentityAdmission(NodeId localName, LocalNode local, Prober prober) {
@@ -98,11 +98,14 @@ private boolean needsInheritedMarks;
   @Override
   public PeerIdentity getLocalIdentity() {
     ClusterState state = local.stateSupplier().get();
-if (local.run().continuityId().equals(findRegisteredId(state, localName))) {
- registeredStateVersion.accumulateAndGet(state.version(), Math::max);
-}
-return new PeerIdentity(
-        getClusterUuid(), local.run(), registry.listSupersededIds(MAX_SENT_ID_COUNT), registeredStateVersion.get());
+    if (local.run().continuityId().equals(findRegisteredId(state, localName))) {
+      registeredStateVersion.accumulateAndGet(state.version(), Math::max);
+    }
+    return new PeerIdentity(
+        getClusterUuid(),
+        local.run(),
+        registry.listSupersededIds(MAX_SENT_ID_COUNT),
+        registeredStateVersion.get());
   }
 
   /** The registry still names the cluster if the stored state is damaged. */
@@ -157,9 +160,10 @@ return new PeerIdentity(
       return recordAdmission(peer, identity, List.of());
     }
     if (hasLostRegistration(peer, identity)) {
- return refusePeer(Refusal.Kind.SUPERSEDED, describeSupersession(peer, run));
-}
-return prober.probePeer(peer, run.address())
+      return refusePeer(Refusal.Kind.SUPERSEDED, describeSupersession(peer, run));
+    }
+    return prober
+        .probePeer(peer, run.address())
         .thenCompose(answers -> replaceHolders(peer, identity, holders, answers));
   }
 
@@ -219,24 +223,24 @@ return prober.probePeer(peer, run.address())
   }
 
   /**
- * The cluster state also shows a replacement that the registry lacks, such as one under a release
- * without this check.
- */
-private boolean hasLostRegistration(NodeId node, PeerIdentity identity) {
- ClusterState state = local.stateSupplier().get();
- UUID registeredId = findRegisteredId(state, node);
- return identity.registeredStateVersion() > 0
-   && identity.registeredStateVersion() < state.version()
-   && registeredId != null
-   && !registeredId.equals(identity.run().continuityId());
-}
+   * The cluster state also shows a replacement that the registry lacks, such as one under a release
+   * without this check.
+   */
+  private boolean hasLostRegistration(NodeId node, PeerIdentity identity) {
+    ClusterState state = local.stateSupplier().get();
+    UUID registeredId = findRegisteredId(state, node);
+    return identity.registeredStateVersion() > 0
+        && identity.registeredStateVersion() < state.version()
+        && registeredId != null
+        && !registeredId.equals(identity.run().continuityId());
+  }
 
-private static @Nullable UUID findRegisteredId(ClusterState state, NodeId node) {
- NodeMetadata metadata = state.nodes().get(node);
- return metadata == null ? null : metadata.info().incarnation().continuityId();
-}
+  private static @Nullable UUID findRegisteredId(ClusterState state, NodeId node) {
+    NodeMetadata metadata = state.nodes().get(node);
+    return metadata == null ? null : metadata.info().incarnation().continuityId();
+  }
 
-/** Returns the admitted holder of the name and then the registered one, unless superseded. */
+  /** Returns the admitted holder of the name and then the registered one, unless superseded. */
   private List<Holder> listHolders(NodeId node) {
     return Stream.concat(
             Stream.ofNullable(registry.findRun(node)).map(Holder::of),

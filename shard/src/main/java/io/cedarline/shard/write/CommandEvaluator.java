@@ -46,11 +46,18 @@ public final class CommandEvaluator {
     if (PageImporter.requireOpen(state).history().importedPageNumber() >= page.pageNumber()) {
       return List.of();
     }
-    if (state.toFeedState().findConsumer(page.consumerUuid()).isEmpty()) {
-      throw createBusy(state, "it has not logged consumer [" + page.consumerUuid() + "]");
-    }
+    List<Origin> origins =
+        state
+            .toFeedState()
+            .findConsumer(page.consumerUuid())
+            .orElseThrow(
+                () -> createBusy(state, "it has not logged consumer [" + page.consumerUuid() + "]"))
+            .registration()
+            .origins();
     List<LogRecord> records = new ArrayList<>();
-    page.events()
+    // An application may have created the consumer with other origins than those in the backup.
+    page.events().stream()
+        .filter(event -> event.origin() == Origin.SNAPSHOT || origins.contains(event.origin()))
         .forEach(event -> records.add(new LogRecord.RestoredEvent(page.consumerUuid(), event)));
     records.add(
         new LogRecord.Command(
