@@ -39,6 +39,7 @@ public final class ConsumerCommands {
       ConsumerConfig existing = state.consumers().get(spec.name());
       IndexMetadata index = spec.resolveIndex(state);
       if (existing != null) {
+        existing = addMissingCredentials(existing);
         ConsumerConfig requested = spec.toConfig(index, existing.uuid(), existing.cursorKey());
         if (!requested.equals(
             existing
@@ -50,9 +51,12 @@ public final class ConsumerCommands {
               FeedErrors.CONSUMER_EXISTS,
               "consumer [" + spec.name() + "] already exists with a different configuration");
         }
-        return requested.findAlias().isPresent() || existing.requestedName() == null
-            ? state.toBuilder().putConsumer(existing.withRequestedName(spec.index())).build()
-            : state;
+        if (requested.findAlias().isPresent() || existing.requestedName() == null) {
+          existing = existing.withRequestedName(spec.index());
+        }
+        return existing.equals(state.consumers().get(spec.name()))
+            ? state
+            : state.toBuilder().putConsumer(existing).build();
       }
       if (state.consumers().size() >= MAX_CONSUMER_COUNT) {
         throw new CedarlineException(
@@ -61,6 +65,16 @@ public final class ConsumerCommands {
                 .formatted(spec.name(), MAX_CONSUMER_COUNT));
       }
       return state.toBuilder().putConsumer(spec.toConfig(index, uuid, cursorKey)).build();
+    }
+
+    /** A backup has no credentials, so a restored consumer takes those of the request. */
+    private ConsumerConfig addMissingCredentials(ConsumerConfig consumer) {
+      SinkConfig sink = spec.sink();
+      return sink != null
+              && !consumer.formerFeeds().isEmpty()
+              && new SinkConfig(sink.url(), sink.topic()).equals(consumer.sink())
+          ? consumer.withSink(sink)
+          : consumer;
     }
   }
 

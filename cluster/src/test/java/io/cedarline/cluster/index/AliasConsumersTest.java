@@ -8,9 +8,12 @@ import io.cedarline.cluster.feed.ConsumerCommands;
 import io.cedarline.cluster.feed.ConsumerSpec;
 import io.cedarline.cluster.simulation.SimulatedCluster;
 import io.cedarline.cluster.state.ClusterState;
+import io.cedarline.common.id.RangePositions;
 import io.cedarline.common.json.Json;
 import io.cedarline.common.runtime.FeatureLevel;
+import io.cedarline.common.sink.FeedId;
 import io.cedarline.feed.ConsumerConfig;
+import io.cedarline.feed.SinkConfig;
 import io.cedarline.shard.consumer.ConsumerStart;
 import io.cedarline.shard.event.Origin;
 import java.io.IOException;
@@ -89,6 +92,32 @@ class AliasConsumersTest {
                     new AliasAction(AliasAction.Type.ADD, "other", "shop", true, false)))
             .apply(state, 0);
     assertThatThrownBy(() -> creation.apply(state, 0)).hasMessageContaining("[shop]");
+  }
+
+  private ClusterState repeatCreation(SinkConfig sink) {
+    ConsumerSpec spec =
+        new ConsumerSpec("pricing", "items", SPEC.origins(), SPEC.start(), false, sink);
+    return new ConsumerCommands.CreateConsumer(spec, new UUID(1, 1), new UUID(2, 2))
+        .apply(state, 0);
+  }
+
+  @Test
+  void repeatedCreationSetsOnlyTheMissingCredentialsOfARestoredConsumer() {
+    SinkConfig sink = new SinkConfig("https://queue.example", "pricing");
+    ConsumerConfig consumer = state.consumers().get("pricing").withSink(sink);
+    state = state.toBuilder().putConsumer(consumer).build();
+    assertThatThrownBy(() -> repeatCreation(sink.withApiKey("a")))
+        .hasMessageContaining("already exists");
+
+    UUID id = new UUID(3, 3);
+    var former =
+        new ConsumerConfig.KeyedFeed(new FeedId(id, id), id, RangePositions.EMPTY, List.of());
+    state = state.toBuilder().putConsumer(consumer.withFormerFeeds(List.of(former))).build();
+    state = repeatCreation(sink.withApiKey("a"));
+
+    assertThat(state.consumers().get("pricing").sink()).isEqualTo(sink.withApiKey("a"));
+    assertThatThrownBy(() -> repeatCreation(sink.withApiKey("b")))
+        .hasMessageContaining("already exists");
   }
 
   private void setWriteIndex(String indexName) {

@@ -249,6 +249,26 @@ class IdentityAdmissionTest {
   }
 
   @Test
+  void diskWhoseRegistrationWasReplacedIsRefusedWithoutASupersededId() throws IOException {
+    TestProcess successor = startProcess("n2", 2, 1);
+    witness.registerNode(successor);
+    witness.state = witness.state.toBuilder().build(CLUSTER.clusterUuid(), 5);
+    successor.sendText(witness, "successor");
+    successor.transport.close();
+    TestProcess returned = startProcess("n2", 1, 9);
+    returned.registerNode(returned);
+
+    assertRefused(returned, witness, "has run on another disk");
+    assertThat(returned.termination).isDone();
+
+    returned.transport.close();
+    TestProcess registeredLater = startProcess("n2", 3, 10);
+    registeredLater.registerNode(registeredLater);
+    registeredLater.state = registeredLater.state.toBuilder().build(CLUSTER.clusterUuid(), 6);
+    registeredLater.sendText(witness, "later");
+  }
+
+  @Test
   void snapshotWithAValidMarkerIsRefusedOnceALaterRunIsKnown() throws IOException {
     TestProcess laterRun = startProcess("n2", 1, 2);
     laterRun.sendText(witness, "later");
