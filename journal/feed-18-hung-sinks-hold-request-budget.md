@@ -14,7 +14,7 @@ Found by a model tester of the fix of [feed-4](feed-4-push-backlog-exhausts-heap
 An event of over 64 KiB still waited for the budget.
 
 - **Fix.** The budget has 20 MiB of headroom for a waiter whose failure domain holds no bytes. A domain is a sink's host and port, except that all
-  sinks whose last request failed are one domain. Hung sinks therefore cannot use up the headroom, and those with small events never wait for it.
+  sinks that [have hung](feed-25-one-error-stalls-large-event.md) are one domain. Hung sinks therefore cannot use up the headroom, and those with small events never wait for it.
 - **Rejected on paper.** Cancelling the oldest requests: a sink that is only slow could then never receive a large event.
 - **Test.** `PushDeliveryTest.hungSinksDoNotDelayLargeEventsOfAnotherSink`.
 - **Cost.** Up to 20 MiB more.

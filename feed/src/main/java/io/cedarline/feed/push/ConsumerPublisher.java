@@ -41,6 +41,9 @@ final class ConsumerPublisher implements RequestBudget.Holder {
   private static final Duration MIN_BACKOFF = Duration.ofMillis(50);
   private static final Duration MAX_BACKOFF = Duration.ofSeconds(2);
 
+  /** A request that fails sooner has not held the budget for long. */
+  private static final Duration MIN_HANG_DURATION = Duration.ofSeconds(1);
+
   private final NodeRuntime runtime;
   private final EventLoop loop;
   private final Executor renderer;
@@ -59,6 +62,7 @@ final class ConsumerPublisher implements RequestBudget.Holder {
   private long requestRound;
   private final Backoff backoff = new Backoff(MIN_BACKOFF, MAX_BACKOFF);
   private @Nullable String sinkError;
+  private boolean hasHung;
 
   /** The next request starts after this shard, so that a backlog starves no shard. */
   private @Nullable ShardId lastServedShard;
@@ -83,10 +87,10 @@ final class ConsumerPublisher implements RequestBudget.Holder {
     sinkAddress = sink.toAppendUri().getRawAuthority();
   }
 
-  /** All sinks whose last request has failed are one domain, whatever their addresses. */
+  /** All sinks that have hung and not recovered are one domain, whatever their addresses. */
   @Override
   public String getFailureDomain() {
-    return sinkError == null ? sinkAddress : "";
+    return hasHung ? "" : sinkAddress;
   }
 
   SinkConfig getSink() {
@@ -248,6 +252,7 @@ final class ConsumerPublisher implements RequestBudget.Holder {
     List<ShardDelivery> senders = items.stream().map(Item::delivery).toList();
     boolean backlogged = collector.isBacklogged();
     CompletableFuture<BatchCollector> nextCollection = backlogged ? collectAhead(items) : null;
+    long startNanos = runtime.getClock().getNanoTime();
     // The client encodes on the calling thread, which must not be the loop that consumers share.
     CompletableFuture.completedFuture(request)
         .thenComposeAsync(each -> sinkClient.append(sink, each), renderer)
@@ -260,7 +265,7 @@ final class ConsumerPublisher implements RequestBudget.Holder {
                         continueDelivery(results, backlogged, nextCollection);
                       } else {
                         discardCollection(nextCollection);
-                        handleFailure(senders, failure);
+                        handleFailure(senders, failure, startNanos);
                       }
                       budget.release(this, byteCount);
                     }));
@@ -291,6 +296,7 @@ final class ConsumerPublisher implements RequestBudget.Holder {
         logger.info("the sink of consumer [{}] has recovered", consumer.name());
       }
       sinkError = null;
+      hasHung = false;
       backoff.reset();
     }
   }
@@ -307,7 +313,8 @@ final class ConsumerPublisher implements RequestBudget.Holder {
     }
   }
 
-  private void handleFailure(List<ShardDelivery> senders, Throwable failure) {
+  private void handleFailure(List<ShardDelivery> senders, Throwable failure, long startNanos) {
+    hasHung |= runtime.getClock().getNanoTime() - startNanos >= MIN_HANG_DURATION.toNanos();
     senders.forEach(ShardDelivery::handleUnknownOutcome);
     runtime.getCounters().add(NodeCounter.SINK_FAILURES, 1);
     String description = FeedErrors.describeFailure(failure);

@@ -422,6 +422,9 @@ class PushDeliveryTest {
     shared.scheduler.runFor(Duration.ofMillis(outageMillis));
 
     for (int eventCount = 1; eventCount <= 10; eventCount++) {
+      if (eventCount % 3 == 0) {
+        shared.sink.getTopic("fast").failNextRequest();
+      }
       shared.commitEvent("order", Origin.CLIENT, 1 << 20);
       shared.scheduler.runFor(Duration.ofMillis(300));
       assertThat(shared.sink.getTopic("fast").getEventCount()).isEqualTo(eventCount);

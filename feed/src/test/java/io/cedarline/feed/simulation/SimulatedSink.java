@@ -46,6 +46,7 @@ public final class SimulatedSink {
     private boolean storesTokens = true;
     private boolean reachable = true;
     private boolean dropsAppends;
+    private boolean failsNextRequest;
     private double faultRate;
     private int restoreCount;
     private Duration requestDelay = Duration.ofMillis(1);
@@ -70,6 +71,11 @@ public final class SimulatedSink {
     /** Leaves each later request with events unanswered, as a hung disk does. */
     public void dropAppends() {
       dropsAppends = true;
+    }
+
+    /** Answers the next request with an immediate error. */
+    public void failNextRequest() {
+      failsNextRequest = true;
     }
 
     /** Replaces the cursor, and keeps the tokens. */
@@ -178,6 +184,10 @@ public final class SimulatedSink {
   private CompletableFuture<List<BatchResult>> sendRequest(
       SimulatedRuntime runtime, Topic topic, AppendRequest request) {
     topic.requests.add(request);
+    if (topic.failsNextRequest) {
+      topic.failsNextRequest = false;
+      return CompletableFuture.failedFuture(new IOException("status 503"));
+    }
     byte[] body = AppendRequestJson.encode(request);
     CompletableFuture<List<BatchResult>> future = new CompletableFuture<>();
     scheduler.schedule(
