@@ -529,12 +529,10 @@ class RestoreIT {
       send(target, "POST", "/_feed/" + consumer + "/_resume", null).checkSuccess();
     }
     for (String operation : List.of("_read", "_commit")) {
-      assertError(
-          send(target, "POST", "/_feed/committed/" + operation, earlier),
-          410,
-          "history_trimmed_exception");
       send(target, "POST", "/_feed/committed/" + operation, committed).checkSuccess();
     }
+    assertError(
+        send(target, "POST", "/_feed/committed/_read", earlier), 410, "history_trimmed_exception");
     assertThat(readFeed(target, "committed", "{}").path("events")).isEmpty();
 
     JsonNode first = readFeed(source, "backlog", "{'max_events':8}");

@@ -14,6 +14,7 @@ import io.cedarline.common.sink.BatchResult;
 import io.cedarline.common.sink.SinkBatch;
 import io.cedarline.shard.consumer.CursorLimit;
 import io.cedarline.shard.consumer.Epochs;
+import io.cedarline.shard.consumer.ReadStarts;
 import java.util.Base64;
 import java.util.UUID;
 import java.util.function.BiPredicate;
@@ -26,7 +27,12 @@ import java.util.function.BiPredicate;
  * @param endSequence the end of the shard's log at the backup
  */
 public record FeedTimeline(
-    HashRange range, long startSequence, long endSequence, Epochs epochs, CursorLimit cursorLimit) {
+    HashRange range,
+    long startSequence,
+    long endSequence,
+    Epochs epochs,
+    CursorLimit cursorLimit,
+    ReadStarts readStarts) {
   private static final int FORMAT_VERSION = 1;
 
   /** Throws a 400 unless {@code text} is the output of {@link #encode}. */
@@ -41,7 +47,8 @@ public record FeedTimeline(
               input.readVarLong(),
               input.readVarLong(),
               Epochs.read(input),
-              CursorLimit.read(input, true));
+              CursorLimit.read(input, true),
+              ReadStarts.read(input));
       input.expectEnd();
       return timeline;
     } catch (IllegalArgumentException | CorruptDataException | UnsupportedVersionException e) {
@@ -56,6 +63,7 @@ public record FeedTimeline(
     range.write(output);
     epochs.write(output.writeVarLong(startSequence).writeVarLong(endSequence));
     cursorLimit.write(output, true);
+    readStarts.write(output);
     return Base64.getEncoder().encodeToString(output.toByteArray());
   }
 

@@ -8,6 +8,7 @@ import io.cedarline.common.id.RangePositions;
 import io.cedarline.common.sink.BatchResult;
 import io.cedarline.shard.consumer.CursorLimit;
 import io.cedarline.shard.consumer.Epochs;
+import io.cedarline.shard.consumer.ReadStarts;
 import io.cedarline.shard.consumer.RefusedCursor;
 import java.util.Random;
 import java.util.UUID;
@@ -29,7 +30,8 @@ class FeedTimelineTest {
           CursorLimit.NONE
               .withTokens(true, 7)
               .withRefusedCursor(
-                  REFUSED_SINK, new RefusedCursor(REFUSED_SINK, createPositions(17), 10)));
+                  REFUSED_SINK, new RefusedCursor(REFUSED_SINK, createPositions(17), 10)),
+          ReadStarts.EMPTY);
 
   private static RangePositions createPositions(long value) {
     return RangePositions.of(HashRange.ALL, value);

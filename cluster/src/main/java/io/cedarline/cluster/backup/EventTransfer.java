@@ -169,7 +169,8 @@ public final class EventTransfer {
                         logged.startSequence(),
                         state.nextSequence(),
                         state.epochs().retainFrom(filter.getFirstSequence()),
-                        logged.cursorLimit()))
+                        logged.cursorLimit(),
+                        logged.readStarts()))
             .orElse(null);
     FeedId feed = request.consumer.toFeedId();
     return replica

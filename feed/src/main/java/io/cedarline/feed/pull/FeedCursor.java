@@ -9,14 +9,18 @@ import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.RangePositions;
 import io.cedarline.common.sink.FeedId;
 import io.cedarline.feed.ConsumerConfig;
+import io.cedarline.feed.ConsumerConfig.KeyedFeed;
 import io.cedarline.feed.FeedErrors;
+import io.cedarline.feed.FeedTimeline;
 import io.cedarline.feed.FormerCursors;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.List;
 import java.util.UUID;
 import org.apache.commons.codec.digest.HmacAlgorithms;
 import org.apache.commons.codec.digest.HmacUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A pull client's position. Its text form is signed, so that a commit can release only history that
@@ -50,6 +54,20 @@ public record FeedCursor(
   private static final int SIGNATURE_BYTES = 16;
   private static final int MAX_TEXT_LENGTH = 1 << 20;
 
+  /** A cursor, and the feed that has issued it. */
+  private record IssuedCursor(FeedId feed, FeedCursor cursor) {
+    FeedCursor convertFor(ConsumerConfig consumer) {
+      return feed.equals(consumer.toFeedId())
+          ? cursor
+          : new FeedCursor(
+              cursor.scope,
+              RangePositions.EMPTY,
+              RangePositions.EMPTY,
+              cursor.formerCursors.withCursor(feed, cursor.positions),
+              NO_READ_ID);
+    }
+  }
+
   public FeedCursor(HashRange scope, RangePositions positions, RangePositions epochIds) {
     this(scope, positions, epochIds, FormerCursors.EMPTY, NO_READ_ID);
   }
@@ -80,6 +98,29 @@ public record FeedCursor(
    * 400 that says why not.
    */
   public static FeedCursor decode(String text, ConsumerConfig consumer) {
+    return parseText(text, consumer).convertFor(consumer);
+  }
+
+  /**
+   * Like {@link #decode}, for only {@code slice} unless that is null. It also refuses a cursor of a
+   * former feed from which a read would miss events.
+   */
+  static FeedCursor decodeForRead(String text, ConsumerConfig consumer, @Nullable HashRange slice) {
+    IssuedCursor issued = parseText(text, consumer);
+    FeedCursor cursor = slice == null ? issued.cursor : issued.cursor.restrictTo(slice);
+    List<KeyedFeed> feeds =
+        consumer.formerFeeds().stream()
+            .dropWhile(former -> !former.id().equals(issued.feed))
+            .toList();
+    if (!feeds.isEmpty()) {
+      cursor = cursor.fillGaps(feeds.getFirst());
+      cursor.checkRestoredEvents(consumer.name(), feeds);
+      cursor.checkTimelines(feeds.getFirst());
+    }
+    return new IssuedCursor(issued.feed, cursor).convertFor(consumer);
+  }
+
+  private static IssuedCursor parseText(String text, ConsumerConfig consumer) {
     if (text.length() > MAX_TEXT_LENGTH) {
       throw createError("it exceeds " + MAX_TEXT_LENGTH + " characters");
     }
@@ -108,45 +149,52 @@ public record FeedCursor(
               version > 1 ? RangePositions.read(input) : RangePositions.EMPTY,
               version > 1 ? FormerCursors.read(input) : FormerCursors.EMPTY,
               version > 1 ? input.readVarLong() : NO_READ_ID);
-      cursor.checkRestoredEvents(consumer, feed);
-      cursor.checkTimelines(consumer, feed);
-      return feed.equals(consumer.toFeedId())
-          ? cursor
-          : new FeedCursor(
-              cursor.scope,
-              RangePositions.EMPTY,
-              RangePositions.EMPTY,
-              cursor.formerCursors.withCursor(feed, cursor.positions),
-              NO_READ_ID);
+      return new IssuedCursor(feed, cursor);
     } catch (IllegalArgumentException | CorruptDataException | UnsupportedVersionException e) {
       throw createError("it is malformed: " + e.getMessage());
     }
   }
 
-  /** Throws a 410 if this cursor of {@code feed} precedes an event that no backup has kept. */
-  private void checkRestoredEvents(ConsumerConfig consumer, FeedId feed) {
+  /**
+   * Gives each gap the position that it stood for in {@code feed}, if that was fixed at the backup.
+   */
+  private FeedCursor fillGaps(KeyedFeed feed) {
+    RangePositions filled =
+        formerCursors.entries().isEmpty()
+            ? positions
+            : positions.fillGaps(RangePositions.of(scope, 0));
+    for (FeedTimeline timeline : feed.timelines()) {
+      RangePositions start = timeline.readStarts().findPositions(firstReadId);
+      if (!start.entries().isEmpty()) {
+        filled = filled.fillGaps(start.restrictTo(timeline.range()));
+      }
+    }
+    return new FeedCursor(scope, filled.restrictTo(scope), epochIds, formerCursors, firstReadId);
+  }
+
+  /**
+   * Throws a 410 if this cursor of the first of {@code feeds} precedes an event that no backup has
+   * kept.
+   */
+  private void checkRestoredEvents(String consumerName, List<KeyedFeed> feeds) {
     boolean hasGap =
-        consumer.formerFeeds().stream()
-            .dropWhile(former -> !former.id().equals(feed))
-            .anyMatch(
-                former ->
-                    former.lacksEventsFrom(
-                        former.id().equals(feed) ? positions : RangePositions.of(scope, 0)));
+        feeds.getFirst().lacksEventsFrom(positions)
+            || feeds.stream()
+                .skip(1)
+                .anyMatch(later -> later.lacksEventsFrom(RangePositions.of(scope, 0)));
     if (hasGap) {
       throw new CedarlineException(
           FeedErrors.HISTORY_TRIMMED,
           "[cursor] is below the position that consumer [%s] had committed at the backup, and the events between them were not restored"
-              .formatted(consumer.name()));
+              .formatted(consumerName));
     }
   }
 
   /**
    * Throws a 400 if this cursor of {@code feed} would skip restored events that it has not read.
    */
-  private void checkTimelines(ConsumerConfig consumer, FeedId feed) {
-    if (consumer.formerFeeds().stream()
-        .filter(former -> former.id().equals(feed))
-        .flatMap(former -> former.timelines().stream())
+  private void checkTimelines(KeyedFeed feed) {
+    if (feed.timelines().stream()
         .anyMatch(timeline -> timeline.refusesCursor(positions, epochIds))) {
       throw createError(
           "it follows other events than those of the backup, as after a start from old disks; read"

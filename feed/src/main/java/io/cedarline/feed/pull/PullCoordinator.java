@@ -11,6 +11,7 @@ import io.cedarline.feed.FeedErrors;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 
@@ -60,11 +61,11 @@ public final class PullCoordinator {
   private CompletableFuture<PullResult> startRead(ConsumerConfig consumer, PullRequest request) {
     FeedCursor cursor =
         request.cursor() == null
-            ? new FeedCursor(HashRange.ALL, RangePositions.EMPTY, RangePositions.EMPTY)
-            : FeedCursor.decode(request.cursor(), consumer);
-    if (request.slice() != null) {
-      cursor = cursor.restrictTo(request.slice());
-    }
+            ? new FeedCursor(
+                Objects.requireNonNullElse(request.slice(), HashRange.ALL),
+                RangePositions.EMPTY,
+                RangePositions.EMPTY)
+            : FeedCursor.decodeForRead(request.cursor(), consumer, request.slice());
     if (consumer.paused()) {
       throw new CedarlineException(
           FeedErrors.CONSUMER_PAUSED, "consumer [" + consumer.name() + "] is paused");

@@ -10,9 +10,15 @@ import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.RangePositions;
 import io.cedarline.feed.ConsumerConfig;
 import io.cedarline.feed.FeedErrors;
+import io.cedarline.feed.FeedTimeline;
+import io.cedarline.feed.FormerCursors;
+import io.cedarline.shard.consumer.CursorLimit;
+import io.cedarline.shard.consumer.Epochs;
+import io.cedarline.shard.consumer.ReadStarts;
 import java.util.Base64;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.LongFunction;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -75,5 +81,54 @@ class FeedCursorTest {
     FeedCursor slice = CURSOR.restrictTo(QUARTERS.get(0));
     assertThat(slice.positions()).isEqualTo(RangePositions.of(QUARTERS.get(0), 5));
     assertThatThrownBy(() -> slice.restrictTo(QUARTERS.get(1))).hasMessageContaining("[slice]");
+  }
+
+  /** At the backup, only the first quarter was committed, at 10. Read 7 had started there at 3. */
+  private static ConsumerConfig createRestoredConsumer() {
+    ReadStarts starts =
+        new ReadStarts(List.of(new ReadStarts.Entry(7, RangePositions.of(QUARTERS.getFirst(), 3))));
+    FeedTimeline timeline =
+        new FeedTimeline(HashRange.ALL, 0, 20, Epochs.EMPTY, CursorLimit.NONE, starts);
+    return createConsumer(new UUID(9, 9), new UUID(8, 8), false)
+        .withFormerFeeds(
+            List.of(
+                new ConsumerConfig.KeyedFeed(
+                    CONSUMER.toFeedId(),
+                    CONSUMER.cursorKey(),
+                    RangePositions.of(QUARTERS.getFirst(), 10),
+                    List.of(FeedTimeline.decode(timeline.encode())))));
+  }
+
+  @Test
+  void formerCursorIsCheckedOnlyWithinTheSlice() {
+    String text =
+        new FeedCursor(HashRange.ALL, RangePositions.of(HashRange.ALL, 5), RangePositions.EMPTY)
+            .encode(CONSUMER);
+    ConsumerConfig restored = createRestoredConsumer();
+
+    assertThat(FeedCursor.decodeForRead(text, restored, QUARTERS.getLast()).scope())
+        .isEqualTo(QUARTERS.getLast());
+    assertThat(FeedCursor.decode(text, restored).positions()).isEqualTo(RangePositions.EMPTY);
+    assertThatThrownBy(() -> FeedCursor.decodeForRead(text, restored, QUARTERS.getFirst()))
+        .hasMessageContaining("were not restored");
+  }
+
+  @Test
+  void gapOfAFormerCursorStandsForItsRecordedStart() {
+    LongFunction<String> encoder =
+        readId ->
+            new FeedCursor(
+                    HashRange.ALL,
+                    RangePositions.of(QUARTERS.getLast(), 5),
+                    RangePositions.EMPTY,
+                    FormerCursors.EMPTY,
+                    readId)
+                .encode(CONSUMER);
+    ConsumerConfig restored = createRestoredConsumer();
+
+    assertThatThrownBy(() -> FeedCursor.decodeForRead(encoder.apply(7), restored, null))
+        .hasMessageContaining("were not restored");
+    assertThat(FeedCursor.decodeForRead(encoder.apply(8), restored, null).formerCursors().entries())
+        .hasSize(1);
   }
 }

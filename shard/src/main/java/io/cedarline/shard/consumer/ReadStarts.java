@@ -20,11 +20,11 @@ public record ReadStarts(List<Entry> entries) {
   /** {@code firstReadId} is in the client's cursors. */
   public record Entry(long firstReadId, RangePositions positions) {}
 
-  static ReadStarts read(BinaryReader input) {
+  public static ReadStarts read(BinaryReader input) {
     return new ReadStarts(input.readList(in -> new Entry(in.readLong(), RangePositions.read(in))));
   }
 
-  void write(BinaryWriter output) {
+  public void write(BinaryWriter output) {
     output.writeList(
         entries, (entry, out) -> entry.positions.write(out.writeLong(entry.firstReadId)));
   }
