@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.acceptance.fixture.Polling;
 import io.cedarline.acceptance.fixture.PortBlock;
+import io.cedarline.cli.launcher.ProcessExits;
 import io.cedarline.cli.launcher.TemporaryRuntimeDirectory;
 import io.cedarline.client.http.ApiClient;
 import io.cedarline.common.json.Json;
@@ -32,7 +33,7 @@ class ClusterUpIT {
   void stopProcesses() {
     for (Process process : processes) {
       process.descendants().forEach(ProcessHandle::destroyForcibly);
-      process.destroyForcibly().onExit().join();
+      ProcessExits.getExit(process.destroyForcibly()).join();
     }
   }
 

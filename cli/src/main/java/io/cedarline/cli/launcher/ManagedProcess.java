@@ -80,7 +80,7 @@ public final class ManagedProcess {
 
   /** Completes with the exit code of the current process. */
   public CompletableFuture<Integer> getExitCode() {
-    return getProcess().onExit().thenApply(Process::exitValue);
+    return ProcessExits.getExit(getProcess()).thenApply(Process::exitValue);
   }
 
   private Process getProcess() {
@@ -138,7 +138,7 @@ public final class ManagedProcess {
 
   /** Sends SIGKILL, and waits for the exit. */
   public void kill() {
-    getProcess().destroyForcibly().onExit().join();
+    ProcessExits.getExit(getProcess().destroyForcibly()).join();
   }
 
   /** Sends SIGTERM without waiting. A paused process could not act on it, and is killed. */

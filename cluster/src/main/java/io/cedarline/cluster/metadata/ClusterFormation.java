@@ -51,11 +51,13 @@ public final class ClusterFormation {
   private final Map<NodeId, String> storedAddresses = new ConcurrentHashMap<>();
   private final Set<NodeId> askedNodes = ConcurrentHashMap.newKeySet();
   private final Rejoiner rejoiner;
+  private final SeedPoller seedPoller;
 
   public ClusterFormation(Transport transport, LocalState localState, Map<NodeId, String> seeds) {
     this.transport = transport;
     this.localState = localState;
     this.seeds = seeds;
+    seedPoller = new SeedPoller(transport, localState, seeds.keySet());
     rejoiner =
         new Rejoiner(
             transport,
@@ -121,10 +123,11 @@ public final class ClusterFormation {
     ShardRoute route = localState.get().routes().get(ShardId.METADATA);
     if (route != null) {
       peers.addAll(route.getNodes());
+      fetchState(peers);
     } else {
       rejoiner.requestState();
+      seedPoller.requestState();
     }
-    fetchState(peers);
   }
 
   /**
