@@ -88,7 +88,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private boolean authenticated;
   private boolean busy;
   private boolean draining;
-  private boolean inputClosed;
+
+  /** Volatile, because a worker reads it while it formats a response. */
+  private volatile boolean inputClosed;
 
   private boolean clientGone;
 
@@ -401,7 +403,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     boolean isLarge = response.body().length > RequestMemory.LARGE_BODY_BYTES;
     Executor executor = isLarge ? services.workers() : this::runOnChannelThread;
     return CompletableFuture.supplyAsync(
-        () -> format.apply(response, memory.openReadReservation()), executor);
+        () ->
+            format.applyCancellable(
+                response, memory.openReadReservation(), () -> inputClosed || !channel.isActive()),
+        executor);
   }
 
   private void runOnChannelThread(Runnable task) {

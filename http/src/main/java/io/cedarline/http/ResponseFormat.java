@@ -6,8 +6,10 @@ import com.fasterxml.jackson.core.util.DefaultIndenter;
 import com.fasterxml.jackson.core.util.DefaultPrettyPrinter;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.json.Json;
 import io.cedarline.common.json.JsonMemory;
+import io.cedarline.common.runtime.Cancellation;
 import io.cedarline.common.runtime.MemoryReservation;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -17,7 +19,9 @@ import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import java.util.zip.GZIPOutputStream;
 
@@ -26,6 +30,11 @@ record ResponseFormat(
     boolean pretty, List<String> filterPath, boolean acceptsGzip, boolean errorTrace) {
   static final List<String> PARAMETERS = List.of("pretty", "filter_path", "error_trace", "human");
   static final ResponseFormat PLAIN = new ResponseFormat(false, List.of(), false, false);
+
+  private static final Duration FILTER_TIMEOUT = Duration.ofSeconds(30);
+
+  /** A client that has closed only its sending side still reads the response. */
+  private static final Duration CLOSED_FILTER_TIMEOUT = Duration.ofSeconds(1);
 
   private static final int MIN_GZIP_BYTES = 1024;
   private static final Pattern GZIP_CODING =
@@ -60,6 +69,23 @@ record ResponseFormat(
   /** Formats the refusal of a request whose body was not read, which is short. */
   RestResponse createRefusal(CedarlineException error) {
     return apply(createErrorResponse(error), _ -> {});
+  }
+
+  /** Like {@link #apply}, but throws a 504 if matching {@code filter_path} takes too long. */
+  RestResponse applyCancellable(
+      RestResponse response, MemoryReservation memory, BooleanSupplier isInputClosed) {
+    long startNanos = System.nanoTime();
+    return Cancellation.callCancellable(
+        () -> {
+          Duration timeout = isInputClosed.getAsBoolean() ? CLOSED_FILTER_TIMEOUT : FILTER_TIMEOUT;
+          return System.nanoTime() - startNanos < timeout.toNanos()
+              ? null
+              : new CedarlineException(
+                  ErrorType.OUTCOME_UNKNOWN,
+                  "the request was executed, but [filter_path] took over %d s; use fewer patterns"
+                      .formatted(timeout.toSeconds()));
+        },
+        () -> apply(response, memory));
   }
 
   /** {@code memory} accounts for indentation. */

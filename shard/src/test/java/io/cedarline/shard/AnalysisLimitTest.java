@@ -167,6 +167,18 @@ class AnalysisLimitTest {
   }
 
   @Test
+  void updateBehindASlowUpdateKeepsBothChanges() {
+    cluster.write(index("a", "1", "{}"));
+    var slow = startSlowWrite(update("a", "2", createSource("whole", 30_000)));
+
+    assertThat(describe(cluster.write(update("a", "3", "{'code':'kept'}"))))
+        .isEqualTo("UPDATE v3 #2");
+    assertThat(describe(cluster.nodes.awaitResult(slow).getFirst())).isEqualTo("UPDATE v2 #1");
+    assertThat(cluster.getSource(cluster.getLeader(ROOT), "a").orElseThrow())
+        .contains("kept", "whole");
+  }
+
+  @Test
   void retryDuringASlowAnalysisIsAppliedOnce() {
     ClientMutation mutation = index("a", "1", createSource("whole", 30_000));
     CompletableFuture<List<WriteOutcome>> slow = startSlowWrite(mutation);

@@ -105,7 +105,6 @@ final class SearchServer {
   private CompletableFuture<Reply<QueryResponse>> serveRemoteQuery(
       NodeId coordinator, QueryRequest request) {
     return holdRequest(
-        request.searchId(),
         JsonMemory.estimateTreeBytes(request.search().json()),
         () ->
             submitQuery(
@@ -124,7 +123,6 @@ final class SearchServer {
       FetchRequest request,
       Supplier<@Nullable CedarlineException> abortCheck) {
     return holdRequest(
-        searchId,
         request.estimateBodyBytes(),
         () ->
             submitFetch(
@@ -139,12 +137,14 @@ final class SearchServer {
         : replies.storeReply(searchId, documents, SearchMessages.DOCUMENTS_CODEC, byteCount);
   }
 
-  /** A search of many indices arrives, and is parsed, once for each. */
+  /**
+   * A search of many indices arrives, and is parsed, once for each. How many of those wait depends
+   * on the load, so they do not add up to a 413.
+   */
   private <T> CompletableFuture<T> holdRequest(
-      @Nullable Long searchId, long byteCount, Supplier<CompletableFuture<T>> handler) {
+      long byteCount, Supplier<CompletableFuture<T>> handler) {
     MemoryAccount memory =
-        pool.forRequest(searchId)
-            .openAccount("queueing the search", SearchQueue.QUEUED_REQUEST_BYTES);
+        pool.openAccount("queueing the search", SearchQueue.QUEUED_REQUEST_BYTES);
     memory.reserve(byteCount);
     return completedFuture(handler)
         .thenCompose(Supplier::get)

@@ -7,6 +7,7 @@ import io.cedarline.search.mapping.MappingNode.ObjectMapping;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.apache.lucene.document.Field;
 import org.apache.lucene.document.StringField;
 import org.apache.lucene.index.IndexableField;
@@ -22,6 +23,11 @@ final class DocumentBlock implements SourceWalker.Visitor {
   private final DocumentFields root = new DocumentFields();
   private final List<Level> openLevels = new ArrayList<>();
   private final List<List<IndexableField>> documents = new ArrayList<>(1);
+  private final Predicate<String> includesField;
+
+  DocumentBlock(Predicate<String> includesField) {
+    this.includesField = includesField;
+  }
 
   @Override
   public void visitNestedObject(ObjectMapping object, Runnable walkProperties) {
@@ -41,6 +47,9 @@ final class DocumentBlock implements SourceWalker.Visitor {
 
   @Override
   public void visitValue(FieldType type, JsonNode value) {
+    if (!includesField.test(type.getName())) {
+      return;
+    }
     try {
       indexValue(type, value);
     } catch (CedarlineException _) {

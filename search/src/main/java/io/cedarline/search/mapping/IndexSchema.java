@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -296,8 +297,8 @@ public final class IndexSchema {
     return validator.getExtendedMappings().map(this::validateMappings);
   }
 
-  AnalysisLosses findAnalysisLosses(ObjectNode source) {
-    DocumentBlock block = new DocumentBlock();
+  AnalysisLosses findAnalysisLosses(ObjectNode source, Predicate<String> includesField) {
+    DocumentBlock block = new DocumentBlock(includesField);
     SourceWalker.walk(mappings.root(), source, block);
     return block.findLosses();
   }
@@ -322,7 +323,7 @@ public final class IndexSchema {
    * validated against older mappings.
    */
   public List<List<IndexableField>> createLuceneDocuments(ObjectNode source) {
-    DocumentBlock block = new DocumentBlock();
+    DocumentBlock block = new DocumentBlock(_ -> true);
     SourceWalker.walk(mappings.root(), source, block);
     return block.finish();
   }

@@ -3,14 +3,18 @@ package io.cedarline.search.mapping;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.common.runtime.AbortedException;
 import io.cedarline.search.analysis.AnalysisBudget;
+import java.util.Collections;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** A document's source, and the schema that indexes it. */
 public record MappedSource(IndexSchema schema, ObjectNode source) {
+  /** Stands for a field in the losses of an exceeded budget. No field has an empty name. */
+  private static final String BUDGET_KEY = "";
 
   /**
    * Throws a 400 unless all text can be indexed within the {@link AnalysisBudget}. Text is exempt
@@ -18,27 +22,43 @@ public record MappedSource(IndexSchema schema, ObjectNode source) {
    * releases had fewer limits. Too slow for an event loop.
    */
   public void validateAnalysis(Supplier<Optional<MappedSource>> storedFinder) {
-    AnalysisLosses losses = findLosses();
+    AnalysisLosses losses = findLosses(_ -> true);
     if (!losses.reasons().isEmpty()
         && storedFinder.get().filter(stored -> inheritsLosses(losses, stored)).isEmpty()) {
       throw FieldType.createError(losses.reasons().values().iterator().next());
     }
   }
 
-  private AnalysisLosses findLosses() {
+  private AnalysisLosses findLosses(Predicate<String> includesField) {
     try {
       return AnalysisBudget.createForDocument()
-          .callMetered(() -> schema.findAnalysisLosses(source));
+          .callMetered(() -> schema.findAnalysisLosses(source, includesField));
     } catch (AbortedException e) {
-      return new AnalysisLosses(Map.of("*", e.getError().getReason()), true);
+      return new AnalysisLosses(Map.of(BUDGET_KEY, e.getError().getReason()), true);
     }
   }
 
   private boolean inheritsLosses(AnalysisLosses losses, MappedSource stored) {
-    Set<String> fields =
-        losses.affectsAllFields() ? findAnalyzedFields() : losses.reasons().keySet();
-    return schema.readValues(source, fields).equals(stored.schema.readValues(stored.source, fields))
-        && stored.findLosses().containsAll(losses);
+    if (!stored.findLosses(_ -> true).containsAll(losses)) {
+      return false;
+    }
+    Set<String> changedFields = findChangedFields(stored);
+    if (losses.reasons().containsKey(BUDGET_KEY)) {
+      // Indexing has no budget, so no field is cut off.
+      return findLosses(changedFields::contains).reasons().isEmpty();
+    }
+    return losses.affectsAllFields()
+        ? changedFields.isEmpty()
+        : Collections.disjoint(changedFields, losses.reasons().keySet());
+  }
+
+  /** Returns the analysed fields that have values, other than those in {@code stored}. */
+  private Set<String> findChangedFields(MappedSource stored) {
+    var storedValues = stored.schema.readValues(stored.source, stored.findAnalyzedFields());
+    return schema.readValues(source, findAnalyzedFields()).entrySet().stream()
+        .filter(entry -> !entry.getValue().equals(storedValues.get(entry.getKey())))
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toSet());
   }
 
   private Set<String> findAnalyzedFields() {

@@ -94,6 +94,19 @@ class AnalysisBudgetTest {
   }
 
   @Test
+  void acceptsLongProseThatOnlyAWordDelimiterSplits() {
+    IndexSchema schema =
+        TestSchemas.createSchema(
+            "{'analysis': {'analyzer': {'default': {'tokenizer': 'keyword', 'filter':"
+                + " 'word_delimiter_graph'}}}}",
+            "{'properties': {'text': {'type': 'text'}}}");
+    ObjectNode source = parseJson("{'text': '%s'}".formatted("oak table ".repeat(25_000)));
+
+    assertThatCode(() -> new MappedSource(schema, source).validateAnalysis(Optional::empty))
+        .doesNotThrowAnyException();
+  }
+
+  @Test
   void acceptsADocumentOfTheMaximumSizeInALongChain() {
     IndexSchema schema =
         TestSchemas.createSchema(

@@ -39,6 +39,9 @@ class MappedSourceTest {
           {'whole': 'LONG'}  | {'whole': 'LONG'}                    | english  | true
           {'path': 'PATH'}   | {'path': 'PATH', 'status': 'sold'}   | standard | true
           {'folded': 'LONG'} | {'folded': 'LONG', 'status': 'sold'} | standard | true
+          {'folded': 'LONG'} | {'folded': 'LONG', 'title': 'oak'}   | standard | true
+          {'folded': 'LONG'} | {'folded': 'LONG2'}                  | standard | false
+          {'folded': 'LONG'} | {'folded': 'LONG', 'whole': 'LONG'}  | standard | false
           {'whole': 'LONG'}  | {'whole': 'LONG2'}                   | standard | false
           {'whole': 'LONG'}  | {'whole': 'LONG', 'title': 'LONG'}   | keyword  | false
           {'title': 'LONG'}  | {'title': 'LONG'}                    | keyword  | false

@@ -8,13 +8,15 @@ import io.cedarline.http.RestRequest;
 import io.cedarline.http.RestResponse;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Renders responses that apply a client's field patterns to sources, at an unknown cost. One that
- * is too slow for an HTTP thread starts again on a search thread, where it can time out.
+ * is too slow for an HTTP thread starts again on a thread of this class, where it can time out.
  * Thread-safe.
  */
 public final class SourceRenderer {
@@ -23,16 +25,24 @@ public final class SourceRenderer {
   /** A request's {@code timeout} may be 0, which means not to wait for a shard. */
   private static final Duration MIN_TIMEOUT = Duration.ofSeconds(1);
 
-  private final Function<Supplier<RestResponse>, CompletableFuture<RestResponse>> searchThreads;
+  /** Idle threads end, so it needs no shutdown. The request memory bounds its queue. */
+  private final ThreadPoolExecutor executor;
 
-  public SourceRenderer(
-      Function<Supplier<RestResponse>, CompletableFuture<RestResponse>> searchThreads) {
-    this.searchThreads = searchThreads;
+  public SourceRenderer(int threadCount) {
+    executor =
+        new ThreadPoolExecutor(
+            threadCount,
+            threadCount,
+            1,
+            TimeUnit.MINUTES,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().daemon().name("source-filter-", 0).factory());
+    executor.allowCoreThreadTimeOut(true);
   }
 
   /**
-   * May call {@code renderer} twice. {@code timeout} starts now, because one slow shard may have
-   * used it up.
+   * May call {@code renderer} twice. {@code timeout} starts with the second call, because one slow
+   * shard may have used it up.
    */
   CompletableFuture<RestResponse> renderRead(
       RestRequest request, Duration timeout, Supplier<RestResponse> renderer) {
@@ -47,15 +57,18 @@ public final class SourceRenderer {
       }
     }
     Duration effectiveTimeout = timeout.compareTo(MIN_TIMEOUT) < 0 ? MIN_TIMEOUT : timeout;
-    return searchThreads.apply(
-        () ->
-            Cancellation.callCancellable(
-                () ->
-                    request.isClientGone()
-                        ? new CedarlineException(
-                            ErrorType.CANCELLED, "the client has closed the connection")
-                        : findTimeoutError(startNanos, effectiveTimeout),
-                renderer));
+    return CompletableFuture.supplyAsync(
+        () -> {
+          long restartNanos = System.nanoTime();
+          return Cancellation.callCancellable(
+              () ->
+                  request.isClientGone()
+                      ? new CedarlineException(
+                          ErrorType.CANCELLED, "the client has closed the connection")
+                      : findTimeoutError(restartNanos, effectiveTimeout),
+              renderer);
+        },
+        executor);
   }
 
   /**

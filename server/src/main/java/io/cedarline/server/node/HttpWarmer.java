@@ -66,8 +66,7 @@ final class HttpWarmer implements RequestWarmer, AutoCloseable {
   static HttpWarmer create(HttpServer server, ClusterNode node) {
     Router router = new Router();
     new SearchRoutes(node.getSearch(), node.getPorts().runtime().getClock()).register(router);
-    new WriteRoutes(node.getDocuments(), new SourceRenderer(node.getSearch()::finishSearch))
-        .register(router);
+    new WriteRoutes(node.getDocuments(), new SourceRenderer(1)).register(router);
     return new HttpWarmer(
         server,
         router,

@@ -40,7 +40,8 @@ final class Routes {
       NodeConfig config, ClusterNode node, ClusterCredentials credentials, Clock clock) {
     Router router = new Router();
     MetadataReader metadataReader = new MetadataReader(node.getMetadata(), node.getFences());
-    SourceRenderer sourceRenderer = new SourceRenderer(node.getSearch()::finishSearch);
+    SourceRenderer sourceRenderer =
+        new SourceRenderer(node.getPorts().runtime().getProcessorCount());
     new WriteRoutes(node.getDocuments(), sourceRenderer).register(router);
     new BulkRoutes(node.getDocuments(), sourceRenderer).register(router);
     new GetRoutes(

@@ -58,8 +58,7 @@ class HttpWarmerTest {
                   writes.add((WriteItem) arguments[0]);
                   throw new CedarlineException(ErrorType.REJECTED, "the write was only recorded");
                 });
-    new WriteRoutes(documents, new SourceRenderer(renderer -> renderer.get().toFuture()))
-        .register(router);
+    new WriteRoutes(documents, new SourceRenderer(1)).register(router);
     return router;
   }
 

@@ -1,0 +1,24 @@
+package io.cedarline.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+class FilterTimeoutTest {
+  /** Without the timeout, this takes many minutes. */
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void filterPathStopsAfterItsClientHasLeft() {
+    List<String> patterns = IntStream.range(0, 10_000).mapToObj(i -> "**.x" + i).toList();
+    byte[] body = ("{\"docs\":[" + "{\"a\":1},".repeat(1_000_000) + "1]}").getBytes(UTF_8);
+    ResponseFormat format = new ResponseFormat(false, patterns, false, false);
+
+    assertThatThrownBy(
+            () -> format.applyCancellable(RestResponse.ofJsonBytes(200, body), _ -> {}, () -> true))
+        .hasMessageContaining("[filter_path] took over 1 s");
+  }
+}
