@@ -24,7 +24,7 @@ cached, so searches with a short timeout still complete the entry between them.
 | Indexing buffers | Each could take 1/128 of the heap. `BufferBudget` makes a replica flush after a batch that exceeds 16 buffers in total. Dividing the total among open indices was rejected: idle ones would shrink a busy one's buffer. | `LuceneSearchIndexStoreTest` |
 | Analysis in a rollover | Its validation, which precedes the build, now has each document's budget. | `AnalysisLimitTest` |
 
-They cost new refusals, also for the restore of such synonyms, and smaller segments on a node with many busy shards. Speed was not measured.
+They cost new refusals, and smaller segments on a node with many busy shards. Speed was not measured.
 
 **Still open.** Synonyms are bounded for each index, but not in their sum. A rollover's further 15% of resident data is taken from no other budget.
 Each new field still parses the mappings again, up to `total_fields.limit`. A late error of a mapped file can arrive in any code, so no handler

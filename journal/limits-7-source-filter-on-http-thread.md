@@ -15,4 +15,4 @@ Rejected: the HTTP workers also run TLS handshakes, and so could still block hea
 
 **Tests.** `WorkLimitsIT`; `mget_source_filter_blocks_http_threads.py` passes.
 
-**Cost.** A large filtered response loses 20 ms, and waits for a search thread.
+**Cost.** A large filtered response loses 20 ms, and waited for a search thread, which caused [limits-22](limits-22-filter-waits-for-searches.md).

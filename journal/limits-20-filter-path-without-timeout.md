@@ -1,0 +1,8 @@
+# limits-20: abandoned reads with a long `filter_path` blocked bulks
+
+Found by a model tester of the fixes for limits. 0.2.0 has it too.
+
+- **Cause.** Patterns times fields has no bound, and the filter ran on the HTTP workers without a cancellation check.
+- **Fix.** It stops with a 504 after 30 s, or after 1 s if the client has closed its side. A limit on patterns was rejected, because it would refuse cheap requests.
+- **Tests.** `FilterTimeoutTest`, `filter_path_holds_http_workers.py`.
+- **Limit.** A client that stays connected holds a worker for those 30 s, or a channel's thread if the response is below 128 KiB.
