@@ -13,7 +13,11 @@ One limit covered all connections, and was applied before any request was read.
 ## Fix
 
 A quarter as many further connections are accepted for one request and 10 s. They serve routes of the role `monitor`, and answer others with
-429. The slow visibility of edits was not reproduced, and is still listed.
+429.
+
+The slow visibility of edits was not reproduced, and is still listed. Two runs of [events-under-load.py](../experiments/events-under-load.py) offered
+up to three times the saturation rate for 20 s. No 200 of a probe was staler than 1.4 s, and every health request succeeded. But 34% and 18% of the
+probes got 429, which delays a client that polls for an edit.
 
 ## Test
 

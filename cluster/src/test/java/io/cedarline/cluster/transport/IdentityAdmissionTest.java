@@ -203,6 +203,24 @@ class IdentityAdmissionTest {
   }
 
   @Test
+  void holderThatAnswersOnlyThroughATunnelKeepsItsName() throws Exception {
+    TestProcess intermediary = startProcess("n1", 3, 1);
+    TestProcess holder = new TestProcess("n2", 1, 1);
+    HostAndPort cutAddress = new HostAndPort("127.0.0.2", holder.run.address().port());
+    holder.presentRun(new NodeRun(holder.run.continuityId(), 1, holder.run.id(), cutAddress));
+    witness.runtime.getFeatureLevel().recordCommitted(FeatureLevel.SECOND);
+    intermediary.sendText(holder, "direct");
+    witness.sendText(intermediary, "direct");
+    holder.sendText(witness, "published");
+    witness.sendUntilDelivered(holder);
+
+    assertRefused(startProcess("n2", 2, 2), witness, "already running at [" + cutAddress + "]");
+
+    holder.sendText(witness, "after");
+    assertThat(holder.termination).isNotDone();
+  }
+
+  @Test
   void registeredHolderKeepsItsNameAtANodeThatItNeverContacted() throws IOException {
     witness.registerNode(startProcess("n2", 1, 1));
 
