@@ -14,13 +14,16 @@ two store flushes that a trim waits for.
 
 ## Fix
 
-Each planted bug has a direct test. `FeedFaultIT` is unchanged, and still covers only the logged floor.
+Each planted bug has a direct test. `FeedFaultIT` now fills a log segment, which a third consumer holds until both splits are done.
+It deletes that consumer, and starts the sink only once every node has deleted a segment file.
 
 ## Test
 
 With the first bug planted, the new `HistoryTest.logKeepsWhatTheSearchIndexHasNotCommitted` fails. With the second, 19 of the 60 seeds of
 the existing `SplitTest.twoSplitsWithCrashesLogEachCopyAndMarkerOnce` fail. Both were planted in one run.
 
+A trim that ignores the feed's floor had passed `FeedFaultIT`. It now fails it: the sink never catches up.
+
 ## Cost and limits
 
-None.
+That case takes about 65 s, where it took under 30.

@@ -11,4 +11,8 @@ at a time and rolls them back, with writes, feeds, expiry and the three tasks in
 
 It caught a planted bug: with `LeaderLog` logging its epoch at level 1, the node of 0.2.0 exited, and health never became green.
 
-It covers no secured cluster, replica copy or backup, and only the messages that its workload sends.
+At first it covered no secured cluster, replica copy or backup. Its nodes now use TLS and change credentials, each release rebuilds a wiped
+node from the other, and 0.2.0 restores a backup of this build. That takes about 105 s. It caught a second planted bug, a manifest of version 2 at level 1.
+
+`upgrade_with_unfinished_work.py` kills 0.2.0 during a rollover, a replica copy and a load, and requires this build to finish all three. It passes;
+no bug was planted. It is not in CI, because its set-up is a race on a busy machine. Both scripts cover only the messages that their workloads send.

@@ -37,7 +37,11 @@ The tables describe each bug when its test was written. Many have been fixed sin
 | J6, J7, J9, J39, clients-21, clients-42, leads-3, operations-31 | The first script showed one remaining case of each. That of J7 deletes records in place of their expiry. |
 | metadata-2 | Concurrent changes of mappings, settings and aliases passed. Of 24 pauses and resumptions of one consumer, 12 got 503. |
 | feed-18 | Events of 100 KB were not delayed, and events of 3 MB were. |
-| clients-1, clients-4, clients-15, clients-31, clients-43, clients-46, operations-18, operations-23, operations-29 | No script was attempted. |
+| clients-3, clients-31, clients-56, core-25, history-6, leads-6, leads-7, operations-5, operations-23, operations-29, operations-33, J13, J16, J18, J29 | The first script showed a remaining case of each. |
+| history-5 | The first script waited for green health on one node with replicas. |
+| operations-18 | Shown in the simulator, by `WrongValueTest`. |
+| J22 | At Lord Howe's clock changes, empty and filled buckets have the same starts (`j22_empty_bucket_moves_at_clock_change.py` passes). The difference from OpenSearch has no test. |
+| clients-1, clients-4 | No script was attempted. |
 
 ## Scripts that did not show their bug
 
@@ -50,4 +54,4 @@ In one full run on bdf5a427, these `manual` scripts passed although nothing fixe
 | core-2 | The log still grew to 608 MiB, but the usable space ended 3 MiB above the threshold. |
 | clients-15, clients-19 (the loader), J23 | Not traced. |
 
-In a run on 7911b7d7, feed-18's `silent_sink_stalls_large_events.py` passed too. That was not traced.
+In a run on 7911b7d7, feed-18's `silent_sink_stalls_large_events.py` passed too, because of [a race](feed-18-hung-sinks-hold-request-budget.md).

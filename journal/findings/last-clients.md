@@ -17,7 +17,7 @@ Scripts are in AREA/ beside this file. They run from a checkout, with `acceptanc
 - **Trigger.** Ordinary fault: Kafka is down for about two minutes and its name does not resolve meanwhile (stopped container, headless service, network outage that includes DNS).
 - **Effect.** Exit code 1, "Kafka refused the relay". Nothing is lost; delivery stops until a restart.
 - **Cause.** Each retry constructs new Kafka clients (`CursorLog.hasNewerOwner`, `runSession`). Their constructor throws `ConfigException` for unresolvable names, which is in `KafkaRelay.PERMANENT_FAILURES`.
-- **Script.** clients/relay_exits_when_broker_name_does_not_resolve.py: `the relay exited with 1 during the outage: ... No resolvable bootstrap urls given in bootstrap.servers`. With 100 events in the outage, it exited in 2 of 5 runs (one of the two with default timeouts). A thread dump of one miss showed the relay still in `send`, which blocks for `max.block.ms` per record, when the outage ended. The script now writes one event: DNSRESULT
+- **Script.** clients/relay_exits_when_broker_name_does_not_resolve.py: `the relay exited with 1 during the outage: ... No resolvable bootstrap urls given in bootstrap.servers`. With 100 events in the outage, it exited in 2 of 5 runs (one of the two with default timeouts). A thread dump of one miss showed the relay still in `send`, which blocks for `max.block.ms` per record, when the outage ended. The script now writes one event: 2 of 2, and the control passes.
 - **0.2.0.** Undecided: one run of the 100-event version missed it. Its code also constructs clients for each retry.
 
 ## clients-53: a cursor from before a restore skips to the committed position, with a 200

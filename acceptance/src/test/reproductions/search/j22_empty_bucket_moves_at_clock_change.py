@@ -1,4 +1,4 @@
-"""J22 (S4): at Lord Howe's half-hour clock change, an hourly bucket has another start if it is
+"""J22 (S4): at Lord Howe's half-hour clock change, an hourly bucket must keep its start if it is
 empty.
 
 --control uses a zone whose clock changes by a whole hour.
