@@ -70,8 +70,7 @@ public final class DiskOverride {
       List<ShardId> groups = streamSuspectVoters(machine).map(ReplicaStatus::shardId).toList();
       if (!machine.equals(damagedMachine) && groups.stream().anyMatch(stalledGroups::contains)) {
         InvariantViolation.check(
-            groups.stream()
-                .allMatch(group -> hasLostVoter(group) || hasLostConfirmer(machine, group)),
+            groups.stream().allMatch(group -> waitsForLostDisk(machine, group)),
             Invariant.PROGRESS_AFTER_HEALING,
             "{} is suspect in {}, but only {} have lost a voter",
             machine,
@@ -85,11 +84,12 @@ public final class DiskOverride {
 
   private Set<ShardId> findStalledGroups() {
     Set<ShardId> groups = new TreeSet<>();
-    environment.getReadyMachines().stream()
-        .flatMap(this::streamSuspectVoters)
-        .map(ReplicaStatus::shardId)
-        .filter(shardId -> hasLostVoter(shardId) && !hasLeader(shardId))
-        .forEach(groups::add);
+    for (Machine machine : environment.getReadyMachines()) {
+      streamSuspectVoters(machine)
+          .map(ReplicaStatus::shardId)
+          .filter(shardId -> waitsForLostDisk(machine, shardId) && !hasLeader(shardId))
+          .forEach(groups::add);
+    }
     return groups;
   }
 
@@ -116,6 +116,10 @@ public final class DiskOverride {
         environment.getReadyMachines().stream()
             .map(machine -> machine.getSimulatedNode().getLogStore()),
         shardId);
+  }
+
+  private boolean waitsForLostDisk(Machine suspect, ShardId shardId) {
+    return hasLostVoter(shardId) || hasLostConfirmer(suspect, shardId);
   }
 
   /** A suspect sole metadata voter needs the answer of a peer that is on its registered disk. */
