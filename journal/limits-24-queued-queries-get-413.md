@@ -5,4 +5,4 @@ Found by a model tester of the fixes for limits. The fix of [J22](J22-small-diff
 - **Symptom.** A large `terms` query over 60 indices got 413 beside two slow searches, and 200 afterwards.
 - **Cause.** Its parsed copies counted as one request while they waited, although their number depends on the load.
 - **Fix.** They are separate accounts again, and get 429.
-- **Test.** `busy_node_refuses_search_as_too_large.py`.
+- **Tests.** `SearchMemoryTest.queriesThatFillTheMemoryOnlyWhileTheyWaitAreRetryable`, `busy_node_refuses_search_as_too_large.py`.

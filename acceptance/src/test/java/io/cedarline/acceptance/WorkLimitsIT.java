@@ -2,6 +2,7 @@ package io.cedarline.acceptance;
 
 import static io.cedarline.acceptance.fixture.ApiAssertions.assertStatus;
 import static io.cedarline.acceptance.fixture.ConcurrentClients.countStatuses;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +10,10 @@ import io.cedarline.acceptance.fixture.Polling;
 import io.cedarline.acceptance.fixture.TestCluster;
 import io.cedarline.client.http.ApiResponse;
 import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
@@ -65,6 +70,35 @@ class WorkLimitsIT {
   }
 
   @Test
+  void filteredGetDoesNotWaitForSearchThreads() throws Exception {
+    URI url = cluster.getNode(0).getUrl();
+    String body = "{\"_source\":" + PATTERNS.replace('\'', '"') + "}";
+    String search =
+        "POST /items/_search?timeout=5m&request_cache=false HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s"
+            .formatted(body.length(), body);
+    List<Socket> sockets = new ArrayList<>();
+    try {
+      for (int i = 0; i < MAX_SEARCH_THREAD_COUNT; i++) {
+        sockets.add(new Socket(url.getHost(), url.getPort()));
+        sockets.getLast().getOutputStream().write(search.getBytes(UTF_8));
+      }
+      Polling.waitUntil("all search threads are busy", () -> !isSearchAnswered());
+
+      assertStatus(send("/items/_mget?timeout=50s&_source=*x*", "{'ids':['keys','keys']}"), 200);
+
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+    Polling.waitUntil("a search thread is free", WorkLimitsIT::isSearchAnswered);
+  }
+
+  private static boolean isSearchAnswered() throws IOException {
+    return send("/items/_search?timeout=2s&request_cache=false", "{'size':0}").status() == 200;
+  }
+
+  @Test
   void sourceFilterOfASearchReleasesItsThread() throws Exception {
     assertSearchReleasesThreads("{'_source':" + PATTERNS + "}");
   }
@@ -89,9 +123,7 @@ class WorkLimitsIT {
                     _ -> send("/items/_search?timeout=1s&request_cache=false", body).status())
                 .keySet())
         .isSubsetOf(429, 503, 504);
-    Polling.waitUntil(
-        "a search thread is free",
-        () -> send("/items/_search?timeout=2s&request_cache=false", "{'size':0}").status() == 200);
+    Polling.waitUntil("a search thread is free", WorkLimitsIT::isSearchAnswered);
   }
 
   @Test

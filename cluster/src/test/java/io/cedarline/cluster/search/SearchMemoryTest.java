@@ -6,9 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.runtime.Futures;
 import io.cedarline.common.runtime.MemoryAccount;
+import io.cedarline.common.runtime.WorkerPool;
+import io.cedarline.search.mapping.TestSchemas;
+import io.cedarline.search.request.SearchRequest;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -112,6 +116,23 @@ class SearchMemoryTest {
             action.run();
           }
         });
+  }
+
+  @Test
+  void queriesThatFillTheMemoryOnlyWhileTheyWaitAreRetryable() {
+    remote.runtime.setServiceTime(WorkerPool.SEARCH, Duration.ofMillis(10));
+    String ranks =
+        IntStream.range(0, 30_000).mapToObj(Integer::toString).collect(Collectors.joining(","));
+
+    CompletableFuture<SearchResponse> search =
+        coordinator.service.search(
+            state -> Collections.nCopies(40, state.indices().values().iterator().next()),
+            SearchRequest.parse(
+                TestSchemas.parseJson("{'query':{'terms':{'rank':[" + ranks + "]}}}"), 0),
+            UNCACHED,
+            _ -> {});
+
+    assertFailure(search, 429, "queueing the search");
   }
 
   @Test
