@@ -655,6 +655,12 @@ class RestoreIT {
     waitUntil(
         "the acknowledgement", () -> readFeed(source, "mirrored", "{}").path("events").isEmpty());
     copyIndices("mirrored");
+    // The sink has not answered the restored consumer before this backup.
+    runCommand(target, "backup", "mirrored-again", "--index=mirrored");
+    for (String deletedPath : List.of(path, "/mirrored")) {
+      send(target, "DELETE", deletedPath, null).checkSuccess();
+    }
+    runCommand(target, "restore", "mirrored-again");
     send(target, "POST", path + "/_resume", null).checkSuccess();
     waitUntil(
         "the sink's answer", () -> target.getClient().get(path).getText().contains("completed"));

@@ -79,11 +79,12 @@ public record FeedTimeline(
   /** Returns whether the sink {@code sinkId} lacks events before the cursor in {@code result}. */
   public boolean refusesSink(UUID sinkId, BatchResult result) {
     RangePositions cursor = result.cursor().restrictTo(range);
+    // While the limit is active, no other sink was accepted, so any may be the refused one at a new
+    // address.
     boolean wasRefused =
-        cursorLimit
-            .findRefusedCursor(sinkId)
-            .filter(refused -> refused.matches(range, cursor))
-            .isPresent();
+        cursorLimit.refusedCursors().stream()
+            .filter(refused -> cursorLimit.isActive() || refused.sinkId().equals(sinkId))
+            .anyMatch(refused -> refused.matches(range, cursor));
     RangePositions tokens = result.tokens();
     if (tokens == null) {
       return wasRefused;

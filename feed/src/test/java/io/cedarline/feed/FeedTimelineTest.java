@@ -97,4 +97,19 @@ class FeedTimelineTest {
     assertThatThrownBy(() -> FeedTimeline.decode(text.substring(0, 16)))
         .hasMessageContaining("invalid [timelines]");
   }
+
+  @Test
+  void refusedSinkIsRecognizedAtANewAddressWhileTheLimitIsActive() {
+    FeedTimeline timeline =
+        new FeedTimeline(
+            TIMELINE.range(),
+            5,
+            20,
+            TIMELINE.epochs(),
+            TIMELINE.cursorLimit().withMaxPosition(10),
+            ReadStarts.EMPTY);
+
+    assertThat(timeline.refusesSink(SINK, new BatchResult(false, createPositions(17)))).isTrue();
+    assertThat(timeline.refusesSink(SINK, new BatchResult(false, createPositions(20)))).isFalse();
+  }
 }

@@ -11,6 +11,7 @@ import io.cedarline.feed.FeedErrors;
 import io.cedarline.feed.FeedTimeline;
 import io.cedarline.shard.backup.BackupEvents;
 import io.cedarline.shard.event.Event;
+import io.cedarline.shard.event.Origin;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -33,6 +34,7 @@ final class BacklogReader implements BackupDirectory.PageSource {
 
   private final List<FeedTimeline> timelines = new ArrayList<>();
   private long eventCount;
+  private boolean hasSnapshotCopies;
   private RangePositions backlogStart = RangePositions.EMPTY;
 
   BacklogReader(
@@ -52,6 +54,10 @@ final class BacklogReader implements BackupDirectory.PageSource {
     return timelines;
   }
 
+  boolean hasSnapshotCopies() {
+    return hasSnapshotCopies;
+  }
+
   long getEventCount() {
     return eventCount;
   }
@@ -62,6 +68,7 @@ final class BacklogReader implements BackupDirectory.PageSource {
       List<Event> events = readEvents(remainder.removeFirst());
       if (!events.isEmpty()) {
         eventCount += events.size();
+        hasSnapshotCopies |= events.stream().anyMatch(event -> event.origin() == Origin.SNAPSHOT);
         return BackupEvents.encode(events);
       }
     }

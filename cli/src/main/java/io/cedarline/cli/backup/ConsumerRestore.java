@@ -97,7 +97,7 @@ record ConsumerRestore(Transfer transfer, Manifest.Index index, List<JsonNode> c
                     .put("name", getName(consumer))
                     .put(
                         "start",
-                        hasUnfinishedSnapshot(consumer)
+                        (hasUnfinishedSnapshot(consumer) || hasUnverifiableSnapshot(consumer))
                             ? "now"
                             : consumer.path("start").asText("now")))
         .toList();
@@ -124,10 +124,20 @@ record ConsumerRestore(Transfer transfer, Manifest.Index index, List<JsonNode> c
 
   /**
    * The restored consumer gets no further copies, so it must not report such a snapshot as
-   * completed.
+   * completed. An acknowledged snapshot is finished, although its status can lack the sink's
+   * answer.
    */
-  private static boolean hasUnfinishedSnapshot(JsonNode consumer) {
-    return consumer.has("snapshot") && !consumer.at("/snapshot/state").asText().equals("completed");
+  private boolean hasUnfinishedSnapshot(JsonNode consumer) {
+    return consumer.has("snapshot")
+        && !consumer.at("/snapshot/state").asText().equals("completed")
+        && !index.findFeed(consumer).path("snapshot_acknowledged").asBoolean();
+  }
+
+  /** Without the former feed, an empty sink cannot be told from one that has the copies. */
+  private boolean hasUnverifiableSnapshot(JsonNode consumer) {
+    return consumer.has("snapshot")
+        && consumer.has("sink")
+        && index.findFeed(consumer).isMissingNode();
   }
 
   List<String> listNames() {

@@ -156,6 +156,9 @@ final class IndexBackup {
               .putObject(uuid)
               .put("part_number", partNumber)
               .put("event_count", reader.getEventCount())
+              .put(
+                  "snapshot_acknowledged",
+                  hasLoggedSnapshot(consumer) && !reader.hasSnapshotCopies())
               .putObject("backlog_start");
       reader
           .getBacklogStart()
@@ -166,6 +169,11 @@ final class IndexBackup {
           .set("timelines", Json.MAPPER.valueToTree(reader.getTimelines()));
     }
     return backlogs;
+  }
+
+  /** Returns whether every copy was logged before {@code status}, which precedes all pages. */
+  private static boolean hasLoggedSnapshot(JsonNode status) {
+    return List.of("delivering", "completed").contains(status.at("/snapshot/state").asText());
   }
 
   /** Omits a consumer that was deleted during the backup, because its backlog may be incomplete. */
