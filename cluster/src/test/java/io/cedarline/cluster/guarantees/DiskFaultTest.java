@@ -103,6 +103,9 @@ class DiskFaultTest {
                 fixture.getProcess(),
                 TestDocuments.createIndexItem("other", round + "-" + i, SOURCE, null)));
       }
+      // No quota limits the entries of the metadata group.
+      fixture.createConsumer("audit", Origin.CLIENT);
+      cluster.await(fixture.getProcess().getFeed().deleteConsumer("audit", TIMEOUT));
       cluster.runFor(Duration.ofSeconds(1));
     }
     assertThat(node.getLogStore().isOverloaded()).isTrue();
@@ -117,9 +120,10 @@ class DiskFaultTest {
     cluster.awaitStatus(HealthStatus.GREEN);
   }
 
-  @Test
-  void writesToOneIndexLeaveAFullVoterAvailableForOthers() {
-    cluster.createIndex("other", "{}");
+  @ParameterizedTest
+  @ValueSource(ints = {1, 32})
+  void writesToOneIndexLeaveAFullVoterAvailableForOthers(int shardCount) {
+    cluster.createIndex("other", "{\"settings\": {\"number_of_shards\": " + shardCount + "}}");
     fixture.saveDocuments("d", 1, "{}");
     SimulatedNode node = selectNode(false);
     limitUsableSpace(node, 0);

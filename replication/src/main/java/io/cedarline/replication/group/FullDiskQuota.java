@@ -10,15 +10,19 @@ import java.time.Duration;
  * owns it.
  */
 final class FullDiskQuota {
-  /** The quota, as a share of {@code minUsableDiskBytes}. */
-  private static final double QUOTA_SHARE = 1.0 / 64;
+  /** The groups of a node divide this share of {@code minUsableDiskBytes} equally. */
+  private static final double NODE_QUOTA_SHARE = 1.0 / 32;
 
   /** A group that commits nothing without this follower for this long needs it. */
   private static final Duration RENEWAL_DELAY = Duration.ofSeconds(1);
 
   private final NodeContext context;
   private long storedBytes;
-  private long lastAdmissionNanos;
+  private boolean exhausted;
+  private long exhaustionNanos;
+
+  /** A renewed quota admits the append that exceeds it, or a large entry could never commit. */
+  private boolean renewed;
 
   FullDiskQuota(NodeContext context) {
     this.context = context;
@@ -28,21 +32,32 @@ final class FullDiskQuota {
   boolean admitAppend(Append append, long lastIndex) {
     long minUsableBytes = context.settings().minUsableDiskBytes();
     if (minUsableBytes == 0 || context.logStore().getUsableBytes() > 0) {
-      storedBytes = 0;
+      resetQuota(/* isRenewal= */ false);
       return true;
     }
     long nowNanos = context.runtime().getClock().getNanoTime();
-    if (storedBytes > QUOTA_SHARE * minUsableBytes) {
+    if (exhausted) {
       // A keep-alive has no commit index.
       if (append.isKeepAlive()
           || append.commitIndex() > lastIndex
-          || nowNanos - lastAdmissionNanos < RENEWAL_DELAY.toNanos()) {
+          || nowNanos - exhaustionNanos < RENEWAL_DELAY.toNanos()) {
         return false;
       }
-      storedBytes = 0;
+      resetQuota(/* isRenewal= */ true);
     }
-    lastAdmissionNanos = nowNanos;
+    if (append.entries().isEmpty()) {
+      return true;
+    }
     storedBytes += append.entries().stream().mapToLong(LogEntry::estimateByteCount).sum();
-    return true;
+    exhausted =
+        storedBytes * context.logStore().getGroups().size() > NODE_QUOTA_SHARE * minUsableBytes;
+    exhaustionNanos = nowNanos;
+    return !exhausted || renewed;
+  }
+
+  private void resetQuota(boolean isRenewal) {
+    storedBytes = 0;
+    exhausted = false;
+    renewed = isRenewal;
   }
 }
