@@ -13,13 +13,15 @@ The lookup in a former write index accepted every outcome of the key, also one t
 
 ## Fix
 
-From feature level 2, a write to an index that is some alias's former write index puts a hash of its own index or alias name into its
-fingerprint. A lookup ignores an outcome with another name. A write to the index itself ignores the names, so one key still has one outcome
+From feature level 2, a write to an index that is some alias's former write index puts a Bloom filter of those aliases into its fingerprint.
+The lookup for one of them ignores that outcome. A write to the index itself ignores the names, so one key still has one outcome
 there.
 
 ## Failed attempts and rejected options
 
-Both were rejected on paper. Skipping the lookup for keys that are dated after the switch misses undated keys, and doubles the retries of
+The first fix recorded the name that the write had addressed, which caused [core-29](core-29-retry-after-second-alias.md).
+
+Two options were rejected on paper. Skipping the lookup for keys that are dated after the switch misses undated keys, and doubles the retries of
 fast clocks. Recording the name in every outcome would double a retry that changes its name across a switch.
 
 ## Test

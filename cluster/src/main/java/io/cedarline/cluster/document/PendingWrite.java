@@ -104,8 +104,10 @@ final class PendingWrite implements ShardBatches.Part<ClientMutation, WriteOutco
     }
     template.requireStableNumber(resolved);
     mutation = template.createMutation(resolved, indexName, IdDerivation.CURRENT, resolution);
-    if (resolved.recordsName() && !mutation.key().generated()) {
-      mutation = mutation.withName(item.index());
+    if (!mutation.key().generated()) {
+      mutation =
+          mutation.withFingerprint(
+              mutation.fingerprint().withFormerAliases(resolved.formerAliases()));
     }
     hash = RoutingHash.compute(mutation.documentId());
   }
@@ -124,7 +126,9 @@ final class PendingWrite implements ShardBatches.Part<ClientMutation, WriteOutco
         Objects.requireNonNull(template)
             .createMutation(
                 resolved, location.indexName(), location.derivation(), getRequest().resolution());
-    return resolved.featureLevel() >= FeatureLevel.SECOND ? former.withName(item.index()) : former;
+    return resolved.featureLevel() >= FeatureLevel.SECOND
+        ? former.withFingerprint(former.fingerprint().withLookupAlias(item.index()))
+        : former;
   }
 
   void completeFromFormerIndex(

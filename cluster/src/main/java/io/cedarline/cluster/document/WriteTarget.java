@@ -3,6 +3,7 @@ package io.cedarline.cluster.document;
 import io.cedarline.cluster.state.IndexMetadata;
 import io.cedarline.cluster.state.WriteHistory;
 import io.cedarline.common.error.CedarlineException;
+import io.cedarline.shard.mutation.AliasFilter;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -14,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param stateVersion the version of the cluster state that resolved the name
  * @param legacyFenceVersions the fence of each current or former write index with legacy ids
- * @param recordsName whether outcomes must record the name, because another alias looks up its
- *     retries in {@code index}
+ * @param formerAliases those that have {@code index} as a former write index; empty below feature
+ *     level 2
  * @param refusal if not null, the name has no write index: {@code index} is the latest former one,
  *     and a write without a stored outcome gets this error
  */
@@ -25,7 +26,7 @@ record WriteTarget(
     int featureLevel,
     WriteHistory history,
     Map<UUID, Long> legacyFenceVersions,
-    boolean recordsName,
+    AliasFilter formerAliases,
     boolean keyRequired,
     int copyCount,
     @Nullable Refusal refusal) {

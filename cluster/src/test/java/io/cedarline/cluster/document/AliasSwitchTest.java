@@ -306,6 +306,18 @@ class AliasSwitchTest {
   }
 
   @Test
+  void retryKeepsItsOutcomeIfAnotherAliasLeftTheIndexFirst() {
+    updateAlias(AliasAction.Type.ADD, "first", "reader");
+    updateAlias(AliasAction.Type.REMOVE, "first", "reader");
+    WriteResult original = cluster.await(write(node, createIndexItem("first", "a", "{}", "key")));
+    assertThat(awaitWrite("a", "key")).isEqualTo(original);
+    switchAlias("second");
+
+    assertThat(awaitWrite("a", "key")).isEqualTo(original);
+    assertThat(countWrites("a")).isOne();
+  }
+
+  @Test
   void onlyANewWriteCreatesAnIndexUnderARemovedAlias() {
     List<WriteItem> items = new ArrayList<>(List.of(createIndexItem(ALIAS, "a", "{}", null)));
     List<WriteResult> originals = cluster.await(writeBulk(node, items, "key"));

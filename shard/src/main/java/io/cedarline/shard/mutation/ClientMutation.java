@@ -47,10 +47,8 @@ public record ClientMutation(
     return new ClientMutation(documentId, operation, precondition, key, fingerprint, newResolution);
   }
 
-  /** Adds the index or alias name that the client addressed to the fingerprint. */
-  public ClientMutation withName(String name) {
-    return new ClientMutation(
-        documentId, operation, precondition, key, fingerprint.withName(name), resolution);
+  public ClientMutation withFingerprint(Fingerprint newFingerprint) {
+    return new ClientMutation(documentId, operation, precondition, key, newFingerprint, resolution);
   }
 
   public OutcomeQuery toOutcomeQuery() {

@@ -93,7 +93,7 @@ public final class StoredOutcomes {
             .toOutcomeKey(query.key());
     if (key.readValue(store) instanceof StoredValue.Outcome stored
         && !state.retention().isForgotten(key, stored)
-        && !query.fingerprint().hasDifferentName(stored.fingerprint())) {
+        && !stored.fingerprint().followsSwitchOf(query.fingerprint())) {
       return Optional.of(answerRetry(query, stored.fingerprint(), stored.outcome()));
     }
     return state.retention().isBelowWatermark(query.key())
