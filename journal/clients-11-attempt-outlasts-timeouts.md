@@ -7,3 +7,4 @@
 - **Test.** `NodeFailoverTest.unreachableNodesCostOneConnectTimeout` and `java_attempt_outlasts_its_timeouts.py`.
 - **Cost.** One probe of each node after a slow connection failure, and less time for the request itself.
 - **Rejected on paper.** Only the deadline: the call would keep its limit, but fail although a node is up.
+- **Checked later.** Without the probes and the single deadline, the Java test fails after 60 s.

@@ -7,3 +7,4 @@
 - **Cost.** One pass and its heap for each such log.
 - **Without the state directory,** another option or spelling still doubled rows, because both were part of the id. Ids [come from the document again](load-identity.md#the-revision).
   `LoadIdentityIT.otherOptionsAndSpellingsAddNoRowWithoutTheStateDirectory` and `load_doubles_rows_without_state_after_new_option.py` show it.
+- **Checked later.** With those ids, the first test passes without the logs of other indices. Its new case with reordered columns fails without them.

@@ -76,3 +76,5 @@ asking the index (two files would share ids in an unrelated index); comparing st
 - **Changed tests.** Where `LoadIT`, `LoadIdentityIT` and `load_skips_rows_of_file_that_began_as_copy.py` expected a guess, they now answer the
   stop, and expect the same documents. `LoadSequenceIT` passes `--uncertain-rows skip` once it has lost its state. One expected stop
   after a rename is gone. `aCorrectionOfAMisreadDateIsANewRow` had asserted the skip of clients-46, and now expects the row one load earlier.
+- **Variants.** 69 variants of a CSV and 42 of an NDJSON file were each loaded over the original, without state. No respelling of a CSV's numbers, dates,
+  booleans, header or delimiter added a document. Changed text, added or reordered columns, and changed bytes in an NDJSON line did.

@@ -64,6 +64,14 @@ class CommitRecoveryIT {
   }
 
   @Test
+  void aDiscardedCursorCountsIfItsCommitIsConfirmed() throws Exception {
+    producer.send(cursors.createOffsetsRecord(EventOffsets.NONE)).get();
+    cursors.writeConfirmation(0);
+    producer.abortTransaction();
+    assertThat(recoverState().cursor()).isEqualTo(CURSOR);
+  }
+
+  @Test
   void aCursorThatWasCommittedWithoutItsEventsIsRefused() {
     producer.commitTransaction();
     assertThatThrownBy(this::recoverState)

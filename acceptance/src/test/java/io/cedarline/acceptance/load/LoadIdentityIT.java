@@ -246,13 +246,16 @@ class LoadIdentityIT {
     assertExit(loads.runLoad(link, index, DATE_OPTION, "--restart"), 0, "1 written, 1 unchanged");
   }
 
-  @Test
-  void aLegacyRowThatGainsNaIsANewRow() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"7,", "8,DE"})
+  void aLegacyRowThatGainsNaIsANewRow(String unchangedRow) throws IOException {
     loads.sendRequest(
         "PUT", "/" + index + "/_mapping", "{'properties': {'country': {'type': 'keyword'}}}");
     writeLegacyLoad("size,country\n7,\n", "{'size':7}", null, true);
-    assertExit(loadText("size,country\n7,NA\n7,\n", "--restart"), 0, "1 written, 1 unchanged");
-    assertThat(readValues("country")).containsExactly("", "NA");
+    writeLegacyLoad("size,country\n8,DE\n", "{'size':8,'country':'DE'}", null, true);
+    assertExit(
+        loadText("size,country\n7,NA\n" + unchangedRow, "--restart"), 0, "1 written, 1 unchanged");
+    assertThat(readValues("country")).containsExactly("", "DE", "NA");
   }
 
   @Test
@@ -309,6 +312,38 @@ class LoadIdentityIT {
     loads.discardCheckpoints();
     assertExit(
         loadText("price;day\n12,5;31/01/2024\n", "--date-format=d/M/yyyy"), 0, "1 unchanged");
+  }
+
+  @Test
+  void otherOptionsAndSpellingsAddNoRowAfterAChangeOfType() throws Exception {
+    String content = "zip,price,day\n90210,12.50,25/12/2024\n";
+    assertExit(loadText(content), 0, "1 written");
+    loads.rollOver(index, "zip", "keyword");
+    assertExit(loadText(content, "--restart", "--date-format=d/M/yyyy"), 0, "1 unchanged");
+    assertExit(loadText(content.replace(".50", ".5"), "--restart"), 0, "1 unchanged");
+  }
+
+  @Test
+  void anEarlierTargetOfALinkKeepsItsIdsInACopyOfItsIndex() throws IOException {
+    assertExit(loadThroughLink("1", index), 0, "1 written");
+    assertExit(loadThroughLink("2", index), 0, "1 written");
+    String copy = createName();
+    loads.createIndex(copy, "{}");
+    String id = feed.readAvailableEvents().getLast().get("id").asText();
+    loads.sendRequest("PUT", "/" + copy + "/_doc/" + id, "{'size':2}");
+    assertExit(loadThroughLink("3", copy), 0, "1 written");
+    assertExit(loadThroughLink("2", copy), 0, "0 written");
+    assertExit(loadThroughLink("3-4", copy), 0, "1 written, 1 unchanged");
+    assertExit(loadThroughLink("2-3", copy), 1, "rows of two loaded files");
+  }
+
+  /** {@code sizes} names the link's target, and has its rows between hyphens. */
+  private Result loadThroughLink(String sizes, String indexName) throws IOException {
+    Files.deleteIfExists(file);
+    Files.createSymbolicLink(
+        file,
+        Files.writeString(directory.resolve(sizes + ".csv"), "size\n" + sizes.replace('-', '\n')));
+    return loads.runLoad(file, indexName, "--restart");
   }
 
   @Test

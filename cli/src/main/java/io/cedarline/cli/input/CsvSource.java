@@ -147,7 +147,8 @@ final class CsvSource implements RowSource {
         String newType = type == null ? null : mappings.selectNewType(path, type);
         if (newType != null) {
           newFields.put(path, newType);
-        } else if (type != null && mappings.hasTextTemplate(path, type)) {
+        }
+        if (type != null && mappings.hasTextTemplate(path, type)) {
           type = "text";
         }
       }

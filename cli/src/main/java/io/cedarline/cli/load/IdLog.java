@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 
+import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongHashSet;
 import com.carrotsearch.hppc.LongObjectHashMap;
 import io.cedarline.cli.input.Row;
@@ -17,7 +18,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.Consumer;
+import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -29,16 +31,21 @@ import org.apache.commons.codec.digest.DigestUtils;
  * unchanged row new.
  *
  * <p>An entry is durable before its row is sent, and says nothing about the outcome. It is the line
- * {@code TEXT_ID,VALUE_HASHES,DOCUMENT_ID;}; see {@link RowIdentity}. One thread owns an instance.
+ * {@code TEXT_ID,VALUE_HASHES,DERIVED_ID,DOCUMENT_ID;}, without the last id if the two are equal;
+ * see {@link RowIdentity}. One thread owns an instance.
  */
 final class IdLog {
   private static final int MAX_PENDING_LENGTH = 1 << 20;
-  private static final Pattern ENTRY = Pattern.compile("([\\w-]+),([\\w.]+),([\\w-]+);");
+  private static final Pattern ENTRY =
+      Pattern.compile("([\\w-]+),([\\w.]{8,}),([\\w-]+),([\\w-]+)?;");
+
+  private record CurrentRow(long derivedIdHash, long prefixHash, String valueHashes) {}
 
   private final Path path;
 
   // The long keys are results of hashText.
   private final LongHashSet recordedRows = new LongHashSet();
+  private final LongHashSet recordedEntries = new LongHashSet();
   private final LongHashSet recordedDocumentIds = new LongHashSet();
 
   /** The ids of the rows that the file has now. */
@@ -59,7 +66,6 @@ final class IdLog {
     if (!Files.exists(path)) {
       return;
     }
-    record CurrentRow(long derivedIdHash, String valueHashes) {}
     LongObjectHashMap<CurrentRow> unrecordedRows = new LongObjectHashMap<>();
     RowIdentity.Factory identities = new RowIdentity.Factory(idPath);
     source.readRows(
@@ -68,23 +74,37 @@ final class IdLog {
             RowIdentity identity = identities.identifyRow(write);
             unrecordedRows.put(
                 hashText(identity.textId()),
-                new CurrentRow(hashText(identity.derivedId()), identity.valueHashes()));
+                new CurrentRow(
+                    hashText(identity.derivedId()), hashPrefix(identity), identity.valueHashes()));
           }
         });
     readEntries(
-        entry -> {
+        (entry, documentId) -> {
+          recordedDocumentIds.add(hashText(documentId));
           long rowHash = hashText(entry.textId());
-          long idHash = hashText(entry.derivedId());
-          recordedDocumentIds.add(idHash);
           CurrentRow row = unrecordedRows.get(rowHash);
-          if (row != null
-              && entry.hasCompatibleValues(row.valueHashes)
-              && usedDocumentIds.add(idHash)) {
-            unrecordedRows.remove(rowHash);
-            recordedRows.add(rowHash);
-            if (idHash != row.derivedIdHash) {
-              documentIdsByRow.put(rowHash, entry.derivedId());
-            }
+          if (row != null || recordedRows.contains(rowHash)) {
+            recordedEntries.add(hashText(formatEntry(entry, documentId)));
+          }
+          if (row != null && entry.hasCompatibleValues(row.valueHashes)) {
+            tryRestoreId(unrecordedRows, rowHash, documentId);
+          }
+        });
+    // A row with new text takes the id of a former row that gave the same document.
+    LongObjectHashMap<LongArrayList> rowsByPrefix = new LongObjectHashMap<>();
+    for (var row : unrecordedRows) {
+      if (!rowsByPrefix.containsKey(row.value.prefixHash)) {
+        rowsByPrefix.put(row.value.prefixHash, new LongArrayList(1));
+      }
+      rowsByPrefix.get(row.value.prefixHash).add(row.key);
+    }
+    readEntries(
+        (entry, documentId) -> {
+          LongArrayList rows = rowsByPrefix.get(hashPrefix(entry));
+          if (rows != null
+              && !rows.isEmpty()
+              && tryRestoreId(unrecordedRows, rows.get(rows.size() - 1), documentId)) {
+            rows.removeLast();
           }
         });
     for (var row : unrecordedRows) {
@@ -94,14 +114,30 @@ final class IdLog {
     }
   }
 
+  private boolean tryRestoreId(
+      LongObjectHashMap<CurrentRow> unrecordedRows, long rowHash, String documentId) {
+    long idHash = hashText(documentId);
+    if (!usedDocumentIds.add(idHash)) {
+      return false;
+    }
+    recordedRows.add(rowHash);
+    if (idHash != unrecordedRows.remove(rowHash).derivedIdHash) {
+      documentIdsByRow.put(rowHash, documentId);
+    }
+    return true;
+  }
+
   /** Skips the partial line that an interrupted append leaves. */
-  private void readEntries(Consumer<RowIdentity> consumer) throws IOException {
+  private void readEntries(BiConsumer<RowIdentity, String> consumer) throws IOException {
     try (Stream<String> lines = Files.lines(path, ISO_8859_1)) {
       lines
           .map(ENTRY::matcher)
           .filter(Matcher::matches)
-          .map(line -> new RowIdentity(line.group(1), line.group(2), line.group(3)))
-          .forEach(consumer);
+          .forEach(
+              line ->
+                  consumer.accept(
+                      new RowIdentity(line.group(1), line.group(2), line.group(3)),
+                      Objects.requireNonNullElse(line.group(4), line.group(3))));
     }
   }
 
@@ -138,23 +174,21 @@ final class IdLog {
     reserveId(documentId);
     documentIdsByRow.put(hashText(row.textId()), documentId);
     recordedRows.add(hashText(row.textId()));
+    recordedEntries.add(hashText(formatEntry(row, documentId)));
     appendEntry(row, documentId);
   }
 
   /** Returns the row's document id, which the next {@link #flushEntries} records. */
   String resolveDocumentId(RowIdentity row) {
     String documentId = findDocumentId(row);
-    if (!hasEntry(row)) {
+    if (!recordedEntries.contains(hashText(formatEntry(row, documentId)))) {
       appendEntry(row, documentId);
     }
     return documentId;
   }
 
   private void appendEntry(RowIdentity row, String documentId) {
-    pendingLines
-        .append('\n')
-        .append(String.join(",", row.textId(), row.valueHashes(), documentId))
-        .append(';');
+    pendingLines.append('\n').append(formatEntry(row, documentId));
     if (pendingLines.length() > MAX_PENDING_LENGTH) {
       flushEntries();
     }
@@ -171,6 +205,15 @@ final class IdLog {
       throw new UncheckedIOException(e);
     }
     pendingLines.setLength(0);
+  }
+
+  private static String formatEntry(RowIdentity row, String documentId) {
+    String otherId = documentId.equals(row.derivedId()) ? "" : documentId;
+    return String.join(",", row.textId(), row.valueHashes(), row.derivedId(), otherId) + ";";
+  }
+
+  private static long hashPrefix(RowIdentity row) {
+    return hashText(DerivedIds.getPrefix(row.derivedId()));
   }
 
   private static long hashText(String text) {

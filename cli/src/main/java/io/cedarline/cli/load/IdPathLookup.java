@@ -67,14 +67,39 @@ final class IdPathLookup {
               request, history, original, LoadHistory.isMoved(request, original, ofPath))) {
         return original.checkpoint().path();
       }
-      if (previous == null
-          && ofPath != null
+      if (ofPath != null
           && checkedPaths.add(ofPath.checkpoint().path())
-          && isSameFile(request, history, ofPath, true)) {
+          && (previous == null
+              ? isSameFile(request, history, ofPath, true)
+              : !history.hasIdPath(ofPath.checkpoint().path())
+                  && continuesReplacedFile(request, previous, ofPath))) {
         return ofPath.checkpoint().path();
       }
     }
     return null;
+  }
+
+  /**
+   * Returns whether the file has rows of {@code replaced} rather than {@code current}. Throws if it
+   * has both.
+   */
+  boolean continuesReplacedFile(Request request, Load current, Load replaced) throws IOException {
+    String currentPath = current.checkpoint().path();
+    String replacedPath = replaced.checkpoint().path();
+    if (!hasAnyRow(replacedPath, currentPath)) {
+      return false;
+    }
+    if (!hasAnyRow(currentPath, replacedPath)) {
+      return true;
+    }
+    if (request.uncertainRows() == SendOptions.UncertainRows.RESEND) {
+      return false;
+    }
+    throw new IllegalArgumentException(
+        ("[%s] has no ids, and has rows of two loaded files: [%s], and [%s], which that replaced."
+                + " No row was written. Put the rows that are not loaded yet in a new file, or pass"
+                + " --uncertain-rows resend, which loads the rows of the replaced file again.")
+            .formatted(request.file().givenPath(), currentPath, replacedPath));
   }
 
   /** If another file was loaded into this index with those ids, they do not prove a restore. */

@@ -120,25 +120,13 @@ final class LoadHistory {
   /** After a file was moved onto a loaded path, new content there can continue either file. */
   private Load selectFileOfPath(Request request, Load current, IdPathLookup lookup)
       throws IOException {
-    String currentIdPath = current.checkpoint.path();
-    Load replaced =
-        findLatest(load -> load.checkpoint.path().equals(request.file.path().toString()));
-    if (replaced == null
-        || replaced.sharesIds(current)
-        || !lookup.hasAnyRow(replaced.checkpoint.path(), currentIdPath)) {
-      return current;
-    }
-    if (!lookup.hasAnyRow(currentIdPath, replaced.checkpoint.path())) {
-      return replaced;
-    }
-    if (request.uncertainRows == UncertainRows.RESEND) {
-      return current;
-    }
-    throw new IllegalArgumentException(
-        ("[%s] has no ids, and has rows of two loaded files: [%s], and the file that it replaced."
-                + " No row was written. Put the rows that are not loaded yet in a new file, or pass"
-                + " --uncertain-rows resend, which loads the rows of the replaced file again.")
-            .formatted(request.file.givenPath(), currentIdPath));
+    // A loaded target of a link is not confused with the link's other targets.
+    Set<String> targetPath = Set.of(request.file.path().toString());
+    Set<String> paths = current.hasAnyPath(targetPath) ? targetPath : request.file.getPaths();
+    Load replaced = findLatest(load -> load.hasAnyPath(paths) && !load.sharesIds(current));
+    return replaced != null && lookup.continuesReplacedFile(request, current, replaced)
+        ? replaced
+        : current;
   }
 
   boolean hasIdPath(String idPath) {

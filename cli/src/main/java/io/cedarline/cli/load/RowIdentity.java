@@ -46,7 +46,7 @@ record RowIdentity(String textId, String valueHashes, String derivedId) {
    * options, a cell that is text in one of the two has only changed its type.
    */
   boolean hasCompatibleValues(String otherHashes) {
-    if (valueHashes.equals(otherHashes)) {
+    if (valueHashes.substring(HASH_LENGTH).equals(otherHashes.substring(HASH_LENGTH))) {
       return true;
     }
     String[] own = valueHashes.split("\\.", -1);

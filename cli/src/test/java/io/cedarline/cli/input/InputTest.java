@@ -265,6 +265,18 @@ class InputTest {
   }
 
   @Test
+  void fractionsStayAsWrittenUnderAKeywordTemplate() throws IOException {
+    mappings =
+"""
+{"dynamic_templates": [
+  {"integers": {"match_mapping_type": "long", "mapping": {"type": "integer"}}},
+  {"versions": {"match": "version", "mapping": {"type": "keyword"}}}]}
+""";
+    assertThat(readText("a.csv", "version,size\n1.10,7"))
+        .containsExactly("index {} {'version':'1.10','size':7}");
+  }
+
+  @Test
   void mapsOnlyFieldsThatNoTemplateMatches() throws IOException {
     mappings =
 """
