@@ -2,9 +2,10 @@
 
 - **Found by** a model tester of the clients. The first price was `20.00`, and range queries then missed `19.99`.
 - **Cause.** `load` sends that value as `20`, and left every field that a numeric template could match to dynamic mapping. A template for `long`,
-  or one without a fixed type, had the same effect, also in NDJSON.
-- **Fix.** Where the first value would decide, `load` maps the field itself: by the template for `double`, or as `double`.
+  or one without a fixed type, had the same effect.
+- **Fix.** Where the first value would decide, whole values of a CSV column with fractions are sent as `20.0`. Ids still derive from `20`.
 - **Test.** `LoadIT.aWholeFirstValueDoesNotSelectTheTemplateOfAFieldWithFractions` and `load_truncates_prices_under_template.py`.
-- **Cost.** Such a load needs the permission to change mappings.
-- **Rejected on paper.** Sending `20.0` would change derived ids.
-- **Limit.** A field inside a new object that a template matches is still left to the index.
+- **Cost.** The sources of that load have `20.0`, and those of later ones `20`.
+- **Failed attempt.** `load` first mapped such a field itself, by the template for `double`. That caused clients-60, 64, 65 and a need for the
+  admin role, and was undone.
+- **Limit.** NDJSON is sent as it is, so there a whole first value still selects the template for `long`.

@@ -254,15 +254,11 @@ class LoadIT {
   {"c": {"match": "c*", "mapping": {"type": "{dynamic_type}"}}}]}
 """);
     assertExit(restartLoad("a.csv", "_id,a,b,c\n1,20.00,20,20\n1,19.99,0.5,0.5\n"), 0, "2 written");
-    assertExit(
-        restartLoad("a.ndjson", "{\"_id\":\"1\",\"a2\":20}\n{\"_id\":\"1\",\"a2\":19.99}\n"),
-        0,
-        "2 written");
     assertThat(
             sendRequest("GET", "/" + index + "/_mapping", null)
                 .findPath("properties")
                 .findValuesAsText("type"))
-        .containsExactlyInAnyOrder("scaled_float", "scaled_float", "double", "double");
+        .containsExactlyInAnyOrder("scaled_float", "float", "float");
   }
 
   @Test

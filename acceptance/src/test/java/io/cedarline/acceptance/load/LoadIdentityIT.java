@@ -347,6 +347,15 @@ class LoadIdentityIT {
   }
 
   @Test
+  void aLoadedPathWithTheContentOfAnotherLegacyFileNeedsADecision() throws IOException {
+    writeLegacyLoad("size\n7\n", "{'size':7}", null, true);
+    file = directory.resolve("north.csv");
+    assertExit(loadText("size\n8\n"), 0, "1 written");
+    assertExit(loadText("size\n7\n", "--restart"), 1, "has the content");
+    assertExit(loadText("size\n7\n", "--restart", RESEND), 0, "1 written");
+  }
+
+  @Test
   void aFileThatEqualsADeletedOneNeedsADecision() throws IOException {
     Path next = Files.writeString(directory.resolve("next.csv"), "title\nlamp\n");
     assertExit(loadText("title\nlamp\n"), 0, "1 written");

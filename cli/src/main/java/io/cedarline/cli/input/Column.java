@@ -3,6 +3,7 @@ package io.cedarline.cli.input;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.LongNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -14,9 +15,14 @@ final class Column {
   /** The type of a column that has only null markers. It accepts no value. */
   static final String NULL_TYPE = "null";
 
+  /**
+   * A double whose whole values are sent with a fraction, so that they select the same template.
+   */
+  static final String FRACTION_TYPE = "fraction";
+
   private static final Set<String> INTEGER_TYPES = Set.of("long", "integer", "short", "byte");
   private static final Set<String> DECIMAL_TYPES =
-      Set.of("double", "float", "half_float", "scaled_float");
+      Set.of("double", "float", "half_float", "scaled_float", FRACTION_TYPE);
 
   /** A shorter number is more likely a spreadsheet's day count, or seconds. */
   private static final Pattern EPOCH_MILLIS = Pattern.compile("\\d{12,13}");
@@ -29,12 +35,14 @@ final class Column {
   private final @Nullable String geoPoint;
   private final @Nullable ValueParser parser;
   private final String expectation;
+  private final boolean needsFraction;
 
   /** {@code ignoresZoneNames} converts dates as release 0.2.0 did. */
   Column(ColumnTypes.Field target, ColumnProfile profile, boolean ignoresZoneNames) {
     field = target.name();
     geoPoint = target.geoPoint();
     String type = target.type();
+    needsFraction = type.equals(FRACTION_TYPE);
     if (INTEGER_TYPES.contains(type)) {
       parser = restrictToIntegers(profile.selectNumberSpelling());
       expectation = "a whole number, without a unit";
@@ -86,6 +94,16 @@ final class Column {
       }
     }
     return null;
+  }
+
+  boolean needsFraction() {
+    return needsFraction;
+  }
+
+  void addFraction(ObjectNode document) {
+    if (needsFraction && document.path(field).isIntegralNumber()) {
+      document.putRawValue(field, new RawValue(document.path(field).asText() + ".0"));
+    }
   }
 
   /** Returns null for text, a null marker and an invalid value. */

@@ -2,6 +2,7 @@ package io.cedarline.cli.input;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.common.json.Json;
 import java.util.List;
 import java.util.Map;
@@ -71,6 +72,17 @@ public final class CsvRow {
           }
         });
     return List.copyOf(typedValues.values());
+  }
+
+  /** Returns the row's {@code body} with the fractions that {@link Column#FRACTION_TYPE} needs. */
+  String addFractions(String body) {
+    if (columns.values().stream().noneMatch(Column::needsFraction)) {
+      return body;
+    }
+    ObjectNode document = Json.MAPPER.createObjectNode();
+    Column.putCells(columns, values, document);
+    columns.values().forEach(column -> column.addFraction(document));
+    return document.toString();
   }
 
   public int getColumnCount() {

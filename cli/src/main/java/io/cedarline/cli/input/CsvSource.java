@@ -144,12 +144,12 @@ final class CsvSource implements RowSource {
       String type = mappings.findType(path);
       if (type == null) {
         type = i == idColumn ? "keyword" : profile.inferType(warnings);
-        String newType = type == null ? null : mappings.selectNewType(path, type);
-        if (newType != null) {
-          newFields.put(path, newType);
-        }
-        if (type != null && mappings.hasTextTemplate(path, type)) {
+        if (type != null && mappings.acceptsNewField(path, type)) {
+          newFields.put(path, type);
+        } else if (type != null && mappings.hasTextTemplate(path, type)) {
           type = "text";
+        } else if ("double".equals(type) && mappings.distinguishesWholeNumbers(path)) {
+          type = Column.FRACTION_TYPE;
         }
       }
       // A column without values has only markers such as n/a, which any typed column omits.

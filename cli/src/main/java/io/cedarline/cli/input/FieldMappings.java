@@ -12,9 +12,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The fields that an index maps, by their dotted paths. Immutable. */
 public final class FieldMappings {
-  /** Stands for the type of a new field that gets {@link #instantiateDecimalTemplate}. */
-  public static final String DECIMAL_TEMPLATE = "template for double";
-
   private final Map<String, JsonNode> fields = new LinkedHashMap<>();
   private final List<DynamicTemplate> templates = new ArrayList<>();
   private final String rootDynamicRule;
@@ -73,46 +70,6 @@ public final class FieldMappings {
 
   /** Returns whether no rule of the index decides about a new field with values of {@code type}. */
   boolean acceptsNewField(String path, String type) {
-    List<String> detectedTypes =
-        switch (type) {
-          case "text", "keyword" -> List.of("string");
-          case "double" -> List.of("double", "long");
-          default -> List.of(type);
-        };
-    return isDynamic(path)
-        && detectedTypes.stream().noneMatch(detectedType -> hasTemplate(path, detectedType));
-  }
-
-  /**
-   * Returns the type with which to map a new field with values of {@code type}, or null to leave it
-   * to the index. A field with fractions is not left if a whole first value would change its type.
-   */
-  @Nullable String selectNewType(String path, String type) {
-    if (!type.equals("double") || !isDynamic(path)) {
-      return acceptsNewField(path, type) ? type : null;
-    }
-    Optional<DynamicTemplate> template = findTemplate(path, type);
-    if (template.isEmpty()) {
-      return type;
-    }
-    boolean hasFixedType =
-        template.equals(findTemplate(path, "long"))
-            && template
-                .get()
-                .instantiate(path, type)
-                .equals(template.get().instantiate(path, "long"));
-    return hasFixedType ? null : DECIMAL_TEMPLATE;
-  }
-
-  public JsonNode instantiateDecimalTemplate(String path) {
-    return findTemplate(path, "double").orElseThrow().instantiate(getName(path), "double");
-  }
-
-  private static String getName(String path) {
-    return path.substring(path.lastIndexOf('.') + 1);
-  }
-
-  private boolean isDynamic(String path) {
     String dynamicRule = rootDynamicRule;
     for (int end = path.indexOf('.'); end >= 0; end = path.indexOf('.', end + 1)) {
       String parentPath = path.substring(0, end);
@@ -124,7 +81,14 @@ public final class FieldMappings {
         dynamicRule = parent.path("dynamic").asText(dynamicRule);
       }
     }
-    return dynamicRule.equals("true");
+    List<String> detectedTypes =
+        switch (type) {
+          case "text", "keyword" -> List.of("string");
+          case "double" -> List.of("double", "long");
+          default -> List.of(type);
+        };
+    return dynamicRule.equals("true")
+        && detectedTypes.stream().noneMatch(detectedType -> hasTemplate(path, detectedType));
   }
 
   private static boolean isEnabledObject(JsonNode field) {
@@ -140,13 +104,27 @@ public final class FieldMappings {
         && List.of("keyword", "text").contains(template.get().mapping().path("type").asText());
   }
 
+  /**
+   * Returns whether templates can map a new field differently for a whole number and a fraction.
+   */
+  boolean distinguishesWholeNumbers(String path) {
+    Optional<DynamicTemplate> template = findTemplate(path, "double");
+    return !template.equals(findTemplate(path, "long"))
+        || template
+            .filter(
+                each ->
+                    each.mapping().path("type").asText("{dynamic_type}").equals("{dynamic_type}"))
+            .isPresent();
+  }
+
   private boolean hasTemplate(String path, String detectedType) {
     return findTemplate(path, detectedType).isPresent();
   }
 
   private Optional<DynamicTemplate> findTemplate(String path, String detectedType) {
+    String name = path.substring(path.lastIndexOf('.') + 1);
     return templates.stream()
-        .filter(template -> template.matches(path, getName(path), detectedType))
+        .filter(template -> template.matches(path, name, detectedType))
         .findFirst();
   }
 }

@@ -91,14 +91,15 @@ final class JsonProfile {
         });
     Map<String, String> newFields = new LinkedHashMap<>();
     for (String path : decimalFields) {
-      String newType = mappings.selectNewType(path, "double");
-      if (!integerFields.contains(path) || mappings.findType(path) != null || newType == null) {
+      if (!integerFields.contains(path)
+          || mappings.findType(path) != null
+          || !mappings.acceptsNewField(path, "double")) {
         continue;
       }
       long textCount = textCounts.getOrDefault(path, 0L);
       if (ColumnProfile.toleratesMisfits(
           textCount, textCount + numberCounts.getOrDefault(path, 0L))) {
-        newFields.put(path, newType);
+        newFields.put(path, "double");
       } else if (mappings.acceptsNewField(path, "text")) {
         newFields.put(path, "text");
         warnings.accept(

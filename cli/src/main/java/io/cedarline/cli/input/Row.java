@@ -34,6 +34,11 @@ public sealed interface Row {
       return body != null && !action.equals("update") && !metadata.has(ID);
     }
 
+    /** Returns the body to send. Ids derive from {@link #body}, which no template affects. */
+    public @Nullable String formatRequestBody() {
+      return csvRow == null || body == null ? body : csvRow.addFractions(body);
+    }
+
     static Write ofDocument(long line, @Nullable String id, String body) {
       ObjectNode metadata = Json.MAPPER.createObjectNode();
       return new Write(line, "index", id == null ? metadata : metadata.put(ID, id), body);

@@ -112,7 +112,7 @@ final class BulkSender {
 
   private List<Write> createWrites(List<Item> items, Checkpoint batch) {
     return items.stream()
-        .map(item -> item.toWrite(description, batch, item.write().body()))
+        .map(item -> item.toWrite(description, batch, item.write().formatRequestBody()))
         .toList();
   }
 

@@ -1,7 +1,6 @@
 package io.cedarline.cli.load;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.cedarline.cli.input.FieldMappings;
 import io.cedarline.cli.input.InputOptions;
 import io.cedarline.cli.input.Row;
 import io.cedarline.cli.input.RowSource;
@@ -123,7 +122,7 @@ public final class LoadCommand implements Callable<Integer> {
         if (idLog != null && !description.isNew() && state.needsLegacyLookup()) {
           assignLegacyIds(source, store, checkpoint, idLog, existingIdFinder);
         }
-        mapNewFields(index, newFields, description.mappings());
+        mapNewFields(index, newFields);
         checkpoint = checkpoint.withState(state.beginWriting(source.getColumnTypes()));
         BulkSender sender =
             new BulkSender(new CedarlineClient(client, retryPolicy), index, description);
@@ -175,10 +174,9 @@ public final class LoadCommand implements Callable<Integer> {
     }
   }
 
-  private void mapNewFields(
-      TargetIndex index, Map<String, String> newFields, FieldMappings mappings) throws IOException {
+  private void mapNewFields(TargetIndex index, Map<String, String> newFields) throws IOException {
     if (!newFields.isEmpty()) {
-      index.addFields(newFields, mappings);
+      index.addFields(newFields);
       printResult("Mapped new fields: " + newFields);
     }
   }

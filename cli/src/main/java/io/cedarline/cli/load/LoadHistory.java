@@ -208,7 +208,7 @@ final class LoadHistory {
   static boolean isMoved(Request request, Load original, @Nullable Load previous) {
     LoadState state = original.getState();
     boolean needsInode =
-        !state.inodes().isEmpty() && (previous != null || request.isFinishedBy(original));
+        previous != null || (!state.inodes().isEmpty() && request.isFinishedBy(original));
     return original.hasSameContent
         && (state.inodes().containsKey(request.file.inode())
             || (!needsInode

@@ -149,15 +149,11 @@ final class TargetIndex {
   }
 
   /** Maps new fields. Text gets the same keyword multi-field as in dynamic mapping. */
-  void addFields(Map<String, String> typesByField, FieldMappings mappings) throws IOException {
+  void addFields(Map<String, String> typesByField) throws IOException {
     ObjectNode body = Json.MAPPER.createObjectNode();
     ObjectNode properties = body.putObject("properties");
     typesByField.forEach(
         (field, type) -> {
-          if (type.equals(FieldMappings.DECIMAL_TEMPLATE)) {
-            properties.set(field, mappings.instantiateDecimalTemplate(field));
-            return;
-          }
           ObjectNode mapping = properties.putObject(field).put("type", type);
           if (type.equals("text")) {
             mapping

@@ -277,6 +277,16 @@ class InputTest {
   }
 
   @Test
+  void leavesNdjsonNumbersToTemplates() throws IOException {
+    mappings =
+"""
+{"dynamic_templates": [{"decimals": {"match_mapping_type": "double", "mapping": {"type": "float"}}}]}
+""";
+    readText("a.ndjson", "{\"location\":[13,52.5],\"price\":[2,10.5,\"n/a\",\"n/a\"]}");
+    assertThat(newFields).isEmpty();
+  }
+
+  @Test
   void mapsOnlyFieldsThatNoTemplateMatches() throws IOException {
     mappings =
 """

@@ -1,0 +1,7 @@
+# clients-64: `load` mapped coordinates as numbers, against a template for `geo_point`
+
+- **Found by** a model tester of the first fix of [clients-59](clients-59-load-truncates-under-template.md).
+- **Cause.** That fix mapped NDJSON fields that templates match, and chose differently from the server.
+- **Fix.** It is undone: such fields are left to the index again.
+- **Test.** `InputTest.leavesNdjsonNumbersToTemplates` and `load_maps_coordinates_as_numbers.py`.
+- **Cost.** See the limit of clients-59.
