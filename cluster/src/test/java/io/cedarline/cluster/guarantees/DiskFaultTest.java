@@ -142,6 +142,17 @@ class DiskFaultTest {
   }
 
   @Test
+  void acknowledgedEventsThatAwaitTheirTrimAreNoBacklog() {
+    fixture.createConsumer("audit", Origin.CLIENT);
+    limitUsableSpace(selectNode(false), MIN_USABLE_BYTES / 2);
+
+    for (int i = 0; i < 100; i++) {
+      fixture.saveDocuments(i + "-", 1, "{" + " ".repeat(150) + "}");
+      cluster.runFor(Duration.ofMillis(100));
+    }
+  }
+
+  @Test
   void healthNamesAFullDiskThatStopsNoWrite() {
     SimulatedNode node = selectNode(false);
     limitUsableSpace(node, MIN_USABLE_BYTES / 2);
