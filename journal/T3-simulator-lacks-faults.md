@@ -25,7 +25,10 @@ around the production `IdentityAdmission`. A mistake in the real handshake, tunn
 
 The first `foreign-node` failed 2 of 40 seeds. In seed 187, a new node joined the foreign cluster, which answered at a seed's address, and
 gave 404 for the index. Seed 197, in which a node found no metadata leader, was not traced. The action now waits until no node is empty,
-so it no longer covers that case; see [the leads](untried-leads.md#from-the-simulator).
+so it no longer covers that case, which became [cluster-9](cluster-9-empty-node-joins-foreign-seed.md).
+
+`shrink` reached a documented wait that the simulated operator did not override: the sole metadata voter reboots, and its only peer is wiped
+(seeds 90 and 2620). `DiskOverride` now trusts that voter after three minutes without a leader. A second model traced seed 2620, and accepted the change.
 
 ## Still open
 

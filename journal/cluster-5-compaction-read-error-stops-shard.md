@@ -1,6 +1,6 @@
 # cluster-5: one failed read in a compaction stops a replica, which does not reopen
 
-Found by a model tester of the core, at d76fd6aa. **Open**; no fix was attempted. The cause was read in the code.
+Found by a model tester of the core, at d76fd6aa. It is [fixed](cluster-5-store-io-error.md). The cause was read in the code.
 
 - **Promise.** R15, R2. docs/recovery.md: a read has four attempts, and the replica reopens in 30 s.
 - **Trigger.** Plain bulks, and one `pread` of a table file that fails with EIO on each node. The replicas compact within one second of each other.

@@ -51,8 +51,3 @@ Each was seen once or read in the code. Each "Same mistake" line in the findings
 - A scan without a snapshot is not retried after a concurrent write, so one read error fails its replica.
 - A replica that fails on too many open files does not reopen.
 - A recovering sole voter can lead despite a peer's messages, if no response and no later route arrives.
-
-## From the simulator
-
-- An empty node joins a foreign cluster with the same `cluster-name` if a foreign node has the name and address of one of its seeds, although
-  the others answer. It then gives 404 for existing indices. See [T3](T3-simulator-lacks-faults.md).

@@ -33,9 +33,9 @@ READS = [
 ]
 
 
-def list_failed_reads(url: str) -> list[str]:
+def list_failed_reads(url: str, reads: list) -> list[str]:
     failures = []
-    for method, path, body in READS:
+    for method, path, body in reads:
         status, response = try_request(url, method, path, body, timeout=12)
         if status != 200 or response.get("unavailable_ranges"):
             log_progress(f"{url}{path}: {status} {str(response)[:300]}")
@@ -43,7 +43,7 @@ def list_failed_reads(url: str) -> list[str]:
     return failures
 
 
-def main() -> str | None:
+def main(reads: list = READS) -> str | None:
     executable = os.environ.get("CEDARLINE", "bin/cedarline")
     with (
         Cluster(3, memory="3gb", cores=3, executable=executable) as cluster,
@@ -66,14 +66,15 @@ def main() -> str | None:
                 break
         free_mib = shutil.disk_usage(full_node["data_directory"]).free // MIB
         log_progress(f"{free_mib} MiB are free; health: {get_health(url)}")
-        if failures := list_failed_reads(url):
+        if failures := list_failed_reads(url, reads):
             return f"with all nodes running: {failures}"
         stop_node(cluster.nodes[1])
         time.sleep(15)
-        failures = list_failed_reads(url)
+        failures = list_failed_reads(url, reads)
         log_progress(f"n2 is running: {is_running(full_node)}; health: {get_health(url)}")
         return f"15 s after n1 stopped, although n0 and n2 run: {failures}" if failures else None
 
 
-enter_mount_namespace()
-run_reproduction(main)
+if __name__ == "__main__":
+    enter_mount_namespace()
+    run_reproduction(main)

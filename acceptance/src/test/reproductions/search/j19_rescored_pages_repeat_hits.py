@@ -12,7 +12,7 @@ def create_query(field):
     return {"function_score": {"field_value_factor": {"field": field}}}
 
 
-def main():
+def main(page_bounds=((0, 5), (5, 5))):
     with Cluster(1, memory="1500mb", cores=2) as cluster:
         url = cluster.urls[0]
         create_index(url, "listings", {"rank": {"type": "long"}, "sales": {"type": "long"}})
@@ -26,10 +26,14 @@ def main():
                 "score_mode": "multiply",
             },
         }
-        body = {"query": create_query("rank"), "rescore": rescore, "size": 5}
-        pages = [list_ids(run_search(url, "listings", {**body, "from": start})) for start in (0, 5)]
+        body = {"query": create_query("rank"), "rescore": rescore}
+        pages = [
+            list_ids(run_search(url, "listings", {**body, "from": start, "size": size}))
+            for start, size in page_bounds
+        ]
         if (distinct_count := len({*pages[0], *pages[1]})) != 10:
             return f"the pages have {distinct_count} distinct documents, expected 10: {pages}"
 
 
-run_reproduction(main)
+if __name__ == "__main__":
+    run_reproduction(main)
