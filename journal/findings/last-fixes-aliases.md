@@ -11,3 +11,14 @@ A model tested commit 1b698e7f on real processes. The [README](../../README.md#k
   `listings` still writes there. `StoredOutcomes.findOutcome` then ignores that outcome for `listings`.
 - Script: retries/retry_doubles_after_second_alias_moves.py: "the retry got 200 from [listings-2] instead of 201 from [listings-1]; the price is 100
   instead of 80, and the feed has 2 events instead of 1". 2 of 2; control passes; 0.2.0 passes: **a regression**.
+
+## core-30: a document that gets a 400 during a rollover maps its fields in the new generation
+- Promise: W2, H5, docs/housekeeping.md (new dynamic fields "apply to both generations").
+- Trigger: plain use, no fault. A rollover maps `size` as keyword. Meanwhile `{"size":42}` and `{"size":"XL","weight":1}` arrive concurrently;
+  the second gets 400 from the old generation. Afterwards `{"weight":2.5}` is saved.
+- Effect: `weight` is `float` until the switch, and `long` after it. `range > 2.2` misses the only saved value for good.
+- Cause: 3d01ef7f (core-23). `MetadataMappingRegistry.storeBatch` runs `addFields(batch, ...)` on each generation separately, and
+  `DocumentValidator.createExtender` swallows the error. The active generation skips the document, but the pending one maps it.
+  Only documents that the proposed generation accepted should extend the other.
+- Script: writes/rejected_document_maps_field_in_rollover.py: "for 101 of 117 fields, a range above 2.2 misses the only saved value, 2.5; [weight_1]
+  was float after that write, and is long after the rollover". 2 of 2; control passes; 0.2.0 passes: **a regression**.

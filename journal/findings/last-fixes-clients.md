@@ -34,3 +34,24 @@ Scripts are in clients/. Repeats, controls and earlier builds are under "Runs" (
 - Cause: `IdLog` now records only text -> document id. It appends nothing for a known text whose derived id has changed, so nothing leads from the new derived id to the document.
   Recording that pair would probably fix clients-62 too.
 - Script: load_doubles_retyped_rows_after_respelling.py
+
+## clients-64: `load` maps coordinates as numbers, against a geo_point template
+- Promise: C8; docs/load.md "unless a dynamic rule applies to it". Caused by the fix of clients-59; 3bccdf41 and 0.2.0 pass.
+- Trigger (plain use): templates `[match_mapping_type double -> scaled_float, match "location" -> geo_point]`; NDJSON with `"location":[13.4,52.5]` and one whole coordinate, `[13,52.5]`.
+- Effect: exit 0; `location` is permanently a scaled_float, and geo queries fail.
+- Cause: the server first matches an array as `object` (`DynamicRules.createDefinition`), which selects the geo_point template. `FieldMappings.selectNewType` only asks for the template for `double`, and now maps it itself.
+- Script: load_maps_coordinates_as_numbers.py
+
+## clients-65: `load` maps a price as text, against numeric templates with ignore_malformed
+- Promise: C8 (worked in 0.2.0 and 3bccdf41). Caused by the fix of clients-59. It prints a warning, and docs/load.md can be read as allowing it.
+- Trigger (plain use): templates for long and double -> `double, ignore_malformed`; NDJSON prices 2, 10.5, "n/a", "n/a".
+- Effect: exit 0; the field is permanently text, and range queries compare strings.
+- Cause: `JsonProfile.resolveFields` no longer skips a field whose `newType` is DECIMAL_TEMPLATE, and reaches the `text` branch.
+- Script: load_maps_numbers_as_text_under_template.py
+
+## clients-66: a file takes the ids of another that 0.2.0 loaded, and its new row is skipped
+- Promise: C8; docs/load.md "A row is loaded once for each file"; content without the inode must stop the load.
+- Trigger (upgrade, uncommon): 0.2.0 loads north.csv, and two versions of south.csv. north.csv is then edited in place to equal south.csv's earlier version; `--restart`.
+- Effect: exit 0, "0 written"; north.csv's new row has no document. From then on the two count as one file ("have changed separately").
+- Cause: `LoadHistory.isMoved` has `needsInode == false` for any checkpoint without inodes, even if `previous != null`, and counts an edited south.csv as gone.
+- Script: load_merges_file_with_released_version_of_another.py

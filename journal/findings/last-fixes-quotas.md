@@ -6,3 +6,8 @@ A model tested commit 1b698e7f on real processes. The [README](../../README.md#k
 Trigger: as cluster-7 (one node has 40 MiB usable; 600 MiB of writes), but the busy index has 64 shards.
 Cause: FullDiskQuota is 8 MiB per replica, not per node; the reserve is at most 512 MiB.
 `core/many_shards_exhaust_full_follower_reserve.py`: "n2 has 0 MiB free: after n1 stops, a search of listings gets 503, and 26 of 40 gets succeed"; no metadata leader.
+
+## cluster-11: one low voter refuses writes although the consumer keeps up. UNREPEATED so far
+Trigger: one voter has 480 MiB usable; one shard gets over 4 MiB/s; a queue consumer is one bulk (1 MB) behind.
+Cause: StatusReports.describeFullDisk measures the log from the trim floor (moved every 2 s), not from the consumer's position.
+`core/low_voter_refuses_writes_without_backlog.py`: "51 of 150 bulks are refused".

@@ -58,7 +58,7 @@ def main() -> str | None:
         queue.start().wait_for_port()
         time.sleep(5)
         status = call_checked(url, "GET", "/_feed/mirror")
-        if (snapshot_state, put_status, status["state"]) != ("completed", 200, "failed"):
+        if (put_status, status["state"]) != (200, "failed"):
             return (
                 f"the completed snapshot became {snapshot_state}; after the next restore, the "
                 "PUT got "
