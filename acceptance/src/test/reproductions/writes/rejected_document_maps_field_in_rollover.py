@@ -63,7 +63,7 @@ def main() -> str | None:
                 )
             ]
             statuses = list((map if CONTROL else pool.map)(write_document, documents))
-            for number, status in zip(numbers, statuses[1::2]):
+            for number, status in zip(numbers, statuses[1::2], strict=False):
                 field = f"weight_{number}"
                 if status == 400 and write_document({field: 2.5}) == 201:
                     types_by_field[field] = get_field_type(field)
