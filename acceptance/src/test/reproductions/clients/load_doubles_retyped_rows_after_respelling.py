@@ -13,7 +13,7 @@ from cluster import CONTROL, Cluster, run_reproduction, send_checked
 LOADER = os.environ.get("CEDARLINE", "bin/cedarline")
 
 
-def main() -> str | None:
+def main(loads_in_between: bool = True) -> str | None:
     with Cluster(1, memory="1500mb", cores=2) as cluster:
         url, file = cluster.urls[0], cluster.directory / "current.csv"
 
@@ -27,7 +27,8 @@ def main() -> str | None:
         if not CONTROL:
             mappings = {"properties": {"zip": {"type": "keyword"}}}
             cluster.run_task("/listings/_rollover", {"mappings": mappings})
-        load_file()
+        if loads_in_between:
+            load_file()
         assert send_checked(url, "GET", "/listings/_count")["count"] == 3
         file.write_text("zip,price\n11,12.5\n12,3.2\n13,7.9\n")
         load_file()
@@ -36,4 +37,5 @@ def main() -> str | None:
         return None
 
 
-run_reproduction(main)
+if __name__ == "__main__":
+    run_reproduction(main)

@@ -10,20 +10,21 @@ from clients_support import run_load
 
 from cluster import CONTROL, Cluster, run_reproduction, send_checked
 
+CSV_CONTENT = "_id,price\nL1,20.00\nL2,19.99\nL3,19.75\n"
 TEMPLATE = {
     "match_mapping_type": "double",
     "mapping": {"type": "scaled_float", "scaling_factor": 100},
 }
 
 
-def main() -> str | None:
+def main(file_name: str = "listings.csv", content: str = CSV_CONTENT) -> str | None:
     executable = os.environ.get("CEDARLINE", "bin/cedarline")
     with Cluster(1, memory="1500mb", cores=2, executable=executable) as cluster:
-        url, file = cluster.urls[0], cluster.directory / "listings.csv"
+        url, file = cluster.urls[0], cluster.directory / file_name
         mappings = {} if CONTROL else {"dynamic_templates": [{"decimals": TEMPLATE}]}
         definition = {"settings": {"number_of_replicas": 0}, "mappings": mappings}
         send_checked(url, "PUT", "/listings", definition)
-        file.write_text("_id,price\nL1,20.00\nL2,19.99\nL3,19.75\n")
+        file.write_text(content)
         options = ["--concurrency=1"]
         exit_code, output = run_load(
             cluster, url, file, "listings", *options, executable=executable
@@ -40,4 +41,5 @@ def main() -> str | None:
     return None
 
 
-run_reproduction(main)
+if __name__ == "__main__":
+    run_reproduction(main)
