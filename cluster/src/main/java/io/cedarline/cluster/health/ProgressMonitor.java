@@ -86,7 +86,7 @@ public final class ProgressMonitor {
             .filter(ReplicaStatus::hasBacklog)
             .map(replica -> new Backlog(replica.shardId(), replica.appliedIndex()))
             .collect(Collectors.toSet()),
-        searchOutcomes.drainCounts(uuid -> state.findIndex(uuid).isPresent()));
+        searchOutcomes.drainAllCounts(uuid -> state.findIndex(uuid).isPresent()));
   }
 
   private List<ShardId> findStalledShards() {

@@ -35,7 +35,7 @@ final class SearchHealth {
         problems.add(describeFailures(shard.indexName(), getCounts(shard)));
       }
     }
-    Counts unattributed = countUnattributedFailures();
+    Counts unattributed = countsByIndex.getOrDefault(SearchOutcomes.UNKNOWN_INDEX, Counts.ZERO);
     HealthStatus commonStatus = computeStatus(unattributed);
     if (commonStatus != HealthStatus.GREEN) {
       problems.add(describeFailures("_all", unattributed));
@@ -45,14 +45,6 @@ final class SearchHealth {
             .map(shard -> shard.degradeTo(computeStatus(getCounts(shard))).degradeTo(commonStatus))
             .toList(),
         problems);
-  }
-
-  /** Relates them to the searches of all indices, so that a few do not make an idle index red. */
-  private Counts countUnattributedFailures() {
-    long failureCount =
-        countsByIndex.getOrDefault(SearchOutcomes.UNKNOWN_INDEX, Counts.ZERO).failureCount();
-    long totalCount = countsByIndex.values().stream().mapToLong(Counts::computeTotal).sum();
-    return new Counts(totalCount - failureCount, failureCount);
   }
 
   private Counts getCounts(ShardHealth shard) {

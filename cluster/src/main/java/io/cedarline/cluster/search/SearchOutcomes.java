@@ -19,7 +19,10 @@ import java.util.stream.Collectors;
 
 /** Counts the searches that this node coordinated, by index and outcome. Thread-safe. */
 public final class SearchOutcomes {
-  /** Stands for the index of a refused search whose unparsed body may name any index. */
+  /**
+   * Stands for the index of a refused search whose unparsed body may name any index. Every
+   * successful search also counts under it, once.
+   */
   public static final UUID UNKNOWN_INDEX = new UUID(0, 0);
 
   /** A search that its client abandons sooner says nothing about the cluster. */
@@ -49,9 +52,14 @@ public final class SearchOutcomes {
     }
   }
 
-  private record Adders(LongAdder successes, LongAdder failures) {}
+  private record Adders(LongAdder successes, LongAdder failures) {
+    Counts drainCounts() {
+      return new Counts(successes.sumThenReset(), failures.sumThenReset());
+    }
+  }
 
   private final Map<UUID, Adders> addersByIndex = new ConcurrentHashMap<>();
+  private final Adders unattributed = new Adders(new LongAdder(), new LongAdder());
 
   /** Returns a future that completes as {@code search} does, once that has been counted. */
   CompletableFuture<SearchResponse> countOutcome(
@@ -62,6 +70,7 @@ public final class SearchOutcomes {
         (_, failure) -> {
           if (failure == null) {
             indices.forEach(index -> getAdders(index.uuid()).successes.increment());
+            unattributed.successes.increment();
           } else if (isClusterFailure(failure, context.getElapsedTime(), indices.size())) {
             indices.forEach(this::countFailure);
           } else if (Failures.hasType(failure, SearchErrors.UNAVAILABLE)
@@ -78,7 +87,7 @@ public final class SearchOutcomes {
   }
 
   void countFailureOfUnknownIndex() {
-    getAdders(UNKNOWN_INDEX).failures.increment();
+    unattributed.failures.increment();
   }
 
   private Adders getAdders(UUID indexUuid) {
@@ -102,13 +111,18 @@ public final class SearchOutcomes {
 
   /** Returns the counts since the last call, and forgets the indices that no longer exist. */
   public Map<UUID, Counts> drainCounts(Predicate<UUID> indexExists) {
-    addersByIndex.keySet().removeIf(indexExists.or(UNKNOWN_INDEX::equals).negate());
+    addersByIndex.keySet().removeIf(indexExists.negate());
     Map<UUID, Counts> counts = new TreeMap<>();
-    addersByIndex.forEach(
-        (uuid, adders) ->
-            counts.put(
-                uuid, new Counts(adders.successes.sumThenReset(), adders.failures.sumThenReset())));
+    addersByIndex.forEach((uuid, adders) -> counts.put(uuid, adders.drainCounts()));
     counts.values().removeIf(Counts.ZERO::equals);
+    return counts;
+  }
+
+  /** Like {@link #drainCounts}, but also has the counts of {@link #UNKNOWN_INDEX}. */
+  public Map<UUID, Counts> drainAllCounts(Predicate<UUID> indexExists) {
+    Map<UUID, Counts> counts = drainCounts(indexExists);
+    counts.put(UNKNOWN_INDEX, unattributed.drainCounts());
+    counts.remove(UNKNOWN_INDEX, Counts.ZERO);
     return counts;
   }
 }

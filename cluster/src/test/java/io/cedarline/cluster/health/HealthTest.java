@@ -187,6 +187,21 @@ class HealthTest {
   }
 
   @Test
+  void searchOfSeveralIndicesCountsOnceAgainstRefusalsOfUnknownIndices() {
+    cluster.createIndex("other", 1);
+    cluster.awaitStatus(HealthStatus.GREEN);
+    for (int i = 0; i < 60; i++) {
+      cluster.await(TestSearches.countDocuments(cluster.getProcess(1), INDEX + ",other"));
+    }
+    for (int i = 0; i < 10; i++) {
+      cluster.getProcess(1).getSearch().countRefusalOfUnknownIndex();
+    }
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(cluster.await(requestHealth(INDEX)).getStatus()).isEqualTo(HealthStatus.YELLOW);
+  }
+
+  @Test
   void invalidSearchesLeaveHealthGreen() {
     sendFailingSearches(INDEX, "not a number");
 
