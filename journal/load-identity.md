@@ -74,7 +74,11 @@ asking the index (two files would share ids in an unrelated index); comparing st
   the checkpoints of other indices. Checkpoints and id logs of earlier unreleased builds are not readable.
 - **Limits.** Without state, reordered columns and several simultaneous changes of type double rows, as in 0.2.0; text ids did not. An edited copy is a new file.
 - **Changed tests.** Where `LoadIT`, `LoadIdentityIT` and `load_skips_rows_of_file_that_began_as_copy.py` expected a guess, they now answer the
-  stop, and expect the same documents. `LoadSequenceIT` passes `--uncertain-rows skip` once it has lost its state. One expected stop
+  stop, and expect the same documents. `LoadSequenceIT` first passed `--uncertain-rows skip` after any loss of state, which a reviewer (a model) found weaker;
+  it now allows one stop, and only for rows whose record was lost. One expected stop
   after a rename is gone. `aCorrectionOfAMisreadDateIsANewRow` had asserted the skip of clients-46, and now expects the row one load earlier.
 - **Variants.** 69 variants of a CSV and 42 of an NDJSON file were each loaded over the original, without state. No respelling of a CSV's numbers, dates,
   booleans, header or delimiter added a document. Changed text, added or reordered columns, and changed bytes in an NDJSON line did.
+- **Seen once by the model tester of clients-60 to 68, and not pursued.** A CSV of 300,000 rows without ids took 64 to 74 s into an existing index, against 17 to 20 s
+  with 0.2.0, on a shared machine with only the C1 compiler. After a restore, a row that is absent from the first load and returns with reordered columns doubles.
+  Without state, the second target of a link doubles, unlike in 0.2.0, because its ids come from the first target's path.

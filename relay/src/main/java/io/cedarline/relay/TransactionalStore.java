@@ -29,6 +29,7 @@ final class TransactionalStore implements FeedStore<IOException> {
   private final TransactionLimits limits;
   private final IntConsumer eventCountListener;
   private long cursorOffset;
+  private CursorRecord committedCursor;
 
   TransactionalStore(
       FeedConsumer consumer,
@@ -49,6 +50,7 @@ final class TransactionalStore implements FeedStore<IOException> {
     this.unstableRanges = unstableRanges;
     this.encoder = encoder;
     this.start = start;
+    committedCursor = start;
     this.limits = limits;
     this.eventCountListener = eventCountListener;
   }
@@ -94,6 +96,20 @@ final class TransactionalStore implements FeedStore<IOException> {
     checkMarkers(offsets, cursor);
   }
 
+  /** Events that stay recorded as unstable would count as lost once they expire. */
+  @Override
+  public void handleIdleRead() throws RelayException {
+    List<EventOffsets.Range> storedRanges = unstableRanges.getRanges();
+    try {
+      unstableRanges.pruneRanges();
+    } catch (InterruptedException e) {
+      throw new InterruptException(e);
+    }
+    if (!unstableRanges.getRanges().equals(storedRanges)) {
+      checkMarkers(commitTransaction(List.of(), committedCursor), committedCursor);
+    }
+  }
+
   /** Records which markers of a commit may be lost, before an abort could take their effect. */
   private void checkMarkers(EventOffsets offsets, CursorRecord cursor) throws RelayException {
     try {
@@ -130,6 +146,7 @@ final class TransactionalStore implements FeedStore<IOException> {
       producer.writeRecords(List.of(cursors.createOffsetsRecord(offsets)));
       producer.commitTransaction();
       cursorOffset = newCursorOffset;
+      committedCursor = cursor;
       unstableRanges.recordCommit(offsets);
       return offsets;
     } catch (InterruptedException e) {

@@ -137,6 +137,32 @@ class KafkaRelayRestartIT {
   }
 
   @Test
+  void anIdleRelayRecordsThatItsEventsHaveBecomeReadable() throws Exception {
+    String name = "shared";
+    try (RelayFixture fixture = new RelayFixture(cluster, broker, directory, name);
+        Producer<String, String> producer = broker.createProducer("other")) {
+      CommandProcess relay = awaitSession(fixture.startRelay("--partitions=1"), 1);
+      producer.initTransactions();
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>(name, "key", "value")).get();
+      fixture.writeEdit(1);
+      Polling.waitUntil("the event is recorded as unstable", () -> hasUnstableEvents(name));
+      producer.abortTransaction();
+      Polling.waitUntil("the event is recorded as stable", () -> !hasUnstableEvents(name));
+      relay.kill();
+      broker.deleteRecords(name);
+      awaitSession(fixture.startRelay(), 1);
+    }
+  }
+
+  private static boolean hasUnstableEvents(String name) throws Exception {
+    return broker.readTopic(name + ".cursors", "read_committed").reversed().stream()
+        .filter(record -> record.key().equals(name + "/offsets"))
+        .limit(1)
+        .anyMatch(record -> record.value().contains("\"earlier\":[{"));
+  }
+
+  @Test
   void aCursorStaysValidIfARestoreIsRepeated() throws Exception {
     String name = "restored";
     try (RelayFixture fixture = new RelayFixture(cluster, broker, directory, name)) {

@@ -5,6 +5,7 @@ import static io.cedarline.acceptance.load.LoadFixture.createName;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpHandler;
+import io.cedarline.acceptance.fixture.CommandProcess.Result;
 import io.cedarline.acceptance.fixture.FeedReader;
 import io.cedarline.acceptance.fixture.TestCluster;
 import java.io.IOException;
@@ -16,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import org.apache.commons.io.function.IOFunction;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,6 +47,14 @@ class LoadSequenceIT {
 
     int nextRow;
 
+    /** The loaded rows that no load has read since the state directory was lost. */
+    List<String> unrecordedRows = new ArrayList<>();
+
+    void discardState() {
+      checkpointRows = null;
+      unrecordedRows = new ArrayList<>(loadedRows);
+    }
+
     void addRows(List<String> rows) {
       List<String> newRows = new ArrayList<>(rows);
       loadedRows.forEach(newRows::remove);
@@ -62,7 +72,6 @@ class LoadSequenceIT {
   private LoadFixture loads;
   private Random random;
   private int titleCount;
-  private boolean hasLostState;
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
@@ -111,8 +120,7 @@ class LoadSequenceIT {
       case 5 -> Collections.shuffle(rows, random);
       case 6 -> {
         loads.discardCheckpoints();
-        hasLostState = true;
-        indices.forEach(index -> index.files.values().forEach(file -> file.checkpointRows = null));
+        indices.forEach(index -> index.files.values().forEach(FileModel::discardState));
       }
       case 7 -> {
         loads.moveAlias(alias, indices.getFirst().name, indices.getLast().name);
@@ -134,22 +142,42 @@ class LoadSequenceIT {
       model.checkpointRows = rows;
       model.nextRow = 0;
     }
-    String[] options = {
-      "--restart=" + restarts, "--uncertain-rows=" + (hasLostState ? "skip" : "stop")
-    };
+    String option = "--restart=" + restarts;
     int bulkCount = random.nextInt(6);
     model.nextRow = Math.min(rows.size(), model.nextRow + bulkCount * BULK_SIZE);
-    steps.add("load " + file.getFileName() + " " + options[0] + " up to row " + model.nextRow);
+    steps.add("load " + file.getFileName() + " " + option + " up to row " + model.nextRow);
     if (model.nextRow == rows.size()) {
-      assertExit(loads.runLoad(file, alias, options), 0, "0 rejected");
+      assertExit(
+          runAndConfirmRows(model, rows, action -> loads.runLoad(file, alias, option, action)),
+          0,
+          "0 rejected");
       model.addRows(rows);
     } else {
       boolean appliesBulk = random.nextBoolean();
       HttpHandler fault = loads.createInterruption(appliesBulk);
-      assertExit(loads.runLoadWithFault(file, alias, bulkCount, fault, options), 1, "interrupted");
+      assertExit(
+          runAndConfirmRows(
+              model,
+              rows,
+              action -> loads.runLoadWithFault(file, alias, bulkCount, fault, option, action)),
+          1,
+          "interrupted");
       model.addRows(
           rows.subList(0, Math.min(rows.size(), model.nextRow + (appliesBulk ? BULK_SIZE : 0))));
     }
+  }
+
+  /** A load may ask only about rows whose record was lost, and only once. */
+  private static Result runAndConfirmRows(
+      FileModel model, List<String> rows, IOFunction<String, Result> load) throws IOException {
+    Result result = load.apply("--uncertain-rows=stop");
+    if (result.output().contains("pass --uncertain-rows skip")) {
+      assertExit(result, 1, "no row was written");
+      assertThat(model.unrecordedRows).containsAnyElementsOf(rows);
+      result = load.apply("--uncertain-rows=skip");
+    }
+    rows.forEach(model.unrecordedRows::remove);
+    return result;
   }
 
   private void checkFeed(IndexModel index) throws IOException {

@@ -62,6 +62,8 @@ public final class FeedProcessor {
         if (page.hasAdvanced()) {
           store.storePage(page);
           uncommittedCursor.set(page.endCursor());
+        } else {
+          store.handleIdleRead();
         }
       }
     } finally {
