@@ -1,6 +1,7 @@
 package io.cedarline.shard;
 
 import io.cedarline.common.index.IndexDefinition;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 
@@ -13,10 +14,9 @@ public interface MappingRegistry {
    * that is then current, whether or not it is the proposed one. Fails within a bounded time if the
    * metadata group has no leader or the generation no longer exists.
    *
-   * @param extender adds the fields of the same documents to the other generation of a rollover,
-   *     which is stored in the same change. It can also add them to a definition that has changed
-   *     meanwhile. Any thread may call it.
+   * @param extender adds the fields of the same documents to the current definitions of the
+   *     generations, which are stored in one change; any thread may call it
    */
   CompletableFuture<IndexDefinition> compareAndSet(
-      IndexDefinition proposed, UnaryOperator<IndexDefinition> extender);
+      IndexDefinition proposed, UnaryOperator<List<IndexDefinition>> extender);
 }

@@ -10,11 +10,13 @@ import io.cedarline.replication.testing.TestNode;
 import io.cedarline.search.index.SearchIndexId;
 import io.cedarline.shard.command.ShardCommand;
 import io.cedarline.shard.host.ShardHost;
+import io.cedarline.shard.mutation.WriteOutcome;
 import io.cedarline.shard.store.StoreChange;
 import io.cedarline.shard.store.TableKey;
 import io.cedarline.storage.document.StoreBatch;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import org.apache.lucene.index.Term;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -86,5 +88,18 @@ class MappingChangeTest {
     cluster.waitUntil(() -> cluster.getLeader(ROOT).getStatus().repair().completed());
 
     assertMatchCountOnEveryReplica("tag", 1);
+  }
+
+  @Test
+  void failedProposalForAnEndedGenerationRefusesNoWrite() {
+    cluster.execute(ROOT, new ShardCommand.BeginRollover(cluster.define(2, "{}", KEYWORD)));
+    var proposal = cluster.deferNextProposal();
+    var write = cluster.getLeader(ROOT).write(List.of(index("a", "1", "{'other':1}")));
+    cluster.nodes.runFor(Duration.ofSeconds(5));
+    cluster.execute(ROOT, new ShardCommand.FinishRollover(2));
+
+    proposal.completeExceptionally(new IllegalStateException("generation 1 has ended"));
+
+    assertThat(cluster.nodes.awaitResult(write).getFirst()).isInstanceOf(WriteOutcome.Saved.class);
   }
 }

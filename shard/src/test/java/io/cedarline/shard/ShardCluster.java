@@ -29,7 +29,9 @@ import io.cedarline.storage.document.DocumentStores;
 import io.cedarline.storage.document.InMemoryDocumentStore;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -60,6 +62,7 @@ final class ShardCluster {
   private final Map<NodeId, InMemorySearchIndexStore> searchStores = new HashMap<>();
   private final Map<Integer, IndexDefinition> definitions = new HashMap<>();
   private boolean metadataAvailable = true;
+  private final Deque<CompletableFuture<IndexDefinition>> deferredProposals = new ArrayDeque<>();
 
   ShardCluster() {
     this(1, "{}");
@@ -129,7 +132,16 @@ final class ShardCluster {
     return definitions.get(generation);
   }
 
+  /** Returns the result of the next proposal, which the caller must complete. */
+  CompletableFuture<IndexDefinition> deferNextProposal() {
+    deferredProposals.add(new CompletableFuture<>());
+    return deferredProposals.getLast();
+  }
+
   CompletableFuture<IndexDefinition> compareAndSet(IndexDefinition proposed) {
+    if (!deferredProposals.isEmpty()) {
+      return deferredProposals.removeFirst();
+    }
     if (!metadataAvailable) {
       return CompletableFuture.failedFuture(new IllegalStateException("no metadata leader"));
     }

@@ -22,6 +22,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * Stores new dynamic fields in the metadata group. The proposals that arrive during one change of a
@@ -41,7 +42,7 @@ public final class MetadataMappingRegistry implements MappingRegistry {
 
   private record Proposal(
       IndexDefinition definition,
-      UnaryOperator<IndexDefinition> extender,
+      UnaryOperator<List<IndexDefinition>> extender,
       CompletableFuture<IndexDefinition> result) {}
 
   private final MetadataClient metadata;
@@ -58,7 +59,7 @@ public final class MetadataMappingRegistry implements MappingRegistry {
 
   @Override
   public CompletableFuture<IndexDefinition> compareAndSet(
-      IndexDefinition proposed, UnaryOperator<IndexDefinition> extender) {
+      IndexDefinition proposed, UnaryOperator<List<IndexDefinition>> extender) {
     GenerationId id = new GenerationId(proposed.uuid(), proposed.generation());
     Proposal proposal = new Proposal(proposed, extender, new CompletableFuture<>());
     if (!tryEnqueue(id, proposal)) {
@@ -121,8 +122,16 @@ public final class MetadataMappingRegistry implements MappingRegistry {
         .findFirst();
   }
 
-  private static IndexDefinition addFields(List<Proposal> batch, IndexDefinition definition) {
-    IndexDefinition extended = definition;
+  /**
+   * Returns {@code base} and then the other generation, if any, with the fields of {@code batch}.
+   */
+  private static List<IndexDefinition> addFields(
+      List<Proposal> batch, IndexDefinition base, List<IndexDefinition> known) {
+    List<IndexDefinition> extended =
+        Stream.concat(
+                Stream.of(base),
+                known.stream().filter(other -> other.generation() != base.generation()))
+            .toList();
     for (Proposal proposal : batch) {
       extended = proposal.extender.apply(extended);
     }
@@ -134,8 +143,8 @@ public final class MetadataMappingRegistry implements MappingRegistry {
     List<IndexDefinition> known = listDefinitions(first.uuid());
     Optional<IndexDefinition> successor = findSuccessor(known, first);
     IndexDefinition base = successor.orElse(first);
-    IndexDefinition extended = addFields(batch, base);
-    if (successor.isPresent() && extended.equals(base)) {
+    List<IndexDefinition> extended = addFields(batch, base, known);
+    if (successor.isPresent() && extended.getFirst().equals(base)) {
       return completedFuture(base);
     }
     IndexDefinition proposed =
@@ -145,11 +154,10 @@ public final class MetadataMappingRegistry implements MappingRegistry {
             successor.isPresent() ? base.version() + 1 : base.version(),
             base.generation(),
             base.settingsJson(),
-            extended.mappingsJson());
+            extended.getFirst().mappingsJson());
     return metadata
         .submit(
-            new ReplaceDefinitions(
-                extendGenerations(known, proposed, other -> addFields(batch, other)), false),
+            new ReplaceDefinitions(extendGenerations(known, proposed, extended.getLast()), false),
             metadata.isStateCurrent() ? TIMEOUT : TIMEOUT_WITHOUT_LEASE)
         .exceptionallyCompose(
             failure ->
@@ -178,15 +186,10 @@ public final class MetadataMappingRegistry implements MappingRegistry {
    * The pending generation gets a new version even without a new field, as the command requires.
    */
   private static List<IndexDefinition> extendGenerations(
-      List<IndexDefinition> known,
-      IndexDefinition proposed,
-      UnaryOperator<IndexDefinition> extender) {
+      List<IndexDefinition> known, IndexDefinition proposed, IndexDefinition extendedOther) {
     for (IndexDefinition other : known) {
-      if (other.generation() != proposed.generation()) {
-        IndexDefinition extended = extender.apply(other);
-        if (!extended.equals(known.getFirst())) {
-          return List.of(proposed, other.withMappings(extended.mappingsJson()));
-        }
+      if (other.generation() != proposed.generation() && !extendedOther.equals(known.getFirst())) {
+        return List.of(proposed, other.withMappings(extendedOther.mappingsJson()));
       }
     }
     return List.of(proposed);

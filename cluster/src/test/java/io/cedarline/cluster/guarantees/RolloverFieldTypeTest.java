@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.cluster.document.WriteItem;
+import io.cedarline.cluster.document.WriteResult;
 import io.cedarline.cluster.simulation.SimulatedCluster;
 import io.cedarline.cluster.simulation.TestDocuments;
 import io.cedarline.cluster.state.Task;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -58,5 +60,41 @@ class RolloverFieldTypeTest {
     typesByField.forEach(
         (field, type) ->
             assertThat(properties.path(field).path("type").asText()).as(field).isEqualTo(type));
+  }
+
+  private static CompletableFuture<WriteResult> startWrite(
+      GuaranteeFixture fixture, String id, String source) {
+    return TestDocuments.write(
+        fixture.getProcess(),
+        TestDocuments.createIndexItem(INDEX, id, source.replace('\'', '"'), null));
+  }
+
+  @Test
+  void refusedDocumentAddsNoFieldToThePendingGeneration() {
+    SimulatedCluster cluster = SimulatedCluster.start(1, 3);
+    GuaranteeFixture fixture =
+        new GuaranteeFixture(cluster, "{'settings': {'number_of_shards': 1}}");
+    CompletableFuture<Task> rollover =
+        fixture
+            .getProcess()
+            .getTasks()
+            .startRollover(
+                INDEX,
+                parseJson("{\"mappings\": {\"properties\": {\"size\": {\"type\": \"keyword\"}}}}"),
+                TIMEOUT);
+    cluster.await(rollover);
+
+    List<CompletableFuture<WriteResult>> writes =
+        List.of(
+            startWrite(fixture, "a", "{'size': 42}"),
+            startWrite(fixture, "b", "{'size': 'XL', 'weight': 1}"),
+            startWrite(fixture, "c", "{'other': 1}"));
+
+    assertThat(writes)
+        .map(cluster::await)
+        .map(TestDocuments::getStatus)
+        .containsExactly(200, 400, 200);
+    fixture.finishTask(rollover);
+    assertThat(getProperties(cluster).fieldNames()).toIterable().containsOnly("size", "other");
   }
 }

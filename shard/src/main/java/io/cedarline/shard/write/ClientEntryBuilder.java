@@ -135,7 +135,7 @@ final class ClientEntryBuilder {
     return validator.findExtendedDefinition();
   }
 
-  UnaryOperator<IndexDefinition> createExtender() {
+  UnaryOperator<List<IndexDefinition>> createExtender() {
     return validator.createExtender();
   }
 

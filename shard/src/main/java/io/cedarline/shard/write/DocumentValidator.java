@@ -100,22 +100,36 @@ public final class DocumentValidator {
   }
 
   /**
-   * Returns a function that maps the documents with new fields in another generation, so that the
-   * same values decide each field's type there. Any thread may call it.
+   * Returns a function that maps the documents with new fields in one definition of each
+   * generation, so that the same values decide each field's type in all of them. Any thread may
+   * call it.
    */
-  UnaryOperator<IndexDefinition> createExtender() {
+  UnaryOperator<List<IndexDefinition>> createExtender() {
     List<ObjectNode> documents = List.copyOf(extendingDocuments);
-    return definition -> {
-      DocumentValidator validator = new DocumentValidator(List.of(definition));
+    return targets -> {
+      List<IndexDefinition> extended = targets;
       for (ObjectNode document : documents) {
-        try {
-          validator.validate(document, _ -> {});
-        } catch (CedarlineException _) {
-          // The write is refused when that generation is enforced, or its document aborts the
-          // rollover.
+        extended = addFields(extended, document);
+      }
+      return extended;
+    };
+  }
+
+  /** A document that an enforced generation refuses is not saved, and so adds no field to any. */
+  private List<IndexDefinition> addFields(List<IndexDefinition> targets, ObjectNode document) {
+    List<IndexDefinition> extended = new ArrayList<>();
+    for (IndexDefinition target : targets) {
+      DocumentValidator validator = new DocumentValidator(List.of(target));
+      try {
+        validator.validate(document, _ -> {});
+      } catch (CedarlineException _) {
+        if (definitions.stream()
+            .anyMatch(enforced -> enforced.generation() == target.generation())) {
+          return targets;
         }
       }
-      return validator.getActiveSchema().getDefinition();
-    };
+      extended.add(validator.getActiveSchema().getDefinition());
+    }
+    return extended;
   }
 }

@@ -291,8 +291,12 @@ public final class WriteQueue {
               if (proposingFields.remove(item)) {
                 awaitingFields.addFirst(item);
               }
+              // After a rollover's end, the requests propose their fields for the new generation.
+              boolean isEnforced =
+                  log.getPendingState().generations().getEnforcedDefinitions().stream()
+                      .anyMatch(enforced -> enforced.generation() == extended.generation());
               for (ClientItem waiting : awaitingFields) {
-                if (failure != null) {
+                if (failure != null && isEnforced) {
                   waiting.request.refuseNewFields(
                       new WriteOutcome.Refused(
                           ErrorType.NO_QUORUM,
@@ -311,7 +315,7 @@ public final class WriteQueue {
    * so that all shards agree on each field's type. The caller evaluates again afterwards.
    */
   public CompletableFuture<Long> extendDefinition(
-      IndexDefinition extended, UnaryOperator<IndexDefinition> extender) {
+      IndexDefinition extended, UnaryOperator<List<IndexDefinition>> extender) {
     return scope
         .resume(mappingRegistry.compareAndSet(extended, extender))
         .thenCompose(
