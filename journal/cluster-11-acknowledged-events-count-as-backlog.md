@@ -9,4 +9,4 @@ If events differ in size, the estimate is wrong until the next trim.
 
 **Tests.** `DiskFaultTest.acknowledgedEventsThatAwaitTheirTrimAreNoBacklog` and `core/low_voter_refuses_writes_without_backlog.py`.
 
-**Cost and limits.** No cost. A consumer whose logged position is 8 MiB behind still causes a refusal, as it did for one bulk in the script's rerun.
+**Cost and limits.** No cost. A consumer whose logged position is 8 MiB behind still causes a refusal, as it did for at least one bulk in the script's rerun.

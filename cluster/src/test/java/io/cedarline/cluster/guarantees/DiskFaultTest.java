@@ -153,6 +153,19 @@ class DiskFaultTest {
   }
 
   @Test
+  void followerBeyondItsQuotaIsOfferedACopy() {
+    SimulatedNode node = selectNode(false);
+    limitUsableSpace(node, 0);
+    List<String> rpcNames = new ArrayList<>();
+    cluster.getNetwork().setMessageObserver((packet, _) -> rpcNames.add(packet.rpcName()));
+
+    fixture.saveDocuments("d", 100, SOURCE);
+    cluster.runFor(Duration.ofMinutes(2));
+
+    assertThat(rpcNames.stream().distinct()).anyMatch(name -> name.contains("offer"));
+  }
+
+  @Test
   void healthNamesAFullDiskThatStopsNoWrite() {
     SimulatedNode node = selectNode(false);
     limitUsableSpace(node, MIN_USABLE_BYTES / 2);

@@ -1,0 +1,12 @@
+# cluster-12: a follower beyond its quota keeps a released log
+
+Found by a model tester of the fix of [cluster-7](cluster-7-majority-fills-a-voter.md), which caused it. After the deletion of a consumer, a full
+follower kept 876 MiB of its backlog.
+
+**Cause.** It handled every append as a heartbeat, which it accepts, so its leader never offered the copy that replaces that log.
+
+**Fix.** It answers appends without entries truthfully. If the leader then sends entries again, it pauses that for 10 s.
+
+**Tests.** `DiskFaultTest.followerBeyondItsQuotaIsOfferedACopy` and `core/lagging_full_follower_keeps_released_log.py`.
+
+**Cost.** While a leader retains what such a follower lacks, it sends up to 8 MiB in vain every 10 s.
