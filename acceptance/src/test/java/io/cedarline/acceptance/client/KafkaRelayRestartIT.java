@@ -23,6 +23,8 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The start of a session after a kill, a takeover, an outage or a restore. */
 class KafkaRelayRestartIT {
@@ -136,9 +138,10 @@ class KafkaRelayRestartIT {
     }
   }
 
-  @Test
-  void anIdleRelayRecordsThatItsEventsHaveBecomeReadable() throws Exception {
-    String name = "shared";
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anIdleRelayRecordsThatItsEventsHaveBecomeReadable(boolean pauses) throws Exception {
+    String name = "shared-" + pauses;
     try (RelayFixture fixture = new RelayFixture(cluster, broker, directory, name);
         Producer<String, String> producer = broker.createProducer("other")) {
       CommandProcess relay = awaitSession(fixture.startRelay("--partitions=1"), 1);
@@ -147,6 +150,11 @@ class KafkaRelayRestartIT {
       producer.send(new ProducerRecord<>(name, "key", "value")).get();
       fixture.writeEdit(1);
       Polling.waitUntil("the event is recorded as unstable", () -> hasUnstableEvents(name));
+      if (pauses) {
+        cluster.getClient().send("POST", "/_feed/" + name + "/_pause", null).requireSuccess();
+        // The read in progress ends meanwhile.
+        Thread.sleep(Duration.ofSeconds(2));
+      }
       producer.abortTransaction();
       Polling.waitUntil("the event is recorded as stable", () -> !hasUnstableEvents(name));
       relay.kill();

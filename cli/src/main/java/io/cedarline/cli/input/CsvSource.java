@@ -148,7 +148,7 @@ final class CsvSource implements RowSource {
           newFields.put(path, type);
         } else if (type != null && mappings.hasTextTemplate(path, type)) {
           type = "text";
-        } else if ("double".equals(type) && mappings.distinguishesWholeNumbers(path)) {
+        } else if ("double".equals(type) && mappings.needsFraction(path)) {
           type = Column.FRACTION_TYPE;
         }
       }

@@ -1,6 +1,7 @@
 package io.cedarline.cli.input;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import io.cedarline.search.mapping.DynamicTemplate;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -12,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The fields that an index maps, by their dotted paths. Immutable. */
 public final class FieldMappings {
+  private static final String DYNAMIC_TYPE = "{dynamic_type}";
+
   private final Map<String, JsonNode> fields = new LinkedHashMap<>();
   private final List<DynamicTemplate> templates = new ArrayList<>();
   private final String rootDynamicRule;
@@ -70,6 +73,17 @@ public final class FieldMappings {
 
   /** Returns whether no rule of the index decides about a new field with values of {@code type}. */
   boolean acceptsNewField(String path, String type) {
+    List<String> detectedTypes =
+        switch (type) {
+          case "text", "keyword" -> List.of("string");
+          case "double" -> List.of("double", "long");
+          default -> List.of(type);
+        };
+    return isDynamic(path)
+        && detectedTypes.stream().noneMatch(detectedType -> hasTemplate(path, detectedType));
+  }
+
+  private boolean isDynamic(String path) {
     String dynamicRule = rootDynamicRule;
     for (int end = path.indexOf('.'); end >= 0; end = path.indexOf('.', end + 1)) {
       String parentPath = path.substring(0, end);
@@ -81,14 +95,7 @@ public final class FieldMappings {
         dynamicRule = parent.path("dynamic").asText(dynamicRule);
       }
     }
-    List<String> detectedTypes =
-        switch (type) {
-          case "text", "keyword" -> List.of("string");
-          case "double" -> List.of("double", "long");
-          default -> List.of(type);
-        };
-    return dynamicRule.equals("true")
-        && detectedTypes.stream().noneMatch(detectedType -> hasTemplate(path, detectedType));
+    return dynamicRule.equals("true");
   }
 
   private static boolean isEnabledObject(JsonNode field) {
@@ -105,16 +112,24 @@ public final class FieldMappings {
   }
 
   /**
-   * Returns whether templates can map a new field differently for a whole number and a fraction.
+   * Returns whether a new field's whole values should be sent with a fraction: without one they
+   * select an integer type, and with one no field indexes their spelling.
    */
-  boolean distinguishesWholeNumbers(String path) {
-    Optional<DynamicTemplate> template = findTemplate(path, "double");
-    return !template.equals(findTemplate(path, "long"))
-        || template
-            .filter(
-                each ->
-                    each.mapping().path("type").asText("{dynamic_type}").equals("{dynamic_type}"))
-            .isPresent();
+  boolean needsFraction(String path) {
+    JsonNode mapping = findTemplateMapping(path, "double");
+    return isDynamic(path)
+        && List.of(DYNAMIC_TYPE, "long", "integer", "short", "byte")
+            .contains(findTemplateMapping(path, "long").path("type").asText(DYNAMIC_TYPE))
+        && List.of(DYNAMIC_TYPE, "double", "float", "half_float", "scaled_float")
+            .contains(mapping.path("type").asText(DYNAMIC_TYPE))
+        && !mapping.has("copy_to")
+        && !mapping.has("fields");
+  }
+
+  private JsonNode findTemplateMapping(String path, String detectedType) {
+    return findTemplate(path, detectedType)
+        .map(DynamicTemplate::mapping)
+        .orElse(MissingNode.getInstance());
   }
 
   private boolean hasTemplate(String path, String detectedType) {

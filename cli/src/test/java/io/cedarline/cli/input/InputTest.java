@@ -54,7 +54,7 @@ class InputTest {
             rows.add(
                 switch (row) {
                   case Row.Write write ->
-                      (write.action() + " " + write.metadata() + " " + write.body())
+                      (write.action() + " " + write.metadata() + " " + write.formatRequestBody())
                           .replace('"', '\'');
                   case Row.Rejected rejection ->
                       "line " + rejection.line() + ": " + rejection.reason();
@@ -284,6 +284,20 @@ class InputTest {
 """;
     readText("a.ndjson", "{\"location\":[13,52.5],\"price\":[2,10.5,\"n/a\",\"n/a\"]}");
     assertThat(newFields).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'copy_to':'all'}",
+        "{'fields':{'raw':{'type':'keyword'}}}",
+        "{'type':'keyword'}"
+      })
+  void aWholeNumberGetsNoFractionIfItIsIndexedAsText(String mapping) throws IOException {
+    mappings =
+        ("{'dynamic_templates':[{'a':{'match_mapping_type':'double','mapping':" + mapping + "}}]}")
+            .replace('\'', '"');
+    assertThat(readText("a.csv", "size\n42.5\n42")).contains("index {} {'size':42}");
   }
 
   @Test

@@ -8,6 +8,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,7 @@ import org.slf4j.LoggerFactory;
 public final class FeedProcessor {
   private static final Logger LOGGER = LoggerFactory.getLogger(FeedProcessor.class);
   private static final Duration COMMIT_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration IDLE_INTERVAL = Duration.ofSeconds(2);
   private static final Duration PAUSE_POLL_INTERVAL = Duration.ofSeconds(1);
 
   private final FeedConsumer consumer;
@@ -58,6 +61,10 @@ public final class FeedProcessor {
       Future<FeedPage> nextPage = threads.submit(() -> readPage(startCursor));
       while (true) {
         FeedPage page = awaitPage(nextPage, committer);
+        if (page == null) {
+          store.handleIdleRead();
+          continue;
+        }
         nextPage = threads.submit(() -> readPage(page.endCursor()));
         if (page.hasAdvanced()) {
           store.storePage(page);
@@ -105,8 +112,11 @@ public final class FeedProcessor {
     }
   }
 
-  /** The committer ends only with a failure, which must not go unnoticed. */
-  private static FeedPage awaitPage(Future<FeedPage> page, Future<Void> committer)
+  /**
+   * Returns null while the read is pending. The committer ends only with a failure, which must not
+   * go unnoticed.
+   */
+  private static @Nullable FeedPage awaitPage(Future<FeedPage> page, Future<Void> committer)
       throws IOException, InterruptedException {
     try {
       if (committer.isDone()) {
@@ -115,7 +125,9 @@ public final class FeedProcessor {
       if (Thread.interrupted()) {
         throw new InterruptedException();
       }
-      return page.get();
+      return page.get(IDLE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (TimeoutException e) {
+      return null;
     } catch (ExecutionException e) {
       if (e.getCause() instanceof IOException failure) {
         throw failure;

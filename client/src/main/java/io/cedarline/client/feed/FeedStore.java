@@ -17,6 +17,8 @@ public interface FeedStore<E extends Exception> {
    */
   void storePage(FeedPage page) throws E;
 
-  /** Called after each read that has left the cursor unchanged. */
+  /**
+   * Called after each read that has left the cursor unchanged, and periodically during a long one.
+   */
   default void handleIdleRead() throws E {}
 }
