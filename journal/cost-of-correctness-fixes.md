@@ -19,6 +19,20 @@ cost, but not a small one. Searches, starts, expiry, the loader and the relay we
 
 An earlier comparison with bdf5a427 gave 35% for single edits. In three of its six runs, the cores had waited 396 to 744 s for the host.
 
+The same command then compared 596f9e9 with 729bfb84, which also verifies the base of each update (J12) and each read of a search file (core-1).
+No run had a wrong answer.
+
+| Run | Build | CPU per single edit, µs | CPU per edit in bulks, µs | Edits a second in bulks | Time that the cores waited for the host, s |
+|---|---|---|---|---|---|
+| 1 | 596f9e9 | 484 | 179 | 112,877 | 45 |
+| 2 | 729bfb84 | 539 | 220 | 91,427 | 64 |
+| 3 | 596f9e9 | 445 | 150 | 136,403 | 14 |
+| 4 | 729bfb84 | 540 | 182 | 97,705 | 29 |
+| 5 | 596f9e9 | 469 | 139 | 137,824 | 40 |
+| 6 | 729bfb84 | 560 | 198 | 88,653 | 54 |
+
+**The median CPU is 15% higher for a single edit, and 32% higher in bulks, whose peak rate is a third lower.** No fix was timed alone.
+
 ## Searches
 
 `cedarline bench storefront --listings 200000 --warmup 10s --duration 6s --checked-searches 100` ran alternately on 3bccdf41, and on that commit
