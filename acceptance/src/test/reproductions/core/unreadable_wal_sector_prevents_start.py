@@ -7,6 +7,7 @@ import errno
 from pathlib import Path
 
 from core_support import FaultInjector, get_health, log_progress
+from history_support import FaultCluster
 
 from cluster import CONTROL, Cluster, run_reproduction, send_checked, wait_until
 
@@ -14,7 +15,7 @@ SECTOR_BYTES = 512
 START_COUNT = 3
 
 
-def main():
+def main(damages_first_sector=False):
     with Cluster(3, memory="3gb") as cluster:
         node = cluster.nodes[2]
         send_checked(cluster.urls[0], "PUT", "/listings/_doc/L0", {"price": 1})
@@ -22,13 +23,16 @@ def main():
         cluster.wait_for_green()
         cluster.kill(node)
         wal_bytes = Path(node["data_directory"], "log", "wal").stat().st_size
+        offset = 0 if damages_first_sector else wal_bytes - SECTOR_BYTES
+        if damages_first_sector:
+            FaultCluster.delete_marker(cluster, node)
         if not CONTROL:
             injector.set_rule(
                 injector.READ,
                 injector.FAIL,
                 "/log/wal",
                 argument=errno.EIO,
-                offsets=(wal_bytes - SECTOR_BYTES, wal_bytes),
+                offsets=(offset, offset + SECTOR_BYTES),
             )
         exit_codes = []
         for _ in range(START_COUNT):

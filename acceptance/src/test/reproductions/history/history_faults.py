@@ -39,6 +39,7 @@ class FaultInjector:
         self.rng = random.Random(f"{load.options.seed}/faults")
         self.indices = range(len(cluster.nodes))
         self.saved_disk = self.drained_node = None
+        self.restart_lock = threading.Lock()
 
     def inject_fault(self, kinds):
         kind, start = self.rng.choice(kinds), get_time()
@@ -72,10 +73,18 @@ class FaultInjector:
         self.restart_exited_nodes()
 
     def restart_exited_nodes(self):
-        for node in self.cluster.nodes:
-            if (exit_code := node["process"].poll()) is not None:
-                self.load.record("stall", text=f"node {node['name']} exited with code {exit_code}")
-                self.cluster.restart(node)
+        """Does nothing while the other thread has killed a node on purpose."""
+        if not self.restart_lock.acquire(blocking=False):
+            return
+        try:
+            for node in self.cluster.nodes:
+                if (exit_code := node["process"].poll()) is not None:
+                    self.load.record(
+                        "stall", text=f"node {node['name']} exited with code {exit_code}"
+                    )
+                    self.cluster.restart(node)
+        finally:
+            self.restart_lock.release()
 
     def wait_for_green(self, timeout_seconds):
         try:
@@ -84,21 +93,22 @@ class FaultInjector:
             return False
 
     def restart_nodes(self, indices, action=lambda node: None):
-        nodes = [self.cluster.nodes[index] for index in indices]
-        for node in nodes:
-            node["process"].kill()
-        for node in nodes:
-            self.cluster.kill(node)
-            action(node)
-        start = get_time()
-        time.sleep(self.rng.choice([0, 0.5, 2, 7] if len(nodes) == 1 else [0, 2]))
-        details = {"nodes": list(indices), "start": start, "end": get_time()}
-        if len(nodes) == len(self.indices) - 1:
-            details["isolated"] = list(set(self.indices) - set(indices))
-        for node in nodes:
-            self.cluster.restart(node)
-        time.sleep(self.rng.choice([1, 3]) if len(nodes) == 1 else 6)
-        return details
+        with self.restart_lock:
+            nodes = [self.cluster.nodes[index] for index in indices]
+            for node in nodes:
+                node["process"].kill()
+            for node in nodes:
+                self.cluster.kill(node)
+                action(node)
+            start = get_time()
+            time.sleep(self.rng.choice([0, 0.5, 2, 7] if len(nodes) == 1 else [0, 2]))
+            details = {"nodes": list(indices), "start": start, "end": get_time()}
+            if len(nodes) == len(self.indices) - 1:
+                details["isolated"] = list(set(self.indices) - set(indices))
+            for node in nodes:
+                self.cluster.restart(node)
+            time.sleep(self.rng.choice([1, 3]) if len(nodes) == 1 else 6)
+            return details
 
     def inject_kill(self, index):
         return self.restart_nodes([index])
