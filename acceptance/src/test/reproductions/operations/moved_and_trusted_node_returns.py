@@ -64,6 +64,8 @@ def main(overrides_refusal=False):
                 raise
         status = call_api(second.url, "PUT", "/listings/_doc/later?timeout=10s", {"price": 2})[0]
         print(f"status of a write without n0: {status}; n2 runs: {third.is_running()}")
+        if status == 201:
+            saved_ids.append("later")
         if not third.is_running():
             third.start()
 
