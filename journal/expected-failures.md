@@ -55,3 +55,6 @@ In one full run on bdf5a427, these `manual` scripts passed although nothing fixe
 | clients-15, clients-19 (the loader), J23 | Not traced. |
 
 In a run on 7911b7d7, feed-18's `silent_sink_stalls_large_events.py` passed too, because of [a race](feed-18-hung-sinks-hold-request-budget.md).
+
+`j09_trusted_copy_and_original_both_run.py` passed twice, although the original disk had acknowledged a write. Probably that write was lost in place of
+the copy's; the script did not check it. It now does, and its next run lost the copy's 20 writes.
