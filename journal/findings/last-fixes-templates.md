@@ -28,3 +28,30 @@ Scripts are in clients/. A find is unrepeated until "Runs" lists it.
   0.2.0 depends on which value arrives first: in a probe of three rows it made a float too.
 - Cause: `distinguishesWholeNumbers` is true although there is no template for `double`, so every value avoids the template and gets the server's default, float.
 - Script: load_bypasses_template_for_whole_numbers.py
+
+## Runs
+All three controls pass, and so does the command of 0.2.0 against this build's node (one run each). The attribution to a commit is from reading; its parent was not built.
+
+| Id | Violation | Repeats |
+|---|---|---|
+| 69 | a search for 42 misses the cell 42 in ['all', 'size.raw', 'size'] | 2 of 2 (a probe and the script) |
+| 70 | readers got every event, but the restarted relay exits with 1 | 2 of 2 |
+| 71 | a unique price has 3 hits in {'type': 'float'} | 2 of 2 |
+
+## Covered without a find
+- The scripts of clients-59 (CSV), 60, 61, 62 and 64 to 68 pass, as does load_resume_doubles_rows_with_dynamic_templates.py.
+- Ids under six template sets: first load by either build, then `--restart`, then without state. Nothing doubles.
+- Two rotations of three files that 0.2.0 loaded, in both load orders: correct counts. The first rotation stops once for each moved file.
+- Two relays on one topic (one broker, one partition) with delayed commits, idle periods, 12 kills, 3 takeovers and a broker kill:
+  588 events, none missing, repeated or misordered.
+
+## Changed tests
+- LoadIT is weaker: it drops the NDJSON case (now a known issue), and expects float where it expected double (see clients-71).
+- LoadSequenceIT is stricter than its parent. LoadIdentityIT, InputTest and KafkaRelayRestartIT only gain tests.
+- At 51ff2423, README.md and expected-failures.txt still list clients-68, whose script passes; by their README that fails `bin/reproduce`.
+
+## Not covered, and leads
+- clients-63 (still listed), several brokers, and a load that is killed while it sends fractions.
+- clients-70 with a cluster outage instead of a pause.
+- The last superseded relay was still running when the run ended, soon after its takeover. Whether an idle one exits with 3 before its next commit was not checked.
+- The previous tester's slowdown of a CSV without ids into an existing index was not measured again.
