@@ -23,7 +23,7 @@ A model tested commit 51ff2423 on real processes. The [README](../../README.md#k
 - leads/key_watermark_check.py (new): a fast clock, a split, a restart and old keys.
 - rollover_fields_check.py: 8 rollovers (4 aborted), 1,800 writes: no 503, and no unsearchable value.
 - history_check.py --nodes 3 --seconds 70 --seed 4411 --faults ordinary: 13,309 acknowledged writes, 117,203 delivered events; no violation. The seed drew kills, pauses, a reboot and sink faults, but no network cut.
-  Its --self-test detected 13 of 14 corruptions, but NOT skip_sink_event.
+  Its --self-test detected 13 of 14 corruptions, but not skip_sink_event, which removed the first event of a document from a refilled sink (c0). The same removal from another sink is detected (F14 B5).
 
 ## Not covered, and untried leads
 - New variants of the identity and seed fixes; the second reading of changed tests.

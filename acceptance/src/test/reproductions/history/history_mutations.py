@@ -136,9 +136,15 @@ def skip_sink_event(records):
             "sink" in consumer["config"]
             and event["origin"] == "client"
             and page["start"] > consumer["end"] + 8
+            # A refill delivers late even the optional events from the time of the creation.
+            and event["seq_no"] > find_first_sequence(consumer) + 200
         ),
     )
     page["events"].remove(event)
+
+
+def find_first_sequence(consumer):
+    return next(event["seq_no"] for page in consumer["pages"] for event in page["events"])
 
 
 def repeat_pull_event(records):
