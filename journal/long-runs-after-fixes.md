@@ -1,0 +1,31 @@
+# Long runs after the fixes
+
+All ran on one machine with 32 cores, beside other tests.
+
+## A sink that is down for 18 million events
+
+At 3691c5f3, three nodes with 12 shards saved 20 versions of 900,000 one-field documents in 357 s, while their queue was down. After its start, the
+backlog drained in 26 s. The topic had 18,000,000 events, the acknowledged ids by a digest, and each document's versions in order.
+
+`bench backlog`, which uses listings of real size, was abandoned at 2.7 million events: it would have needed about 80 GB of disk.
+
+## 48 nodes
+
+`verify --nodes 48 --max-shards 128 --faults KILL_NODE,KILL_TWO_NODES --memory 30gb --cores 16` has not reached the split from 64 to 128 shards.
+
+| Commit | Load | Result |
+|---|---|---|
+| 0eb59e0d | 360 s | Passed: 544,107 writes, 9 faults, and splits up to 64 shards |
+| 3691c5f3 | Ended early | **Failed:** not green 3 minutes after two kills. All 158,684 writes passed their checks. |
+| 3691c5f3 | 660 s | Passed: 643,839 writes, 14 faults, and splits up to 64 shards |
+
+The failed run competed with tests of a higher priority, at a load average of about 130, and its nodes kept losing the metadata leader. Its last
+health response named only an index of the alias workload, which had no search view. Overload is the presumed cause; it was not traced.
+
+## All scripts
+
+At 2be4bc6e, `consumer_history_check.py` reported 1,633 "late" snapshot copies, and as many broken chains, for a consumer that had also opted in to
+rollovers. In the printed example, the rollover's copy of the same version came first. The manual orders a snapshot's copy only before later edits, so the
+checker is probably too strict. It is unchanged.
+
+`history_with_resource_faults.py` failed in its set-up, with a busy data directory. `j29_lagging_full_voter_stops_reads.py` missed its bug in one of two runs.
