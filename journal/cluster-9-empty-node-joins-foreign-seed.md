@@ -16,11 +16,15 @@ An empty node adopted the first state that any seed returned.
 `SeedPoller` waits for all seeds, and chooses the cluster that most of them belong to. In a tie it chooses the one that lists this node;
 otherwise it logs an error and keeps asking.
 
+That fix missed the bootstrap request, which still adopted the first answer, even if it then failed. It now applies the same selection
+once every seed has answered, and gets a 409 in a tie.
+
 ## Test
 
-Three cases of `SeedPollerTest` fail without the fix. `operations/empty_node_joins_foreign_seed.py` is the first case.
+Three cases of `SeedPollerTest` fail without the first fix, and four without that of the bootstrap.
+`operations/empty_node_joins_foreign_seed.py` is the first case.
 
 ## Cost and limits
 
 A seed that hangs delays a join by up to 4 s. If only the foreign seed answers, nothing distinguishes it from the right one; different
-cluster names prevent that. A bootstrap request to an empty node still adopts the first answer.
+cluster names prevent that.

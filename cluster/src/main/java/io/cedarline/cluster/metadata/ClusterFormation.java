@@ -186,10 +186,13 @@ public final class ClusterFormation {
     }
   }
 
+  private CompletableFuture<Discovery> requestDiscovery(NodeId peer) {
+    return transport.request(
+        peer, MetadataProtocol.DISCOVER, StateVersion.of(localState.get()), DISCOVERY_TIMEOUT);
+  }
+
   private CompletableFuture<Discovery> askPeer(NodeId peer) {
-    return transport
-        .request(
-            peer, MetadataProtocol.DISCOVER, StateVersion.of(localState.get()), DISCOVERY_TIMEOUT)
+    return requestDiscovery(peer)
         .thenCompose(answer -> localState.accept(answer.update().deltas()).thenApply(_ -> answer));
   }
 
@@ -219,7 +222,9 @@ public final class ClusterFormation {
         localState.get().isFormed()
             ? completedFuture(localState.get())
             : Futures.collectAll(
-                    candidates.stream().map(peer -> requireAnswer(peer, askPeer(peer))).toList())
+                    candidates.stream()
+                        .map(peer -> requireAnswer(peer, requestDiscovery(peer)))
+                        .toList())
                 .thenCompose(answers -> formCluster(voters, answers));
     return formed.thenCompose(this::announceCluster);
   }
@@ -258,10 +263,28 @@ public final class ClusterFormation {
                         .formatted(peer, Futures.unwrap(failure).getMessage()))));
   }
 
+  private CompletableFuture<ClusterState> joinCluster(List<StateDelta> seedStates) {
+    StateDelta selected =
+        seedPoller
+            .selectState(seedStates)
+            .orElseThrow(
+                () ->
+                    new CedarlineException(
+                        LocalState.CLUSTER_MISMATCH,
+                        "cannot bootstrap: the seeds %s belong to different clusters; correct [seeds]"
+                            .formatted(new TreeSet<>(seeds.keySet()))));
+    return localState.accept(List.of(selected));
+  }
+
   private CompletableFuture<ClusterState> formCluster(
       List<NodeId> voters, List<Discovery> answers) {
     if (localState.get().isFormed()) {
       return completedFuture(localState.get());
+    }
+    List<StateDelta> states =
+        answers.stream().flatMap(answer -> answer.update().deltas().stream()).toList();
+    if (!states.isEmpty()) {
+      return joinCluster(states);
     }
     for (Discovery answer : answers) {
       if (answer.hasData()) {

@@ -59,7 +59,8 @@ final class SeedPoller {
         .exceptionally(_ -> List.of());
   }
 
-  private Optional<StateDelta> selectState(List<StateDelta> states) {
+  /** Returns none if {@code states} is empty, or if several clusters rank highest. */
+  Optional<StateDelta> selectState(List<StateDelta> states) {
     long highestRank =
         states.stream().mapToLong(state -> computeRank(state, states)).max().orElse(0);
     List<StateDelta> best =
