@@ -14,6 +14,9 @@ public interface MappingRegistry {
    * that is then current, whether or not it is the proposed one. Fails within a bounded time if the
    * metadata group has no leader or the generation no longer exists.
    *
+   * <p>If the pending generation refuses every document that needs {@code proposed}, stores nothing
+   * and completes with the pending definition.
+   *
    * @param extender adds the fields of the same documents to the current definitions of the
    *     generations, which are stored in one change; any thread may call it
    */

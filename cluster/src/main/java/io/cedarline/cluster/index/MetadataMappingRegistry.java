@@ -123,6 +123,22 @@ public final class MetadataMappingRegistry implements MappingRegistry {
   }
 
   /**
+   * During a rollover, returns the active definition that {@code proposed} extends. The documents
+   * are mapped again, because the shard may have checked them against an older pending definition.
+   */
+  private static Optional<IndexDefinition> findActivePredecessor(
+      List<IndexDefinition> known, IndexDefinition proposed) {
+    if (known.size() < 2) {
+      return Optional.empty();
+    }
+    return Optional.of(known.getFirst())
+        .filter(
+            active ->
+                active.generation() == proposed.generation()
+                    && active.version() + 1 == proposed.version());
+  }
+
+  /**
    * Returns {@code base} and then the other generation, if any, with the fields of {@code batch}.
    */
   private static List<IndexDefinition> addFields(
@@ -142,23 +158,28 @@ public final class MetadataMappingRegistry implements MappingRegistry {
     IndexDefinition first = batch.getFirst().definition;
     List<IndexDefinition> known = listDefinitions(first.uuid());
     Optional<IndexDefinition> successor = findSuccessor(known, first);
-    IndexDefinition base = successor.orElse(first);
+    Optional<IndexDefinition> stored = successor.or(() -> findActivePredecessor(known, first));
+    IndexDefinition base = stored.orElse(first);
     List<IndexDefinition> extended = addFields(batch, base, known);
-    if (successor.isPresent() && extended.getFirst().equals(base)) {
-      return completedFuture(base);
+    if (stored.isPresent() && extended.getFirst().equals(base)) {
+      // Without a successor, the pending generation refuses the documents, so the shard needs its
+      // definition. If the local state lags instead, the read updates it for the next proposal.
+      return successor.isPresent()
+          ? completedFuture(base)
+          : metadata.readLatestState(selectTimeout()).thenApply(_ -> known.getLast());
     }
     IndexDefinition proposed =
         new IndexDefinition(
             base.name(),
             base.uuid(),
-            successor.isPresent() ? base.version() + 1 : base.version(),
+            stored.isPresent() ? base.version() + 1 : base.version(),
             base.generation(),
             base.settingsJson(),
             extended.getFirst().mappingsJson());
     return metadata
         .submit(
             new ReplaceDefinitions(extendGenerations(known, proposed, extended.getLast()), false),
-            metadata.isStateCurrent() ? TIMEOUT : TIMEOUT_WITHOUT_LEASE)
+            selectTimeout())
         .exceptionallyCompose(
             failure ->
                 Failures.hasType(failure, ReplaceDefinitions.OUTDATED)
@@ -171,6 +192,10 @@ public final class MetadataMappingRegistry implements MappingRegistry {
                         createError("generation " + proposed.generation() + " has ended"))
                     : storeBatch(batch),
             executor);
+  }
+
+  private Duration selectTimeout() {
+    return metadata.isStateCurrent() ? TIMEOUT : TIMEOUT_WITHOUT_LEASE;
   }
 
   /** Returns the active definition first, or none for an unknown index. */

@@ -6,11 +6,14 @@ import static io.cedarline.cluster.simulation.SimulatedCluster.parseJson;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.cluster.document.WriteItem;
 import io.cedarline.cluster.document.WriteResult;
 import io.cedarline.cluster.simulation.SimulatedCluster;
 import io.cedarline.cluster.simulation.TestDocuments;
 import io.cedarline.cluster.state.Task;
+import io.cedarline.common.index.IndexDefinition;
+import io.cedarline.shard.ShardReplica;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -96,5 +99,38 @@ class RolloverFieldTypeTest {
         .containsExactly(200, 400, 200);
     fixture.finishTask(rollover);
     assertThat(getProperties(cluster).fieldNames()).toIterable().containsOnly("size", "other");
+  }
+
+  @Test
+  void documentThatOnlyThePendingGenerationRefusesAddsNoFieldToTheActiveOne() {
+    SimulatedCluster cluster = SimulatedCluster.start(1, 3);
+    String mappings = "{\"properties\": {\"details\": {\"type\": \"object\", \"dynamic\": %b}}}";
+    GuaranteeFixture fixture =
+        new GuaranteeFixture(
+            cluster,
+            "{'settings': {'number_of_shards': 1}, 'mappings': " + mappings.formatted(false) + "}");
+    ObjectNode body = parseJson("{\"mappings\": " + mappings.formatted(true) + "}");
+    cluster.await(fixture.getProcess().getTasks().startRollover(INDEX, body, TIMEOUT));
+    ShardReplica replica =
+        fixture.getProcess().getLocalShards().findReplica(fixture.findShard("a")).orElseThrow();
+    cluster.getScheduler().runUntil(() -> replica.getStatus().rollover() != null);
+
+    CompletableFuture<WriteResult> first = startWrite(fixture, "a", "{'details': {'size': 42}}");
+    // The second write arrives while the metadata group stores the field of the first.
+    cluster.runFor(Duration.ofMillis(1));
+    CompletableFuture<WriteResult> second =
+        startWrite(fixture, "b", "{'details': {'size': 'XL'}, 'weight': 1}");
+
+    assertThat(List.of(first, second))
+        .map(cluster::await)
+        .map(TestDocuments::getStatus)
+        .containsExactly(200, 400);
+    IndexDefinition active = cluster.getState().indices().get(INDEX).definition();
+    assertThat(active.generation()).isEqualTo(1);
+    assertThat(getProperties(cluster).fieldNames()).toIterable().containsOnly("details");
+    assertThat(active.version()).isEqualTo(1);
+
+    fixture.saveDocuments("c", 1, "{'weight': 2.5}");
+    assertThat(getProperties(cluster).path("weight").path("type").asText()).isEqualTo("float");
   }
 }

@@ -320,7 +320,8 @@ public final class WriteQueue {
         .resume(mappingRegistry.compareAndSet(extended, extender))
         .thenCompose(
             current -> {
-              if (current.version() < extended.version()) {
+              if (current.generation() == extended.generation()
+                  && current.version() < extended.version()) {
                 throw new IllegalStateException(
                     "the metadata holds version %d of the index, expected at least %d"
                         .formatted(current.version(), extended.version()));
