@@ -44,7 +44,15 @@ final class Housekeeper {
   }
 
   private void scheduleLayoutTask() {
-    nextLayoutTask = Deadline.after(options.duration.dividedBy(12));
+    nextLayoutTask = Deadline.after(computeLayoutInterval(options.duration, options.maxShardCount));
+  }
+
+  /** Leaves half of {@code duration} for the reshards and for the rollovers between them. */
+  static Duration computeLayoutInterval(Duration duration, int maxShardCount) {
+    int reshardCount =
+        Integer.numberOfLeadingZeros(Operator.INITIAL_SHARD_COUNT)
+            - Integer.numberOfLeadingZeros(maxShardCount);
+    return duration.dividedBy(Math.max(12, 4 * reshardCount));
   }
 
   private void scheduleRepair() {

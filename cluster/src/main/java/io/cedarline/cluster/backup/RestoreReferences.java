@@ -76,7 +76,12 @@ public record RestoreReferences(
         formerIndices.putIfAbsent(
             uuid,
             new WriteHistory.FormerIndex(
-                uuid, former.name(), former.fencedMillis(), 0, state.version() + 1));
+                uuid,
+                former.name(),
+                former.switchMillis(),
+                former.fencedMillis(),
+                0,
+                state.version() + 1));
       }
     }
     return new WriteHistory(

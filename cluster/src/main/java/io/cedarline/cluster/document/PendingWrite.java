@@ -104,10 +104,12 @@ final class PendingWrite implements ShardBatches.Part<ClientMutation, WriteOutco
     }
     template.requireStableNumber(resolved);
     mutation = template.createMutation(resolved, indexName, IdDerivation.CURRENT, resolution);
-    if (!mutation.key().generated()) {
+    if (!mutation.key().generated() && resolved.latestSwitchMillis().isPresent()) {
       mutation =
           mutation.withFingerprint(
-              mutation.fingerprint().withFormerAliases(resolved.formerAliases()));
+              mutation
+                  .fingerprint()
+                  .withLatestSwitch(item.index(), resolved.latestSwitchMillis().getAsLong()));
     }
     hash = RoutingHash.compute(mutation.documentId());
   }
@@ -127,7 +129,10 @@ final class PendingWrite implements ShardBatches.Part<ClientMutation, WriteOutco
             .createMutation(
                 resolved, location.indexName(), location.derivation(), getRequest().resolution());
     return resolved.featureLevel() >= FeatureLevel.SECOND
-        ? former.withFingerprint(former.fingerprint().withLookupAlias(item.index()))
+        ? former.withFingerprint(
+            former
+                .fingerprint()
+                .withLookupAlias(item.index(), resolved.getSwitchMillis(location.indexUuid())))
         : former;
   }
 

@@ -7,7 +7,6 @@ import io.cedarline.cluster.index.IndexAdministration;
 import io.cedarline.cluster.metadata.MetadataClient;
 import io.cedarline.cluster.routing.Deadline;
 import io.cedarline.cluster.routing.Failures;
-import io.cedarline.cluster.state.Alias;
 import io.cedarline.cluster.state.ClusterState;
 import io.cedarline.cluster.state.IndexMetadata;
 import io.cedarline.cluster.state.IndexNames;
@@ -16,11 +15,10 @@ import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.index.IndexSettings;
 import io.cedarline.common.runtime.FeatureLevel;
-import io.cedarline.shard.mutation.AliasFilter;
 import io.cedarline.shard.write.StoredOutcomes;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
@@ -31,9 +29,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the write index of a name, and creates a missing index. Thread-safe. */
 final class WriteTargetResolver {
-  /** More would fill an {@link AliasFilter}. */
-  private static final int MAX_FORMER_ALIAS_COUNT = 8;
-
   private static final int MAX_CACHED_SETTINGS_COUNT = 1024;
 
   /** What the items that share one resolution of their index have in common. */
@@ -222,7 +217,9 @@ final class WriteTargetResolver {
         state.featureLevel(),
         state.getWriteHistory(name),
         collectLegacyFenceVersions(state, name, index),
-        collectFormerAliases(state, index),
+        state.featureLevel() < FeatureLevel.SECOND
+            ? OptionalLong.empty()
+            : WriteTarget.findLatestSwitch(state.streamFormerIndices(), index.uuid()),
         settings.isIdempotencyRequired(),
         settings.getReplicaCount() + 1,
         refusal);
@@ -239,26 +236,5 @@ final class WriteTargetResolver {
         .distinct()
         .collect(
             Collectors.toMap(uuid -> uuid, uuid -> state.fenceVersions().getOrDefault(uuid, 0L)));
-  }
-
-  private static AliasFilter collectFormerAliases(ClusterState state, IndexMetadata index) {
-    List<String> formerAliases =
-        state.writeHistories().entrySet().stream()
-            .filter(
-                entry ->
-                    entry.getValue().formerIndices().stream()
-                        .anyMatch(former -> former.uuid().equals(index.uuid())))
-            .map(Map.Entry::getKey)
-            .limit(MAX_FORMER_ALIAS_COUNT)
-            .toList();
-    if (formerAliases.isEmpty() || state.featureLevel() < FeatureLevel.SECOND) {
-      return AliasFilter.EMPTY;
-    }
-    Stream<String> currentAliases =
-        state.aliases().values().stream()
-            .filter(alias -> alias.getWriteIndexNames().contains(index.name()))
-            .map(Alias::name);
-    return AliasFilter.of(
-        formerAliases, Stream.concat(Stream.of(index.name()), currentAliases).toList());
   }
 }

@@ -60,8 +60,7 @@ public final class WriteHistoryAger implements ClusterController {
         aged.add(
             former.stateVersion() > sinceVersion
                 ? former
-                : new FormerIndex(
-                    former.uuid(), former.name(), former.fencedMillis(), ageMillis, nextVersion));
+                : former.withFence(former.fencedMillis(), ageMillis, nextVersion));
       }
       return new WriteHistory(
           aged, history.keyTimeFloor(), history.removedAlias(), history.hadConsumers());

@@ -45,8 +45,9 @@ record WriteHistoryPlanner(ClusterState before, ClusterState after, long epochMi
             .collect(Collectors.toMap(IndexMetadata::uuid, index -> index));
     ClusterStateBuilder builder = after.toBuilder();
     Map<String, Long> floorsByUnusedName = new TreeMap<>();
+    long switchMillis = before.computeNextSwitchMillis(epochMillis);
     for (String name : names) {
-      WriteHistory history = deriveHistory(name, indicesByUuid);
+      WriteHistory history = deriveHistory(name, indicesByUuid, switchMillis);
       builder.putWriteHistory(name, history);
       if (!after.containsName(name) && history.formerIndices().isEmpty()) {
         floorsByUnusedName.put(name, history.keyTimeFloor());
@@ -59,15 +60,19 @@ record WriteHistoryPlanner(ClusterState before, ClusterState after, long epochMi
     return builder.build();
   }
 
-  private WriteHistory deriveHistory(String name, Map<UUID, IndexMetadata> indicesByUuid) {
+  private WriteHistory deriveHistory(
+      String name, Map<UUID, IndexMetadata> indicesByUuid, long switchMillis) {
+    long version = before.version() + 1;
     WriteHistory history = after.getWriteHistory(name);
     List<FormerIndex> candidates = new ArrayList<>();
     findWriteIndex(before, name)
-        .map(index -> createFormerIndex(index.uuid(), index.name()))
+        .map(
+            index ->
+                new FormerIndex(index.uuid(), index.name(), switchMillis, epochMillis, 0, version))
         .ifPresent(candidates::add);
     for (FormerIndex former : history.formerIndices()) {
       candidates.add(
-          wasFencePending(name, former) ? createFormerIndex(former.uuid(), former.name()) : former);
+          wasFencePending(name, former) ? former.withFence(epochMillis, 0, version) : former);
     }
     findWriteIndex(after, name)
         .ifPresent(current -> candidates.removeIf(former -> isReplacedBy(former, current)));
@@ -140,10 +145,6 @@ record WriteHistoryPlanner(ClusterState before, ClusterState after, long epochMi
   /** An unfinished restore has accepted no write. */
   private boolean wasRestoring(FormerIndex former) {
     return before.findIndex(former.uuid()).filter(IndexMetadata::restoring).isPresent();
-  }
-
-  private FormerIndex createFormerIndex(UUID indexUuid, String indexName) {
-    return new FormerIndex(indexUuid, indexName, epochMillis, 0, before.version() + 1);
   }
 
   private boolean wasFencePending(String name, FormerIndex former) {

@@ -29,15 +29,25 @@ public record WriteHistory(
   /**
    * A former write index.
    *
+   * @param switchMillis when the name left it, from {@link ClusterState#computeNextSwitchMillis}
    * @param fencedMillis the wall-clock time until which it may have accepted writes to the name
    * @param ageMillis the monotonic time that has certainly passed since then
    * @param stateVersion the version that last set {@code ageMillis}
    */
   public record FormerIndex(
-      UUID uuid, String name, long fencedMillis, long ageMillis, long stateVersion) {
+      UUID uuid,
+      String name,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long switchMillis,
+      long fencedMillis,
+      long ageMillis,
+      long stateVersion) {
     /** Returns a time above that of every dated key that the index got through the name. */
     public long getKeyTimeBound() {
       return fencedMillis + MAX_CLOCK_SKEW.toMillis();
+    }
+
+    public FormerIndex withFence(long fencedMillis, long ageMillis, long stateVersion) {
+      return new FormerIndex(uuid, name, switchMillis, fencedMillis, ageMillis, stateVersion);
     }
   }
 

@@ -15,6 +15,7 @@ import io.cedarline.cluster.simulation.SimulatedCluster;
 import io.cedarline.cluster.simulation.SimulatedNode;
 import io.cedarline.cluster.simulation.TestDocuments;
 import io.cedarline.cluster.state.ClusterState;
+import io.cedarline.common.simulation.KnownIssue;
 import io.cedarline.shard.mutation.IdempotencyKey;
 import io.cedarline.shard.mutation.Operation;
 import java.time.Duration;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -315,6 +317,67 @@ class AliasSwitchTest {
 
     assertThat(awaitWrite("a", "key")).isEqualTo(original);
     assertThat(countWrites("a")).isOne();
+  }
+
+  @Test
+  void retryKeepsAnOutcomeThatWasStoredBeforeTheAliasReturned() {
+    switchAlias("second");
+    WriteResult original = cluster.await(write(node, createIndexItem("first", "a", "{}", "key")));
+    switchAlias("first");
+    assertThat(awaitWrite("a", "key")).isEqualTo(original);
+    switchAlias("second");
+
+    assertThat(awaitWrite("a", "key")).isEqualTo(original);
+    assertThat(countWrites("a")).isOne();
+  }
+
+  @Test
+  @KnownIssue(id = "core-33", message = "index of the retry")
+  void retryOfADualWriteKeepsItsResponseAfterASecondSwitch() {
+    switchAlias("second");
+    cluster.await(write(node, createIndexItem("first", "a", "{}", "key")));
+    assertThat(awaitWrite("a", "key").indexName()).isEqualTo("second");
+    switchAlias("first");
+    switchAlias("second");
+
+    WriteResult retry = awaitWrite("a", "key");
+    assertThat(countWrites("a")).isEqualTo(2);
+    assertThat(retry.indexName()).as("index of the retry").isEqualTo("second");
+  }
+
+  @Test
+  void dualWritesReachTheNewIndexWhileManyAliasesMove() {
+    List<String> aliases = IntStream.range(0, 20).mapToObj(i -> "tenant-" + i).toList();
+    aliases.forEach(alias -> updateAlias(AliasAction.Type.ADD, "first", alias));
+    for (String alias : aliases) {
+      updateAlias(AliasAction.Type.REMOVE, "first", alias);
+      updateAlias(AliasAction.Type.ADD, "second", alias);
+      cluster.await(write(node, createIndexItem("first", alias, "{}", "key")));
+
+      assertThat(cluster.await(write(node, createIndexItem(alias, alias, "{}", "key"))).indexName())
+          .isEqualTo("second");
+    }
+  }
+
+  private void shiftWallClocks(Duration offset) {
+    cluster.getNodes().forEach(each -> each.getRuntime().shiftWallClock(offset));
+    cluster.runFor(Duration.ofSeconds(5));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"first, false", "live, true"})
+  void retryKeepsItsOutcomeIfTheClocksStepBackBetweenTwoSwitches(
+      String name, boolean returnsReader) {
+    updateAlias(AliasAction.Type.ADD, "first", "reader");
+    updateAlias(AliasAction.Type.REMOVE, "first", "reader");
+    WriteResult original = cluster.await(write(node, createIndexItem(name, "a", "{}", "key")));
+    if (returnsReader) {
+      updateAlias(AliasAction.Type.ADD, "first", "reader");
+    }
+    shiftWallClocks(Duration.ofHours(-1));
+    switchAlias("second");
+
+    assertThat(awaitWrite("a", "key")).isEqualTo(original);
   }
 
   @Test

@@ -64,6 +64,7 @@ final class BackupJson {
   static ObjectNode renderWriteHistories(
       ClusterState state, IndexMetadata index, long epochMillis) {
     ObjectNode rendered = Json.MAPPER.createObjectNode();
+    long switchMillis = state.computeNextSwitchMillis(epochMillis);
     state
         .writeHistories()
         .forEach(
@@ -79,7 +80,8 @@ final class BackupJson {
                 // one.
                 if (alias != null && alias.getWriteIndexNames().contains(index.name())) {
                   writeIndices.addFirst(
-                      new WriteHistory.FormerIndex(index.uuid(), index.name(), epochMillis, 0, 0));
+                      new WriteHistory.FormerIndex(
+                          index.uuid(), index.name(), switchMillis, epochMillis, 0, 0));
                 }
                 rendered.set(
                     name,
@@ -93,11 +95,15 @@ final class BackupJson {
     ObjectNode body = Json.MAPPER.createObjectNode().put("key_time_floor", history.keyTimeFloor());
     ArrayNode formerIndices = body.putArray("former_indices");
     for (WriteHistory.FormerIndex former : history.formerIndices()) {
-      formerIndices
-          .addObject()
-          .put("uuid", former.uuid().toString())
-          .put("name", former.name())
-          .put("fenced_millis", former.fencedMillis());
+      ObjectNode entry =
+          formerIndices
+              .addObject()
+              .put("uuid", former.uuid().toString())
+              .put("name", former.name())
+              .put("fenced_millis", former.fencedMillis());
+      if (former.switchMillis() > 0) {
+        entry.put("switch_millis", former.switchMillis());
+      }
     }
     return body;
   }
@@ -227,6 +233,7 @@ final class BackupJson {
         new WriteHistory.FormerIndex(
             parseUuid(options.requireString("uuid")),
             options.requireString("name"),
+            body.has("switch_millis") ? readPosition(options, "switch_millis") : 0,
             readPosition(options, "fenced_millis"),
             0,
             0);
