@@ -38,7 +38,7 @@ public record Fingerprint(long high, long low) {
   }
 
   public boolean matchesRequest(Fingerprint other) {
-    return isTagged() || other.isTagged()
+    return (isTagged() || other.isTagged())
         ? (high & ~NAME_MASK) == (other.high & ~NAME_MASK)
         : equals(other);
   }
