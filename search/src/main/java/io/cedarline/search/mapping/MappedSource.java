@@ -1,6 +1,7 @@
 package io.cedarline.search.mapping;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.runtime.AbortedException;
 import io.cedarline.search.analysis.AnalysisBudget;
 import java.util.Collections;
@@ -23,9 +24,19 @@ public record MappedSource(IndexSchema schema, ObjectNode source) {
    */
   public void validateAnalysis(Supplier<Optional<MappedSource>> storedFinder) {
     AnalysisLosses losses = findLosses(_ -> true);
-    if (!losses.reasons().isEmpty()
-        && storedFinder.get().filter(stored -> inheritsLosses(losses, stored)).isEmpty()) {
-      throw FieldType.createError(losses.reasons().values().iterator().next());
+    if (losses.reasons().isEmpty()) {
+      return;
+    }
+    MappedSource stored =
+        storedFinder
+            .get()
+            .filter(found -> found.findLosses(_ -> true).containsAll(losses))
+            .orElseThrow(() -> createError(losses));
+    Set<String> changedFields = findChangedFields(stored);
+    if (losses.reasons().containsKey(BUDGET_KEY)) {
+      validateBeyondBudget(stored, changedFields);
+    } else if (affectsFields(losses, changedFields)) {
+      throw createError(losses);
     }
   }
 
@@ -38,18 +49,30 @@ public record MappedSource(IndexSchema schema, ObjectNode source) {
     }
   }
 
-  private boolean inheritsLosses(AnalysisLosses losses, MappedSource stored) {
-    if (!stored.findLosses(_ -> true).containsAll(losses)) {
-      return false;
+  /**
+   * An exceeded budget hides all other losses, so this also analyses without one, as indexing does.
+   */
+  private void validateBeyondBudget(MappedSource stored, Set<String> changedFields) {
+    AnalysisLosses changedLosses = findLosses(changedFields::contains);
+    if (!changedLosses.reasons().isEmpty()) {
+      throw createError(changedLosses);
     }
-    Set<String> changedFields = findChangedFields(stored);
-    if (losses.reasons().containsKey(BUDGET_KEY)) {
-      // Indexing has no budget, so no field is cut off.
-      return findLosses(changedFields::contains).reasons().isEmpty();
+    AnalysisLosses losses = schema.findAnalysisLosses(source, _ -> true);
+    if (!losses.reasons().isEmpty()
+        && (affectsFields(losses, changedFields)
+            || !stored.schema.findAnalysisLosses(stored.source, _ -> true).containsAll(losses))) {
+      throw createError(losses);
     }
+  }
+
+  private static boolean affectsFields(AnalysisLosses losses, Set<String> fields) {
     return losses.affectsAllFields()
-        ? changedFields.isEmpty()
-        : Collections.disjoint(changedFields, losses.reasons().keySet());
+        ? !fields.isEmpty()
+        : !Collections.disjoint(fields, losses.reasons().keySet());
+  }
+
+  private static CedarlineException createError(AnalysisLosses losses) {
+    return FieldType.createError(losses.reasons().values().iterator().next());
   }
 
   /** Returns the analysed fields that have values, other than those in {@code stored}. */

@@ -47,6 +47,10 @@ class MappedSourceTest {
           {'title': 'LONG'}  | {'title': 'LONG'}                    | keyword  | false
           {'title': 'LONG'}  | {'title': 'LONG'}                    | folded   | false
           {'path': 'PATH'}   | {'path': 'PATH', 'title': 'oak'}     | standard | false
+          {'folded': 'LONG', 'title': 'LONG'} | {'folded': 'LONG', 'title': 'LONG'} | keyword | false
+          {'folded': 'LONG', 'title': 'PATH'} | {'folded': 'LONG', 'title': 'PATH'} | path    | false
+          {'folded': 'LONG', 'title': 'LONG'} | {'folded': 'LONG', 'title': 'LONG'} | english | true
+          {'folded': 'LONG', 'whole': 'LONG'} | {'folded': 'LONG', 'whole': 'LONG', 'title': 'oak'} | english | true
           """)
   void onlyALossThatTheStoredDocumentHasIsAccepted(
       String storedJson, String json, String titleAnalyzer, boolean isAccepted) {
