@@ -54,7 +54,8 @@ public final class SearchOutcomes {
 
   private record Adders(LongAdder successes, LongAdder failures) {
     Counts drainCounts() {
-      return new Counts(successes.sumThenReset(), failures.sumThenReset());
+      // A revoked success may have been drained already.
+      return new Counts(Math.max(0, successes.sumThenReset()), failures.sumThenReset());
     }
   }
 
@@ -84,6 +85,15 @@ public final class SearchOutcomes {
 
   void countFailure(IndexDefinition index) {
     getAdders(index.uuid()).failures.increment();
+  }
+
+  /** Replaces the counted success of a search of {@code indices} with a failure. */
+  void revokeSuccess(List<IndexDefinition> indices) {
+    for (IndexDefinition index : indices) {
+      getAdders(index.uuid()).successes.decrement();
+      countFailure(index);
+    }
+    unattributed.successes.decrement();
   }
 
   void countFailureOfUnknownIndex() {

@@ -202,12 +202,38 @@ public final class SearchService {
 
   /** Health must see the searches that are refused before their indices are resolved. */
   public void countRefusal(Function<ClusterState, List<IndexMetadata>> resolver) {
+    findIndices(resolver).forEach(outcomes::countFailure);
+  }
+
+  /**
+   * Calls {@code renderer} after a successful {@link #search} with the same {@code resolver} and
+   * {@code request}. If it is refused for overload, that search counts as a failure.
+   */
+  public <T> T renderResponse(
+      Function<ClusterState, List<IndexMetadata>> resolver,
+      SearchRequest request,
+      Supplier<T> renderer) {
     try {
-      resolver
-          .apply(metadata.getState())
-          .forEach(index -> outcomes.countFailure(index.definition()));
+      return renderer.get();
+    } catch (CedarlineException e) {
+      if (e.getType().equals(ErrorType.REJECTED)) {
+        PointInTimeReference pointInTime = request.pointInTime();
+        outcomes.revokeSuccess(
+            findIndices(
+                pointInTime == null
+                    ? resolver
+                    : PointInTimeId.decode(pointInTime.id())::resolveIndices));
+      }
+      throw e;
+    }
+  }
+
+  private List<IndexDefinition> findIndices(Function<ClusterState, List<IndexMetadata>> resolver) {
+    try {
+      return resolver.apply(metadata.getState()).stream().map(IndexMetadata::definition).toList();
     } catch (CedarlineException _) {
       // The search names no existing index.
+      return List.of();
     }
   }
 
@@ -371,15 +397,24 @@ public final class SearchService {
       checkResultWindow(index, settings.getMaxResultWindow(), request);
       usesCache &= settings.isRequestCacheEnabled();
     }
-    // A search that joins an equal one needs this memory too, and is shed like any other.
-    context.memory().reserve(SearchOperation.estimateByteCount(request));
     return outcomes
-        .countOutcome(context, indices, dispatcher.dispatchSearch(context, indices, usesCache))
+        .countOutcome(context, indices, reserveAndDispatch(context, indices, usesCache))
         .thenApply(
             response -> {
               recentSearches.recordSearch(context, indices);
               return response;
             });
+  }
+
+  private CompletableFuture<SearchResponse> reserveAndDispatch(
+      SearchContext context, List<IndexDefinition> indices, boolean usesCache) {
+    try {
+      // A search that joins an equal one needs this memory too, and is shed like any other.
+      context.memory().reserve(SearchOperation.estimateByteCount(context.request()));
+    } catch (CedarlineException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+    return dispatcher.dispatchSearch(context, indices, usesCache);
   }
 
   public RecentSearches getRecentSearches() {

@@ -4,18 +4,28 @@ import static io.cedarline.cluster.simulation.SimulatedCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarline.cluster.routing.Deadline;
+import io.cedarline.cluster.search.SearchOptions;
+import io.cedarline.cluster.search.SearchService;
 import io.cedarline.cluster.simulation.SimulatedCluster;
 import io.cedarline.cluster.simulation.SimulatedNode;
 import io.cedarline.cluster.simulation.TestDocuments;
 import io.cedarline.cluster.simulation.TestSearches;
+import io.cedarline.cluster.state.ClusterState;
+import io.cedarline.cluster.state.IndexMetadata;
+import io.cedarline.cluster.state.IndexNames;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.ShardId;
+import io.cedarline.common.runtime.MemoryReservation;
 import io.cedarline.common.runtime.WorkerPool;
+import io.cedarline.search.request.SearchRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -199,6 +209,40 @@ class HealthTest {
     cluster.runFor(Duration.ofSeconds(1));
 
     assertThat(cluster.await(requestHealth(INDEX)).getStatus()).isEqualTo(HealthStatus.YELLOW);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void searchesWithoutMemoryForTheirResultsAreRed(boolean failsInRendering) {
+    SearchService searches = cluster.getProcess(1).getSearch();
+    Function<ClusterState, List<IndexMetadata>> resolver =
+        state -> IndexNames.resolveAll(state, INDEX, false);
+    SearchRequest request = SearchRequest.parse(SimulatedCluster.parseJson("{}"), 0);
+    CedarlineException refusal = new CedarlineException(ErrorType.REJECTED, "no request memory");
+    MemoryReservation memory =
+        _ -> {
+          if (!failsInRendering) {
+            throw refusal;
+          }
+        };
+    for (int i = 0; i < 20; i++) {
+      CompletableFuture<?> response =
+          searches
+              .search(resolver, request, SearchOptions.DEFAULT, memory)
+              .thenApply(
+                  _ ->
+                      searches.renderResponse(
+                          resolver,
+                          request,
+                          () -> {
+                            throw refusal;
+                          }));
+      cluster.getScheduler().runUntil(response::isDone);
+      assertThat(response.exceptionNow()).isSameAs(refusal);
+    }
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(cluster.await(requestHealth(INDEX)).getStatus()).isEqualTo(HealthStatus.RED);
   }
 
   @Test

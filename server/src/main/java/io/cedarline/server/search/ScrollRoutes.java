@@ -187,7 +187,10 @@ final class ScrollRoutes {
                     () -> {
                       ScrollId next = page.createNextId(response, nextKind);
                       return new Page(
-                          page.render(response, next, format, renderer),
+                          searches.renderResponse(
+                              _ -> List.of(),
+                              page.getRequest(),
+                              () -> page.render(response, next, format, renderer)),
                           next,
                           response.hits().isEmpty());
                     }));

@@ -134,7 +134,12 @@ public final class SearchRoutes {
       PointInTimeId.decode(pointInTime.id()).checkAccess(request.getPrincipal());
     }
     ResponseRenderer responses = new ResponseRenderer(searches.getMemoryPool(), memory);
-    Function<SearchResponse, RestResponse> renderer = fields.andThen(responses::renderObject);
+    Function<SearchResponse, RestResponse> renderer =
+        response ->
+            searches.renderResponse(
+                call.indices().createOpenLookup(),
+                call.request(),
+                () -> responses.renderObject(fields.apply(response)));
     CompletableFuture<SearchResponse> result =
         CollapseExpansion.search(
             call.request(),
