@@ -40,7 +40,7 @@ The tables describe each bug when its test was written. Many have been fixed sin
 | clients-3, clients-31, clients-56, core-25, history-6, leads-6, leads-7, operations-5, operations-23, operations-29, operations-33, J13, J16, J18, J29 | The first script showed a remaining case of each. |
 | history-5 | The first script waited for green health on one node with replicas. |
 | operations-18 | Shown in the simulator, by `WrongValueTest`. |
-| J22 | At Lord Howe's clock changes, empty and filled buckets have the same starts (`j22_empty_bucket_moves_at_clock_change.py` passes). The difference from OpenSearch has no test. |
+| J22 | At Lord Howe's clock changes, empty and filled buckets have the same starts (`j22_empty_bucket_moves_at_clock_change.py` passes). The difference from OpenSearch was [another one](J22-small-differences.md). |
 | clients-1, clients-4 | No script was attempted. |
 
 ## Scripts that did not show their bug

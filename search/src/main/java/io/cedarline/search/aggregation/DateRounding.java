@@ -85,6 +85,19 @@ record DateRounding(
     return findBucket(bound + offsetMillis);
   }
 
+  /** OpenSearch compares a bucket's shifted start with hard bounds that are not shifted. */
+  @Override
+  public long findFirstAllowedCode(double minimum) {
+    long start = findBoundBucket(minimum) - offsetMillis;
+    long code = round(start);
+    return code < start ? getNextBucket(code) : code;
+  }
+
+  @Override
+  public long findLastAllowedCode(double maximum) {
+    return findBoundBucket(maximum) - offsetMillis - 1;
+  }
+
   private long round(long epochMillis) {
     return findStart(epochMillis - offsetMillis) + offsetMillis;
   }
@@ -133,7 +146,12 @@ record DateRounding(
       return localStart - zoneRules.getOffset(dateTime).getTotalSeconds() * 1000L;
     }
     if (transition.isGap()) {
-      return transition.getInstant().toEpochMilli();
+      long transitionMillis = transition.getInstant().toEpochMilli();
+      // As in OpenSearch, a calendar unit below a day whose start is skipped joins the previous
+      // one.
+      return unit == null || startsAtMidnight()
+          ? transitionMillis
+          : findStart(transitionMillis - 1);
     }
     // A repeated hour is two buckets, but a day with two midnights is one.
     long first = localStart - transition.getOffsetBefore().getTotalSeconds() * 1000L;

@@ -66,21 +66,33 @@ record HistogramAggregation(
     return bound == null ? defaultCode : rounding.findBoundBucket(format.parseBound(bound));
   }
 
-  /** A histogram drops a bucket that starts below the minimum; a date histogram keeps it. */
   private long findFirstAllowedCode(ValueFormat format) {
     JsonNode minimum = hardBounds.minimum();
-    long code = findBucket(minimum, Long.MIN_VALUE, format);
-    boolean isDropped =
-        minimum != null
-            && rounding instanceof NumberRounding
-            && rounding.getStart(code) < format.parseBound(minimum);
-    return isDropped ? rounding.getNextBucket(code) : code;
+    return minimum == null
+        ? Long.MIN_VALUE
+        : rounding.findFirstAllowedCode(format.parseBound(minimum));
   }
 
-  /** A histogram keeps the bucket that contains the maximum; a date histogram drops it. */
   private long findLastAllowedCode(ValueFormat format) {
-    long code = findBucket(hardBounds.maximum(), Long.MAX_VALUE, format);
-    return rounding instanceof DateRounding ? code - 1 : code;
+    JsonNode maximum = hardBounds.maximum();
+    return maximum == null
+        ? Long.MAX_VALUE
+        : rounding.findLastAllowedCode(format.parseBound(maximum));
+  }
+
+  /** The bucket that contains a hard bound can be added, even if it collects no documents. */
+  private long findFirstExtendedCode(ValueFormat format) {
+    long code = findBucket(extendedBounds.minimum(), Long.MAX_VALUE, format);
+    return code < findBucket(hardBounds.minimum(), Long.MIN_VALUE, format)
+        ? findFirstAllowedCode(format)
+        : code;
+  }
+
+  private long findLastExtendedCode(ValueFormat format) {
+    long code = findBucket(extendedBounds.maximum(), Long.MIN_VALUE, format);
+    return code > findBucket(hardBounds.maximum(), Long.MAX_VALUE, format)
+        ? findLastAllowedCode(format)
+        : code;
   }
 
   @Override
@@ -161,12 +173,8 @@ record HistogramAggregation(
       Map<BucketKey, MergedBucket> merged, ValueFormat format, RenderContext context) {
     LongSummaryStatistics codes =
         merged.keySet().stream().mapToLong(HistogramAggregation::getCode).summaryStatistics();
-    long first =
-        Math.min(codes.getMin(), findBucket(extendedBounds.minimum(), Long.MAX_VALUE, format));
-    long last =
-        Math.max(codes.getMax(), findBucket(extendedBounds.maximum(), Long.MIN_VALUE, format));
-    first = Math.max(first, findFirstAllowedCode(format));
-    last = Math.min(last, findLastAllowedCode(format));
+    long first = Math.min(codes.getMin(), findFirstExtendedCode(format));
+    long last = Math.max(codes.getMax(), findLastExtendedCode(format));
     for (long code = first; code <= last; code = rounding.getNextBucket(code)) {
       merged.computeIfAbsent(
           new LongKey(code),

@@ -16,7 +16,24 @@ record NumberRounding(double interval, double offset) implements Rounding {
 
   @Override
   public long findBucket(double value) {
-    return NumericUtils.doubleToSortableLong(Math.floor((value - offset) / interval) + 0.0);
+    return encodeIndex(Math.floor((value - offset) / interval));
+  }
+
+  /** OpenSearch compares both hard bounds with a bucket's start without the offset. */
+  @Override
+  public long findFirstAllowedCode(double minimum) {
+    double index = Math.rint(minimum / interval);
+    return encodeIndex(index * interval < minimum ? index + 1 : index);
+  }
+
+  @Override
+  public long findLastAllowedCode(double maximum) {
+    double index = Math.rint(maximum / interval);
+    return encodeIndex(index * interval > maximum ? index - 1 : index);
+  }
+
+  private static long encodeIndex(double index) {
+    return NumericUtils.doubleToSortableLong(index + 0.0);
   }
 
   @Override

@@ -180,6 +180,36 @@ class AggregationExamplesTest {
     assertThat(result.findValuesAsText("key")).containsExactly("0.0", "2.0", "4.0");
   }
 
+  /** The expected keys are those of OpenSearch 3.5. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          'offset': 1, 'hard_bounds': {'min': 0, 'max': 8}              | 1.0 3.0 5.0 7.0 9.0
+          'offset': 1, 'hard_bounds': {'min': 1, 'max': 3}              | 3.0
+          'hard_bounds': {'min': 7}, 'extended_bounds': {'min': 7}      | 6.0 8.0 10.0
+          """)
+  void hardBoundsSelectTheBucketsOfOpenSearch(String options, String expectedKeys) {
+    JsonNode result =
+        aggregate(NODES, "'histogram': {'field': 'price', 'interval': 2, %s}".formatted(options));
+
+    assertThat(result.findValuesAsText("key")).containsExactly(expectedKeys.split(" ", -1));
+  }
+
+  @Test
+  void roundsHardDateBoundsWithoutTheOffset() {
+    JsonNode result =
+        aggregate(
+            NODES,
+            "'date_histogram': {'field': 'day', 'calendar_interval': 'day', 'offset': '-1h',"
+                + " 'hard_bounds': {'min': '2020-10-24', 'max': '2020-10-25'}}");
+
+    assertThat(result.findValuesAsText("key_as_string"))
+        .containsExactly("2020-10-24T23:00:00.000Z");
+  }
+
   @Test
   void mergesNodesWithDifferentMappings() {
     TestNodes nodes =

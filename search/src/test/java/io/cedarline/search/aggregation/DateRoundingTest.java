@@ -2,6 +2,7 @@ package io.cedarline.search.aggregation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cedarline.search.date.CalendarUnit;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.zone.ZoneRules;
@@ -23,6 +24,21 @@ class DateRoundingTest {
         assertBucketsAround(transition.toEpochMilli(), minutes * MINUTE_MILLIS, rules);
       }
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Australia/Lord_Howe, 2024-10-05T14:30:00Z, 2024-10-05T16:00:00Z",
+    "Pacific/Chatham, 2024-09-28T13:15:00Z, 2024-09-28T14:15:00Z"
+  })
+  void calendarHourWhoseStartIsSkippedJoinsThePreviousBucket(
+      ZoneId zone, Instant start, Instant end) {
+    DateRounding rounding =
+        new DateRounding(CalendarUnit.HOUR, 60 * MINUTE_MILLIS, 0, zone.getRules());
+
+    assertThat(rounding.findBucket((double) (end.toEpochMilli() - 1)))
+        .isEqualTo(start.toEpochMilli());
+    assertThat(rounding.getNextBucket(start.toEpochMilli())).isEqualTo(end.toEpochMilli());
   }
 
   private static void assertBucketsAround(
