@@ -1,5 +1,5 @@
 """limits-26 (L1, W14): reads with slow _source patterns queue without a bound, and each uses its
-whole timeout. A bulk with a plain _source list waits for the sum of those timeouts.
+whole timeout. Neither they nor a bulk with a plain _source list may wait for the sum of those.
 
 --control sends no slow reads. --previous runs the previous release.
 """
@@ -8,7 +8,7 @@ import json
 import os
 import sys
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 from limits_support import log_request
 from operations_support import CURRENT_EXECUTABLE, Deployment, call_checked, write_documents
@@ -33,8 +33,10 @@ def main() -> str | None:
         write_documents(url, "listings", [("wide", wide_source)])
         patterns = [f"*{'a.' * 100}{number}*" for number in range(400)]
         read = {"docs": [{"_id": "wide", "_source": patterns}]}
-        for _ in range(0 if CONTROL else READER_COUNT):
+        reads = [
             executor.submit(log_request, url, "POST", "/listings/_mget?timeout=2s", read, 60, 100)
+            for _ in range(0 if CONTROL else READER_COUNT)
+        ]
         time.sleep(2)
         updates = "".join(
             json.dumps({"update": {"_id": each}}) + '\n{"doc":{"price":2}}\n'
@@ -44,9 +46,12 @@ def main() -> str | None:
         path = "/listings/_bulk?timeout=5s&_source=attribute1,price"
         status = log_request(url, "POST", path, updates, 40, 100)[0]
         elapsed_seconds = time.monotonic() - start_time
+        pending_reads = wait(reads, timeout=max(0, 10 - elapsed_seconds)).not_done
         node.kill()
         if elapsed_seconds > 12:
             return f"a bulk with timeout=5s got status {status} after {elapsed_seconds:.0f} s"
+        if pending_reads:
+            return f"{len(pending_reads)} reads with timeout=2s have no response after 12 s"
     return None
 
 

@@ -103,6 +103,15 @@ public final class RestRequest {
   }
 
   /**
+   * Returns the error that stops the work of this request, or null unless {@link #isClientGone}.
+   */
+  public @Nullable CedarlineException findCancellationError() {
+    return isClientGone()
+        ? new CedarlineException(ErrorType.CANCELLED, "the client has closed the connection")
+        : null;
+  }
+
+  /**
    * Returns {@code pendingResult}, which fails once {@link #isClientGone}, and so frees the
    * connection.
    */

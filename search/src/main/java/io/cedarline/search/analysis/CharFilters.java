@@ -2,6 +2,7 @@ package io.cedarline.search.analysis;
 
 import io.cedarline.search.parse.JsonOptions;
 import java.io.Reader;
+import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.apache.lucene.analysis.charfilter.MappingCharFilter;
@@ -20,10 +21,12 @@ final class CharFilters {
       }
       case "mapping" -> {
         NormalizeCharMap.Builder builder = new NormalizeCharMap.Builder();
-        Rule.readAll(parameters, "mappings")
-            .forEach(rule -> builder.add(rule.source(), rule.target()));
+        List<Rule> rules = Rule.readAll(parameters, "mappings");
+        rules.forEach(rule -> builder.add(rule.source(), rule.target()));
         NormalizeCharMap mappings = builder.build();
-        yield input -> new MappingCharFilter(mappings, input);
+        int maxKeyLength = rules.stream().mapToInt(rule -> rule.source().length()).max().orElse(0);
+        yield input ->
+            new MappingCharFilter(mappings, LookaheadInput.wrapReader(input, maxKeyLength));
       }
       case "pattern_replace" -> {
         MeteredPattern pattern = Patterns.compile(parameters.requireString("pattern"), parameters);

@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.common.index.IndexSettings;
+import io.cedarline.common.runtime.Cancellation;
 import io.cedarline.search.mapping.AnalyzeRequest;
 import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.search.mapping.MappedSource;
@@ -67,6 +69,26 @@ class AnalysisBudgetTest {
         .hasMessageContaining("[char_filter]");
     assertThat(AnalyzeRequest.execute(parseJson("{'text': 'b'}"), schema).findValuesAsText("token"))
         .containsExactly("b");
+  }
+
+  @Test
+  void lookaheadOfAMappingFilterIsCancellable() {
+    String prefix = "-".repeat(1000);
+    ObjectNode body =
+        parseJson(
+            """
+            {'text': '%s', 'tokenizer': 'standard',
+             'char_filter': [{'type': 'mapping', 'mappings': ['%sb=>x']}]}
+            """
+                .formatted(prefix.repeat(2) + "b", prefix));
+    CedarlineException timeout = new CedarlineException(ErrorType.TIMEOUT, "timed out");
+
+    assertThat(AnalyzeRequest.execute(body, null).findValuesAsText("token")).containsExactly("x");
+    assertThatThrownBy(
+            () ->
+                Cancellation.callCancellable(
+                    () -> timeout, () -> AnalyzeRequest.execute(body, null)))
+        .isSameAs(timeout);
   }
 
   @Test

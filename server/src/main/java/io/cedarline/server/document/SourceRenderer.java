@@ -8,6 +8,7 @@ import io.cedarline.http.RestRequest;
 import io.cedarline.http.RestResponse;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -25,19 +26,28 @@ public final class SourceRenderer {
   /** A request's {@code timeout} may be 0, which means not to wait for a shard. */
   private static final Duration MIN_TIMEOUT = Duration.ofSeconds(1);
 
-  /** Idle threads end, so it needs no shutdown. The request memory bounds its queue. */
-  private final ThreadPoolExecutor executor;
+  private final Executor readExecutor;
+
+  /** Separate, so that slow reads cannot delay the acknowledgement of a write. */
+  private final Executor writeExecutor;
 
   public SourceRenderer(int threadCount) {
-    executor =
+    readExecutor = createExecutor("source-filter-read-", threadCount);
+    writeExecutor = createExecutor("source-filter-write-", threadCount);
+  }
+
+  /** Idle threads end, so it needs no shutdown. The request memory bounds its queue. */
+  private static Executor createExecutor(String threadNamePrefix, int threadCount) {
+    ThreadPoolExecutor executor =
         new ThreadPoolExecutor(
             threadCount,
             threadCount,
             1,
             TimeUnit.MINUTES,
             new LinkedBlockingQueue<>(),
-            Thread.ofPlatform().daemon().name("source-filter-", 0).factory());
+            Thread.ofPlatform().daemon().name(threadNamePrefix, 0).factory());
     executor.allowCoreThreadTimeOut(true);
+    return executor;
   }
 
   /**
@@ -46,6 +56,11 @@ public final class SourceRenderer {
    */
   CompletableFuture<RestResponse> renderRead(
       RestRequest request, Duration timeout, Supplier<RestResponse> renderer) {
+    return renderResponse(request, timeout, renderer, readExecutor);
+  }
+
+  private static CompletableFuture<RestResponse> renderResponse(
+      RestRequest request, Duration timeout, Supplier<RestResponse> renderer, Executor executor) {
     long startNanos = System.nanoTime();
     try {
       return Cancellation.callCancellable(
@@ -63,8 +78,7 @@ public final class SourceRenderer {
           return Cancellation.callCancellable(
               () ->
                   request.isClientGone()
-                      ? new CedarlineException(
-                          ErrorType.CANCELLED, "the client has closed the connection")
+                      ? request.findCancellationError()
                       : findTimeoutError(restartNanos, effectiveTimeout),
               renderer);
         },
@@ -77,7 +91,7 @@ public final class SourceRenderer {
    */
   CompletableFuture<RestResponse> renderWrite(
       RestRequest request, Duration timeout, Supplier<RestResponse> renderer) {
-    return renderRead(request, timeout, renderer)
+    return renderResponse(request, timeout, renderer, writeExecutor)
         .exceptionally(
             failure -> {
               throw new CedarlineException(

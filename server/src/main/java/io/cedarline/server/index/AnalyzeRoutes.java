@@ -8,6 +8,7 @@ import io.cedarline.cluster.search.SearchService;
 import io.cedarline.cluster.state.IndexMetadata;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.runtime.Cancellation;
 import io.cedarline.common.security.Role;
 import io.cedarline.http.RestRequest;
 import io.cedarline.http.RestResponse;
@@ -15,12 +16,15 @@ import io.cedarline.http.Route;
 import io.cedarline.http.Router;
 import io.cedarline.search.mapping.AnalyzeRequest;
 import io.cedarline.search.mapping.IndexSchema;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The {@code _analyze} endpoint. */
 public final class AnalyzeRoutes {
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
   private final MetadataClient metadata;
   private final SearchService searches;
 
@@ -57,6 +61,15 @@ public final class AnalyzeRoutes {
   }
 
   private static RestResponse analyzeText(RestRequest request, @Nullable IndexSchema schema) {
-    return RestResponse.ofJson(200, AnalyzeRequest.execute(request.parseJsonBody(), schema));
+    long startNanos = System.nanoTime();
+    return Cancellation.callCancellable(
+        () ->
+            System.nanoTime() - startNanos < TIMEOUT.toNanos()
+                ? request.findCancellationError()
+                : new CedarlineException(
+                    ErrorType.TIMEOUT,
+                    "[_analyze] exceeded its timeout of %ds; shorten [text] or the keys of [mappings]"
+                        .formatted(TIMEOUT.toSeconds())),
+        () -> RestResponse.ofJson(200, AnalyzeRequest.execute(request.parseJsonBody(), schema)));
   }
 }
