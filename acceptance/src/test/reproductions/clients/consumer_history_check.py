@@ -35,6 +35,20 @@ DOCUMENT_COUNT = 6000
 ALL_ORIGINS = ["client", "repair", "reshard", "rollover", "expiry"]
 
 
+def drop_leading_task_copies(events: list[Json]) -> list[Json]:
+    """Returns one document's events from its snapshot copy on, if only tasks' copies of the same
+    version and source precede it. F12 orders that copy before edits, which those are not.
+    """
+    for index, event in enumerate(events):
+        if event["origin"] not in ("reshard", "rollover", "snapshot") or any(
+            event[f] != events[0][f] for f in ("version", "after")
+        ):
+            break
+        if event["origin"] == "snapshot":
+            return events[index:]
+    return events
+
+
 def check_consumer(consumer: Json, saved: dict[str, Json], reference: list[Json]) -> list[str]:
     """reference has every client and expiry event, in order per document."""
     problems: dict[str, list[Any]] = collections.defaultdict(list)
@@ -66,7 +80,7 @@ def check_consumer(consumer: Json, saved: dict[str, Json], reference: list[Json]
             problems["no suffix of the history"].append(document_id)
         if consumer["start"] == "snapshot" and "expiry" in consumer["origins"]:
             source = None
-            for index, event in enumerate(events):
+            for index, event in enumerate(drop_leading_task_copies(events)):
                 if event["origin"] == "snapshot":
                     if index > 0:
                         problems["late copy"].append(event)
@@ -363,4 +377,5 @@ def main() -> str | None:
         return "\n".join(problems) or None
 
 
-run_reproduction(main)
+if __name__ == "__main__":
+    run_reproduction(main)

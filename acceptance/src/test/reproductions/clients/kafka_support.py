@@ -120,14 +120,14 @@ class Kafka:
     def read_log(self, node_id):
         return (self.directory / f"server-{node_id}.log").read_text(errors="replace")
 
-    def start_node(self, node_id):
+    def start_node(self, node_id, java_arguments=("kafka.Kafka",)):
         with open(self.directory / f"server-{node_id}.log", "ab") as log:
             self.processes[node_id] = subprocess.Popen(
                 [
                     *self.java,
                     "-Dorg.slf4j.simpleLogger.showDateTime=true",
                     "-Dorg.slf4j.simpleLogger.dateTimeFormat=HH:mm:ss.SSS",
-                    "kafka.Kafka",
+                    *java_arguments,
                     str(self.get_config_file(node_id)),
                 ],
                 stdout=log,
@@ -178,6 +178,46 @@ class Kafka:
         relay.log_file = log_file
         self.relays.append(relay)
         return relay
+
+
+class OldKafka(Kafka):
+    """Brokers from OLD_KAFKA_CLASSPATH, which has Kafka 2.4. Node 0 is their ZooKeeper server."""
+
+    def __enter__(self):
+        try:
+            for node_id in self.node_ids:
+                self.start_node(node_id)
+                message = "Kafka startTimeMs" if node_id != CONTROLLER_ID else "binding to port"
+                wait_until(
+                    lambda node_id=node_id, message=message: message in self.read_log(node_id),
+                    120,
+                    f"start of Kafka node {node_id}",
+                )
+        except BaseException:
+            self.__exit__()
+            raise
+        return self
+
+    def start_node(self, node_id):
+        config_file = self.get_config_file(node_id)
+        if node_id == CONTROLLER_ID:
+            main_class = "org.apache.zookeeper.server.ZooKeeperServerMain"
+            settings = [
+                f"dataDir={self.directory}/data-{node_id}",
+                f"clientPort={self.base_port}",
+                "clientPortAddress=127.0.0.1",
+                "admin.enableServer=false",
+            ]
+        else:
+            main_class = "kafka.Kafka"
+            settings = [
+                config_file.read_text(),
+                f"broker.id={node_id}",
+                f"zookeeper.connect=127.0.0.1:{self.base_port}",
+                "zookeeper.session.timeout.ms=30000",
+            ]
+        config_file.write_text("\n".join(settings))
+        super().start_node(node_id, ["-cp", os.environ["OLD_KAFKA_CLASSPATH"], main_class])
 
 
 class KafkaProxy:

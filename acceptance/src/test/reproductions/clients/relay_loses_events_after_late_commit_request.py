@@ -23,7 +23,7 @@ BROKER_PORTS = {1: BASE_PORT + 71, 2: BASE_PORT + 72}
 PROXY_PORTS = {1: BASE_PORT + 81, 2: BASE_PORT + 82}
 
 
-def main():
+def main(kafka_class=Kafka, kills_relay=False):
     fault_is_armed, delayed_frames = threading.Event(), []
 
     def delay_commit(api_key, _, frame, *__):
@@ -41,6 +41,10 @@ def main():
                     connection.sendall(frame)
                     connection.recv(1024)
             time.sleep(1)
+            if kills_relay:
+                kafka.start_relay(cluster.urls, "events", "events")
+                relay.kill()
+                raise ConnectionResetError
 
     KafkaProxy(PROXY_PORTS[1], BROKER_PORTS[1], delay_commit)
     KafkaProxy(PROXY_PORTS[2], BROKER_PORTS[2], deliver_commit_before_events)
@@ -53,7 +57,7 @@ def main():
     )
     with (
         Cluster(1, memory="1500mb", cores=2) as cluster,
-        Kafka(
+        kafka_class(
             cluster.directory, 2, settings_by_node=listeners, format_options=format_options
         ) as kafka,
     ):
@@ -83,10 +87,18 @@ def main():
                 fault_is_armed.set()
             event_ids += write_documents(url, "listings", 100)
             wait_until(
-                lambda: send_checked(url, "GET", "/_feed/events")["lag_events"] == 0, 90, "lag of 0"
+                lambda: (
+                    kafka.relays[-1].poll()
+                    or send_checked(url, "GET", "/_feed/events")["lag_events"] == 0
+                ),
+                90,
+                "lag of 0",
             )
-        print(relay.log_file.read_text())
-        return compare_events(event_ids, kafka.read_events("events"))
+        log = kafka.relays[-1].log_file.read_text()
+        print(log)
+        difference = compare_events(event_ids, kafka.read_events("events"))
+        return difference and f"{difference}; the relay's last message: {log.splitlines()[-1]}"
 
 
-run_reproduction(main)
+if __name__ == "__main__":
+    run_reproduction(main)

@@ -148,4 +148,5 @@ def main() -> str | None:
         return compare_events(event_ids, kafka.read_events("events"))
 
 
-run_reproduction(main)
+if __name__ == "__main__":
+    run_reproduction(main)

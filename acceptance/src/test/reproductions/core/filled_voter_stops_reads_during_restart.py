@@ -21,8 +21,9 @@ from core_support import (
     stop_node,
     try_request,
 )
+from history_support import FaultCluster
 
-from cluster import CONTROL, Cluster, run_reproduction, send_checked
+from cluster import CONTROL, run_reproduction, send_checked
 
 LOAD_MIB = 600
 READS = [
@@ -43,10 +44,10 @@ def list_failed_reads(url: str, reads: list) -> list[str]:
     return failures
 
 
-def main(reads: list = READS) -> str | None:
+def main(reads: list = READS, stops_leader: bool = False) -> str | None:
     executable = os.environ.get("CEDARLINE", "bin/cedarline")
     with (
-        Cluster(3, memory="3gb", cores=3, executable=executable) as cluster,
+        FaultCluster(3, memory="3gb", cores=3, executable=executable) as cluster,
         SmallDisks(cluster, cluster.nodes[2:], 4096) as disks,
     ):
         url, full_node = cluster.urls[0], cluster.nodes[2]
@@ -68,11 +69,19 @@ def main(reads: list = READS) -> str | None:
         log_progress(f"{free_mib} MiB are free; health: {get_health(url)}")
         if failures := list_failed_reads(url, reads):
             return f"with all nodes running: {failures}"
-        stop_node(cluster.nodes[1])
+        running, stopped = cluster.nodes[:2]
+        if stops_leader and cluster.find_shard_leader("archive") is running:
+            running, stopped = stopped, running
+        url = running["url"]
+        stop_node(stopped)
         time.sleep(15)
         failures = list_failed_reads(url, reads)
         log_progress(f"n2 is running: {is_running(full_node)}; health: {get_health(url)}")
-        return f"15 s after n1 stopped, although n0 and n2 run: {failures}" if failures else None
+        return (
+            f"15 s after {stopped['name']} stopped, although two nodes run: {failures}"
+            if failures
+            else None
+        )
 
 
 if __name__ == "__main__":

@@ -1,5 +1,5 @@
-"""J29 (L7): a shard has written past a voter with a full disk, and serves no reads once a second
-voter stops.
+"""J29 (L7): a shard has written past a voter with a full disk, and serves no reads once its leader
+stops. A successor must commit an entry before it serves reads.
 
 --control leaves that voter its space. Needs unshare.
 """
@@ -9,5 +9,7 @@ from filled_voter_stops_reads_during_restart import main
 
 from cluster import run_reproduction
 
+READS = [("GET", f"/archive/_doc/A0-{number}?timeout=3s", None) for number in range(16)]
+
 enter_mount_namespace()
-run_reproduction(lambda: main([("GET", "/archive/_doc/A0-0?timeout=3s", None)]))
+run_reproduction(lambda: main(READS, stops_leader=True))

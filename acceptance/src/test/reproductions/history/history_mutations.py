@@ -130,21 +130,21 @@ def drop_scroll_hit(records):
 
 
 def skip_sink_event(records):
+    """Removes a sink's first event of a write that started after its consumer was created."""
+    start_times = {
+        (attempt.get("body") or {}).get("_event_id"): min(
+            each["start"] for each in write["attempts"]
+        )
+        for write in select(records, "write")
+        for attempt in write["attempts"]
+    }
     page, event = find_page(
         records,
         lambda consumer, page, event: (
-            "sink" in consumer["config"]
-            and event["origin"] == "client"
-            and page["start"] > consumer["end"] + 8
-            # A refill delivers late even the optional events from the time of the creation.
-            and event["seq_no"] > find_first_sequence(consumer) + 200
+            "sink" in consumer["config"] and start_times.get(event["event_id"], 0) > consumer["end"]
         ),
     )
     page["events"].remove(event)
-
-
-def find_first_sequence(consumer):
-    return next(event["seq_no"] for page in consumer["pages"] for event in page["events"])
 
 
 def repeat_pull_event(records):

@@ -2,8 +2,6 @@
 more clients that check each response against an exact model.
 
     history_with_resource_faults.py --seconds 300 --faults low_disk,slow_link,duplicate_node,kill
-
-Each data directory is a tmpfs, so the faults wipe and old_disk are not available.
 """
 
 import collections
@@ -14,6 +12,7 @@ import socket
 import subprocess
 import time
 from collections.abc import Iterator
+from pathlib import Path
 
 import history_check
 from core_support import MIB, SmallDisks, enter_mount_namespace
@@ -216,9 +215,21 @@ class ResourceInjector(ExtendedInjector):
         return {}
 
 
+class TmpfsCluster(FaultCluster):
+    """Each data directory is a mount point, which can be neither deleted nor renamed onto."""
+
+    def wipe_disk(self, node: dict) -> None:
+        subprocess.run(["find", node["data_directory"], "-mindepth", "1", "-delete"], check=True)
+
+    def restore_disk(self, node: dict, copy: Path) -> None:
+        self.wipe_disk(node)
+        shutil.copytree(copy, node["data_directory"], dirs_exist_ok=True)
+        shutil.rmtree(copy)
+
+
 @contextlib.contextmanager
 def create_cluster(node_count: int, **options) -> Iterator[FaultCluster]:
-    with FaultCluster(node_count, **options) as cluster:
+    with TmpfsCluster(node_count, **options) as cluster:
         with SmallDisks(cluster, cluster.nodes, DISK_MIB):
             yield cluster
 

@@ -31,11 +31,13 @@ def main() -> str | None:
                 executor.submit(log_request, url, "POST", "/_analyze", body, 2)
         start_time = time.monotonic()
         while time.monotonic() - start_time < 20:
-            status = log_request(url, "GET", "/listings/_search?timeout=2s&request_cache=false")[0]
+            status, response = log_request(
+                url, "GET", "/listings/_search?timeout=2s&request_cache=false"
+            )
             if status == 200:
                 return None
             time.sleep(4)
-        return f"20 s after both clients left, a search gets {status}"
+        return f"20 s after both clients left, a search gets {status} {response}"
 
 
 run_reproduction(main)

@@ -533,6 +533,7 @@ class RestoreIT {
     }
     assertError(
         send(target, "POST", "/_feed/committed/_read", earlier), 410, "history_trimmed_exception");
+    assertStatus(send(target, "POST", "/_feed/committed/_commit", earlier), 200);
     assertThat(readFeed(target, "committed", "{}").path("events")).isEmpty();
 
     JsonNode first = readFeed(source, "backlog", "{'max_events':8}");
@@ -693,6 +694,9 @@ class RestoreIT {
     send(target, "POST", "/_feed/gap/_resume", null).checkSuccess();
     assertError(
         send(target, "POST", "/_feed/gap/_read", earlier), 410, "history_trimmed_exception");
+    assertStatus(send(target, "POST", "/_feed/gap/_commit", earlier), 200);
+    assertThat(readFeed(target, "gap", "{}").path("events").findValuesAsText("id"))
+        .containsExactly("2");
     assertThat(readFeed(target, "gap", committed).path("events").findValuesAsText("id"))
         .containsExactly("2");
   }

@@ -428,12 +428,15 @@ class HttpServerTest {
     assertThat(budget.getUsedBytes()).isEqualTo(2000);
   }
 
-  @Test
-  void resultsThatNeverFitBesideTheirOwnBodyAreTooLarge() {
+  @ParameterizedTest
+  @CsvSource({"600, 1000", "1200, 550"})
+  void resultsThatNeverFitBesideTheirOwnBodyAreTooLarge(int bodyBytes, int maxResultBytes) {
     RequestMemory memory = new RequestMemory(new ByteBudget(2000));
-    memory.reserveForBody(1200);
+    memory.reserveForBody(bodyBytes);
+    ReadReservation results = memory.openReadReservation();
+    results.reserve(maxResultBytes);
 
-    assertThatThrownBy(() -> memory.openReadReservation().reserve(600))
+    assertThatThrownBy(() -> results.reserve(1))
         .isInstanceOfSatisfying(
             CedarlineException.class, error -> assertThat(error.getType().status()).isEqualTo(413));
   }

@@ -12,15 +12,19 @@ import io.cedarline.cluster.simulation.SimulatedCluster;
 import io.cedarline.cluster.simulation.SimulatedNode;
 import io.cedarline.cluster.simulation.TestDocuments;
 import io.cedarline.common.id.ShardId;
+import io.cedarline.common.runtime.WorkerPool;
 import io.cedarline.common.simulation.KnownIssue;
 import io.cedarline.raft.LogEntry;
 import io.cedarline.raft.Membership;
+import io.cedarline.search.index.InMemorySearchIndexStore;
+import io.cedarline.shard.DiskExportFiles;
 import io.cedarline.shard.Document;
 import io.cedarline.shard.mutation.Operation;
 import io.cedarline.shard.mutation.WriteOutcome;
 import io.cedarline.shard.store.StoreChange;
 import io.cedarline.shard.store.StoredValue;
 import io.cedarline.shard.store.TableKey;
+import io.cedarline.storage.disk.SimulatedDisk;
 import io.cedarline.storage.document.StoreBatch;
 import io.cedarline.storage.log.GroupLog;
 import java.time.Duration;
@@ -75,10 +79,47 @@ class WrongValueTest {
   @Test
   void updateDoesNotCommitTheLeadersWrongValue() {
     overwrite(leader, "d1", createDocument("{\"wrong\":1}"));
-    Operation update = new Operation.Update("{\"price\":2}".getBytes(UTF_8), null, false, false);
+    assertUpdateCommitsNoWrongValue();
+  }
 
-    cluster.await(
-        TestDocuments.write(leader.getProcess(), new WriteItem(INDEX, "d1", update, null, "key")));
+  @Test
+  @KnownIssue(id = "J12", message = "source on a follower")
+  void updateDoesNotCommitAWrongValueThatTheSearchIndexShares() {
+    rebuildSearchIndexFromWrongValue(Duration.ofMillis(1));
+    assertUpdateCommitsNoWrongValue();
+  }
+
+  @Test
+  @KnownIssue(id = "J12", message = "source on a follower")
+  void updateDoesNotCommitAWrongValueWithoutASearchIndex() {
+    rebuildSearchIndexFromWrongValue(Duration.ofHours(1));
+    assertUpdateCommitsNoWrongValue();
+  }
+
+  /** Restarts the leader without its search index, and each other leader until it leads again. */
+  private void rebuildSearchIndexFromWrongValue(Duration indexingTime) {
+    cluster.runFor(Duration.ofMinutes(1));
+    overwrite(leader, "d1", createDocument("{\"wrong\":1}"));
+    writeDisputedDocument();
+    cluster.runFor(Duration.ofMinutes(1));
+    leader.kill();
+    SimulatedDisk disk = leader.getDisk();
+    leader.restoreBackup(
+        new SimulatedNode.Backup(disk, new InMemorySearchIndexStore(new DiskExportFiles(disk))));
+    leader.start();
+    leader.getRuntime().setServiceTime(WorkerPool.INDEXING, indexingTime);
+    cluster.runFor(Duration.ofMinutes(1));
+    for (int i = 0; i < 20 && !cluster.awaitLeader(shardId).equals(leader); i++) {
+      SimulatedNode other = cluster.awaitLeader(shardId);
+      other.kill();
+      cluster.runFor(Duration.ofSeconds(5));
+      other.start();
+    }
+    assertThat(cluster.awaitLeader(shardId)).isEqualTo(leader);
+  }
+
+  private void assertUpdateCommitsNoWrongValue() {
+    sendUpdate("d1");
     cluster.runFor(Duration.ofSeconds(1));
 
     assertThat(readSource(follower, "d1"))
