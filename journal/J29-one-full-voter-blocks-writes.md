@@ -31,4 +31,5 @@ learned of that disk. It now awaits three started replicas and requires yellow. 
 **Cost.** New documents can now take all usable space of the one disk, and its replicas then [lag](cluster-7-majority-fills-a-voter.md) until space is freed. If the leaders have trimmed their logs
 by then, each replica needs room for a copy.
 
-**Also open.** A start without a reserve exits, and a replica that failed an fsync waits for a restart.
+**Also open.** A start without a reserve exits (`core/j29_start_without_reserve_exits.py`). A replica that failed an fsync now
+[reopens after 30 s](identity-7-store-keeps-io-error.md).

@@ -26,6 +26,7 @@ health response named only an index of the alias workload, which had no search v
 
 At 2be4bc6e, `consumer_history_check.py` reported 1,633 "late" snapshot copies, and as many broken chains, for a consumer that had also opted in to
 rollovers. In the printed example, the rollover's copy of the same version came first. The manual orders a snapshot's copy only before later edits, so the
-checker is probably too strict. It is unchanged.
+checker was too strict.
 
 `history_with_resource_faults.py` failed in its set-up, with a busy data directory. `j29_lagging_full_voter_stops_reads.py` missed its bug in one of two runs.
+All three scripts were [corrected](test-changes.md#scripts-that-failed-or-missed-in-the-long-runs).

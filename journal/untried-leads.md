@@ -55,4 +55,4 @@ Each was seen once or read in the code. Each "Same mistake" line in the findings
 ## The history checker
 
 - On one record, its self-test missed one of 14 corruptions, `skip_sink_event`. That removed the first event of a refilled sink, which was
-  probably concurrent with the consumer's creation and so optional; this was not confirmed. It now removes a later event, which is detected.
+  probably concurrent with the consumer's creation and so optional; this was not confirmed. A [second miss](test-changes.md#second-reading-of-the-late-changes) had that cause.
