@@ -9,3 +9,5 @@ Found by a model tester of the operator's tools.
 - **Cost.** The status of an unfinished drain includes a health request, which takes up to 4 s if a node hangs.
 - **Limit.** A move that waits for an unresolved key, or for space on a voter, is still explained only by the leader's log or by health.
 - **Test.** `DrainTest.drainOfADeadNodeReportsItsShardsWithoutALeader`.
+- **Still open.** Only `CopyComparison` on the shard's leader knows of the unresolved key, so the status needs a new message; that was not
+  attempted. `WrongValueTest.drainReportsAnUnresolvedKey` is expected to fail.
