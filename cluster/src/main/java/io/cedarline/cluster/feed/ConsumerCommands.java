@@ -39,7 +39,7 @@ public final class ConsumerCommands {
       ConsumerConfig existing = state.consumers().get(spec.name());
       IndexMetadata index = spec.resolveIndex(state);
       if (existing != null) {
-        existing = addMissingCredentials(existing);
+        existing = addMissingCredentials(existing, index);
         ConsumerConfig requested = spec.toConfig(index, existing.uuid(), existing.cursorKey());
         if (!requested.equals(
             existing
@@ -67,11 +67,13 @@ public final class ConsumerCommands {
       return state.toBuilder().putConsumer(spec.toConfig(index, uuid, cursorKey)).build();
     }
 
-    /** A backup has no credentials, so a restored consumer takes those of the request. */
-    private ConsumerConfig addMissingCredentials(ConsumerConfig consumer) {
+    /**
+     * A backup has no credentials, so a consumer of a restored index takes those of the request.
+     */
+    private ConsumerConfig addMissingCredentials(ConsumerConfig consumer, IndexMetadata index) {
       SinkConfig sink = spec.sink();
       return sink != null
-              && !consumer.formerFeeds().isEmpty()
+              && index.restoreSource() != null
               && new SinkConfig(sink.url(), sink.topic()).equals(consumer.sink())
           ? consumer.withSink(sink)
           : consumer;

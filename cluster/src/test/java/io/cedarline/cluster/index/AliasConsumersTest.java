@@ -8,6 +8,7 @@ import io.cedarline.cluster.feed.ConsumerCommands;
 import io.cedarline.cluster.feed.ConsumerSpec;
 import io.cedarline.cluster.simulation.SimulatedCluster;
 import io.cedarline.cluster.state.ClusterState;
+import io.cedarline.cluster.state.IndexMetadata;
 import io.cedarline.common.id.RangePositions;
 import io.cedarline.common.json.Json;
 import io.cedarline.common.runtime.FeatureLevel;
@@ -110,6 +111,13 @@ class AliasConsumersTest {
         .hasMessageContaining("already exists");
 
     UUID id = new UUID(3, 3);
+    var source = new IndexMetadata.RestoreSource(id, id, 0);
+    state =
+        state.toBuilder().putIndex(state.indices().get("items").withRestore(false, source)).build();
+    // A backup from feature level 1 has no former feeds.
+    assertThat(repeatCreation(sink.withApiKey("a")).consumers().get("pricing").sink())
+        .isEqualTo(sink.withApiKey("a"));
+
     var former =
         new ConsumerConfig.KeyedFeed(new FeedId(id, id), id, RangePositions.EMPTY, List.of());
     state = state.toBuilder().putConsumer(consumer.withFormerFeeds(List.of(former))).build();
