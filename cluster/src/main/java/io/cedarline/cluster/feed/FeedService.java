@@ -39,6 +39,7 @@ import io.cedarline.feed.push.FeedPublisher;
 import io.cedarline.shard.LocalShards;
 import io.cedarline.shard.command.ShardCommand;
 import io.cedarline.shard.consumer.ConsumerRegistration;
+import io.cedarline.shard.consumer.ReadStarts;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -90,7 +91,8 @@ public final class FeedService {
             new RoutedReadClient(router, reader),
             runtime.getFeatureLevel(),
             readMemoryBytes,
-            () -> runtime.createRandom().nextLong(1, Long.MAX_VALUE));
+            () ->
+                ReadStarts.generateId(runtime.getClock().getEpochMillis(), runtime.createRandom()));
     recentEvents = new RecentEvents(fences, router);
     startTimeValidator = new StartTimeValidator(runtime.getClock(), fences, router);
     monitor = new ConsumerMonitor(metadata, router, localShards, publisher, runtime.getClock());

@@ -109,6 +109,11 @@ public record RangePositions(List<Entry> entries) {
     return merge(other, Math::max);
   }
 
+  /** Returns the union of both maps, with the lower position wherever both have one. */
+  public RangePositions mergeByMinimum(RangePositions other) {
+    return merge(other, Math::min).fillGaps(mergeByMaximum(other));
+  }
+
   /** Returns the union of both maps, with this map's position wherever both have one. */
   public RangePositions fillGaps(RangePositions defaults) {
     return merge(defaults, (own, fallback) -> own >= 0 ? own : fallback);

@@ -39,8 +39,8 @@ import org.jspecify.annotations.Nullable;
  * @param epochIds for each position, the {@code Epochs} id of the event before it; a gap for a
  *     position that was read below feature level 2
  * @param formerCursors the cursors from before a restore that this one continues
- * @param firstReadId random if {@code positions} has a gap, from feature level 2; otherwise {@link
- *     #NO_READ_ID}
+ * @param firstReadId positive if {@code positions} has a gap, from feature level 2; otherwise
+ *     {@link #NO_READ_ID}
  */
 public record FeedCursor(
     HashRange scope,

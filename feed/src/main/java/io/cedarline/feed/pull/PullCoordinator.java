@@ -35,7 +35,7 @@ public final class PullCoordinator {
   /** In order of their start. The value tells whether a read has had {@link #MIN_WAIT}. */
   private final Map<PullOperation, Boolean> activeReads = new LinkedHashMap<>();
 
-  /** {@code readIdGenerator} returns random positive numbers. */
+  /** {@code readIdGenerator} returns distinct positive numbers that rise with time. */
   public PullCoordinator(
       EventLoop loop,
       RangeReadClient client,

@@ -79,6 +79,7 @@ public final class RangeReader {
     } else if (read.firstReadId() == FeedCursor.NO_READ_ID) {
       defaults = logged.acknowledged();
     } else {
+      checkEvictedStart(logged, read, range);
       defaults = logged.readStarts().findPositions(read.firstReadId());
     }
     RangePositions positions = read.positions().fillGaps(defaults).restrictTo(range);
@@ -88,6 +89,27 @@ public final class RangeReader {
             .execute(
                 new ShardCommand.RecordReadStart(read.consumer().uuid(), read.firstReadId(), range))
             .thenCompose(_ -> fillGaps(replica, read, range));
+  }
+
+  /**
+   * An evicted start lies between its lower bound and the committed position. Throws a 400 if they
+   * differ in a gap of the cursor.
+   */
+  private static void checkEvictedStart(ConsumerPosition logged, RangeRead read, HashRange range) {
+    if (!logged.readStarts().isEvicted(read.firstReadId())) {
+      return;
+    }
+    RangePositions highest = read.positions().fillGaps(logged.acknowledged());
+    RangePositions lowest =
+        read.positions()
+            .fillGaps(logged.readStarts().findPositions(read.firstReadId()))
+            .fillGaps(highest);
+    if (!lowest.restrictTo(range).equals(highest.restrictTo(range))) {
+      throw new CedarlineException(
+          FeedErrors.INVALID_CURSOR,
+          "[cursor] was issued while range [%s] was unavailable, and the shard no longer retains its start there; use a later cursor, or read without one from the committed position"
+              .formatted(range));
+    }
   }
 
   private static ConsumerPosition getConsumer(ShardReplica replica, RangeRead read) {

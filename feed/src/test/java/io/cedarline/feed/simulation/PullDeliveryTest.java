@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Scripted pull reads, in virtual time. */
@@ -67,6 +68,58 @@ class PullDeliveryTest {
     client.unreachableShards.clear();
 
     assertRepeatableAfterCommit(client, 90);
+  }
+
+  /**
+   * Returns the cursors of 80 first reads that missed a shard, each of which was then used once.
+   */
+  private List<String> createCursorsWithGap() {
+    cluster.addConsumer("history-holder", false, Origin.CLIENT);
+    client.unreachableShards.add(cluster.getShards().getFirst());
+    List<String> cursors =
+        Stream.generate(
+                () -> cluster.scheduler.awaitResult(client.requestPage(1, Duration.ZERO)).cursor())
+            .limit(80)
+            .toList();
+    client.unreachableShards.clear();
+    cluster.commitWrites(50);
+    cursors.reversed().forEach(cursor -> assertThat(countEventsFrom(cursor)).isEqualTo(50));
+    return cursors;
+  }
+
+  private int countEventsFrom(String cursor) {
+    client.events.clear();
+    client.cursor = cursor;
+    client.readToEnd(1000);
+    return client.events.size();
+  }
+
+  @Test
+  void cursorWithAnEvictedStartIsRepeatableUntilACommitAndThenRefused() {
+    List<String> cursors = createCursorsWithGap();
+    cursors.forEach(cursor -> assertThat(countEventsFrom(cursor)).isEqualTo(50));
+    client.commitCursor();
+    cluster.splitShard(cluster.getShards().getFirst(), 1, Duration.ZERO);
+    cluster.scheduler.runFor(Duration.ofSeconds(1));
+
+    for (String cursor : cursors.subList(0, 16)) {
+      assertThatThrownBy(() -> countEventsFrom(cursor))
+          .hasMessageContaining("no longer retains its start");
+    }
+    cursors.subList(16, 80).forEach(cursor -> assertThat(countEventsFrom(cursor)).isEqualTo(50));
+  }
+
+  @Test
+  void laterFirstReadIsRepeatableAfterEvictions() {
+    createCursorsWithGap();
+    client.commitCursor();
+    client.unreachableShards.add(cluster.getShards().getFirst());
+    client.cursor = null;
+    client.readPage(1);
+    client.unreachableShards.clear();
+    cluster.commitWrites(30);
+
+    assertRepeatableAfterCommit(client, 30);
   }
 
   @Test
