@@ -8,7 +8,7 @@ import io.cedarline.common.error.ErrorType;
  * Bounds the settings and mappings of all indices, of which every node keeps several copies.
  *
  * @param maxCharacterCount the JSON length up to which an index can be created. Existing indices
- *     may grow to twice that, so that their writes can still add fields.
+ *     may grow to twice that, so that their writes can still add fields, and so may a restore.
  */
 record DefinitionBudget(long maxCharacterCount) {
   static final DefinitionBudget LOCAL = new DefinitionBudget(Runtime.getRuntime().maxMemory() / 32);
@@ -19,7 +19,7 @@ record DefinitionBudget(long maxCharacterCount) {
    */
   void checkGrowth(ClusterState previous, ClusterState next) {
     long limit =
-        next.indices().size() > previous.indices().size()
+        countOpenIndices(next) > countOpenIndices(previous)
             ? maxCharacterCount
             : 2 * maxCharacterCount;
     long characterCount = countCharacters(next);
@@ -29,6 +29,10 @@ record DefinitionBudget(long maxCharacterCount) {
           "the settings and mappings of all indices would have %d characters, but the heap allows %d; delete indices, or give the nodes more memory"
               .formatted(characterCount, limit));
     }
+  }
+
+  private static long countOpenIndices(ClusterState state) {
+    return state.indices().values().stream().filter(index -> !index.restoring()).count();
   }
 
   private static long countCharacters(ClusterState state) {

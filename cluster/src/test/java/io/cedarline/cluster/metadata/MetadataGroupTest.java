@@ -324,7 +324,10 @@ class MetadataGroupTest {
                         .definition()
                         .withMappings(index.definition().mappingsJson() + " ".repeat(100))))
             .build();
+    ClusterState restoring = created.toBuilder().putIndex(index.withRestore(true, null)).build();
 
+    assertThatThrownBy(() -> new DefinitionBudget(1000).checkGrowth(empty, restoring))
+        .hasMessageContaining("the heap allows 2000");
     assertThatThrownBy(() -> new DefinitionBudget(10_000).checkGrowth(empty, created))
         .hasMessageContaining("the heap allows 10000");
     assertThatThrownBy(() -> new DefinitionBudget(1000).checkGrowth(created, extended))
@@ -332,6 +335,8 @@ class MetadataGroupTest {
     assertThatCode(
             () -> {
               new DefinitionBudget(10_000).checkGrowth(created, extended);
+              new DefinitionBudget(10_000).checkGrowth(empty, restoring);
+              new DefinitionBudget(10_000).checkGrowth(restoring, created);
               new DefinitionBudget(1000).checkGrowth(extended, extended);
               new DefinitionBudget(1000).checkGrowth(extended, created);
             })
