@@ -99,7 +99,22 @@ public final class FeedService {
     localShards.addListener(publisher);
     localShards.addListener(waiters);
     ConsumerCommands.registerAll(metadata);
-    metadata.addListener(state -> publisher.setConsumers(state.consumers().values()));
+    metadata.addListener(state -> publisher.setConsumers(pauseRestoringConsumers(state)));
+  }
+
+  /**
+   * Returns all consumers, with those of a restoring index paused. Such an index has no fences, so
+   * its shards can have restored events before this node knows the consumer's pause and former
+   * feeds.
+   */
+  private static List<ConsumerConfig> pauseRestoringConsumers(ClusterState state) {
+    return state.consumers().values().stream()
+        .map(
+            consumer ->
+                state.findIndex(consumer.indexUuid()).filter(IndexMetadata::restoring).isPresent()
+                    ? consumer.withPaused(true)
+                    : consumer)
+        .toList();
   }
 
   /**

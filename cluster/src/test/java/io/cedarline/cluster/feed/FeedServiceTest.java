@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.cluster.ClusterNode;
+import io.cedarline.cluster.backup.RestoreSpec;
 import io.cedarline.cluster.feed.ConsumerStatus.State;
 import io.cedarline.cluster.metadata.RaiseFeatureLevel;
 import io.cedarline.cluster.simulation.SimulatedCluster;
@@ -121,6 +122,25 @@ class FeedServiceTest {
 
   private List<ShardRoute> getRoutes() {
     return cluster.getState().getRoutes(cluster.getState().indices().get(INDEX).uuid());
+  }
+
+  @Test
+  void unpausedConsumerSendsNoRequestUntilItsRestoreFinishes() {
+    cluster = SimulatedCluster.start(1, 3);
+    var definition = new RestoreSpec.Definition("{}", "{}");
+    var spec = new RestoreSpec(INDEX, definition, List.of(), 0, 0, 0, null, null);
+    cluster.await(cluster.getAnyProcess().getBackups().beginRestore(spec));
+    createPushConsumer("pricing", Origin.CLIENT);
+    cluster.runFor(SETTLE_DURATION);
+    assertThat(cluster.getSink().getTopic("pricing").getRequests()).isEmpty();
+
+    cluster.await(
+        cluster
+            .getAnyProcess()
+            .getBackups()
+            .finishRestore(cluster.getState().indices().get(INDEX).uuid()));
+    writeDocuments(5);
+    assertThat(awaitTopicEvents("pricing")).hasSize(5);
   }
 
   @Test
