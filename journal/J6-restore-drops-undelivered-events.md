@@ -52,8 +52,28 @@ pull cursors, whose keys are in the backup. The first plan refused to commit suc
 
 - A backup from feature level 1 has no events. `restore` prints the lag, but the consumer's status shows no gap.
 - A second restore of one backup repeats the restored events that the first delivered, because it cannot know that consumer's UUID. A pull client gets a 400
-  for its cursor. For a sink, it takes events that the source never delivered. No fix was attempted; these were weighed:
+  for its cursor. For a sink, it takes events that the source never delivered. [One attempt](#the-attempt-at-a-shared-cursor) failed, and these were weighed:
   - Deliver restored events under the source's feed id. That is exact, but needs a second delivery path by the source's shard ranges, and moves the cursor of a source that still runs.
   - Store a marker cursor in the sink once a shard's restored events are delivered. It is not atomic with them, so it misses a first restore that was abandoned midway.
   - Record each restore in the backup's directory. That fails for a read-only backup or a copy of it.
 - A pull client without a stored cursor gets the events again that it committed after the backup. That commit is lost with the cluster.
+
+## The attempt at a shared cursor
+
+A prototype sent restored events under a feed id that it derived from the backup and the consumer's origins, at their positions in the source.
+All restores of that backup thus shared one cursor in the sink, and none moved the source's. The restored consumer's own cursor then passed them with an empty batch.
+It ran on real processes, with the queue:
+
+| Case | Prototype | Without it |
+|---|---|---|
+| `j06_second_restore_repeats_events.py` | 10 events of 10 writes | 20 |
+| Two clusters with 2 and 5 shards deliver a backup of 3 shards at once | 100 of 100, each once | Not run |
+| One restore; the queue loses its data directly after the first events | 100 of 100 | 100 of 100 |
+| One restore; the queue loses its data directly before the consumer's own cursor moves | **0 of 100, `running` without lag** | 100 of 100 |
+
+It was dropped, because it trades a repetition with the same `event_id` for a silent skip, even in a first restore. The events and the cursor that releases them
+move in two requests, and the protocol has no step that is atomic over two cursors. A marker cursor has the same window. One cursor for everything would not work either:
+each restore gives its own new writes the positions that another may have passed.
+
+A later comparison of both cursors could turn that skip into a failed consumer, where the sink is now refilled; it was not built. None of this helps a pull
+client, whose cursor has positions in a log that the second restore does not know.

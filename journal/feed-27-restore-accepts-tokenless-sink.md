@@ -8,3 +8,4 @@ a restore, such a sink skipped those writes in two cases. `feed/restore_ignores_
 - **Open: the sink is down from that start until the restore.** The backup has only an active limit, which every election logs while a sink is down. A correct sink that
   recovered after the backup is also above that limit, and gives the same answers. Refusing both would fail restores after an ordinary outage of a sink, so as in
   [J5](J5-high-sink-cursor.md), only tokens can tell them apart.
+  Sending all restored events to both would double them in the correct sink, and `backup` cannot ask a sink that is down.

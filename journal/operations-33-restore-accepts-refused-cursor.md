@@ -14,3 +14,10 @@ Found by the model testers of the operator's tools and of the clients. The fix o
 - **Cost.** About 60 bytes per shard and restored consumer, in the manifest and the metadata. An epoch id has 30 random bits instead of 63.
 - **Remaining case.** The source starts from disks older than the backup *after* that backup, a consumer reads past the backup's end, and the backup is
   then restored. That cursor has a later position and a later epoch, exactly as after an election, so nothing in it or in the backup shows the gap.
+
+| Option for that case, rejected on paper | Reason |
+|---|---|
+| Refuse every epoch that the backup lacks | Refuses correct cursors after any election since the backup. |
+| Deliver all restored events to such a cursor | Repeats events after any such election. |
+| Add the first sequence number of its epoch to the cursor | The next election beyond the backup's end hides the gap again, and a sink's token has no space for it. |
+| Add all its earlier epochs | Exact, but a cursor would grow with every election. |
