@@ -135,9 +135,11 @@ final class Leader implements Role {
     }
   }
 
-  boolean startTransfer(ReplicaId target) {
+  boolean startTransfer(ReplicaId target, boolean isTargetOnlyLowOnDisk) {
     FollowerProgress progress = followers.get(target);
-    if (isTransferring() || progress == null || !canLead(progress.getStatus())) {
+    if (isTransferring()
+        || progress == null
+        || !canLead(progress.getStatus(), isTargetOnlyLowOnDisk && state.applyBlocked)) {
       return false;
     }
     transferTarget = target;
@@ -146,12 +148,12 @@ final class Leader implements Role {
     return true;
   }
 
-  private boolean canLead(FollowerStatus follower) {
+  private boolean canLead(FollowerStatus follower, boolean ignoresBlockedApply) {
     return log.getMembership().isVoter(follower.replica())
         && follower.active()
         && !follower.suspect()
         && !follower.needsCopy()
-        && !getProgress(follower.replica()).isApplyBlocked();
+        && (ignoresBlockedApply || !getProgress(follower.replica()).isApplyBlocked());
   }
 
   @Override
@@ -196,9 +198,9 @@ final class Leader implements Role {
     if (stalledWriteTicks > STALLED_WRITE_TIMEOUTS * state.config.maxElectionTicks()
         || blockedApplyTicks > state.config.maxElectionTicks()) {
       getFollowerStatuses().stream()
-          .filter(this::canLead)
+          .filter(follower -> canLead(follower, false))
           .max(Comparator.comparingLong(FollowerStatus::matchIndex))
-          .ifPresent(follower -> startTransfer(follower.replica()));
+          .ifPresent(follower -> startTransfer(follower.replica(), false));
     }
   }
 

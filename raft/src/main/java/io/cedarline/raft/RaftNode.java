@@ -157,7 +157,15 @@ public final class RaftNode {
    * {@link #canPropose} is false or {@code target} is not another active, non-suspect voter.
    */
   public boolean transferLeadership(ReplicaId target) {
-    return role instanceof Leader leader && leader.startTransfer(target);
+    return transferLeadership(target, false);
+  }
+
+  /**
+   * If {@code isTargetOnlyLowOnDisk}, a leader whose apply is reported as blocked also accepts a
+   * target that reports the same.
+   */
+  public boolean transferLeadership(ReplicaId target, boolean isTargetOnlyLowOnDisk) {
+    return role instanceof Leader leader && leader.startTransfer(target, isTargetOnlyLowOnDisk);
   }
 
   /** Starts a pre-vote at once, if this replica is a follower and a voter. */

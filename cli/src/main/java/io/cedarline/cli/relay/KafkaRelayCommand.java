@@ -109,7 +109,6 @@ public final class KafkaRelayCommand implements Callable<Integer> {
             omitsOversizedDocuments,
             acceptedConsumerUuid);
     ApiClient client = connection.createClient();
-    client.selectResponsiveNode();
     FeedConsumer feed =
         new FeedConsumer(client, RetryPolicy.withTimeout(CONNECT_TIMEOUT), consumer);
     PrintWriter errorOutput = command.commandLine().getErr();

@@ -14,12 +14,14 @@ public final class ConnectionOptions {
       paramLabel = "URL",
       split = ",",
       defaultValue = "${env:CEDARLINE_URL:-http://127.0.0.1:9200}",
-      description = "One or more nodes. A node that refuses the connection is skipped.")
+      description = "One or more nodes. A node that does not respond is skipped.")
   private List<URI> urls;
 
   @Mixin private CredentialOptions credentials;
 
   public ApiClient createClient() throws IOException {
-    return new ApiClient(urls, credentials.createSettings(urls));
+    ApiClient client = new ApiClient(urls, credentials.createSettings(urls));
+    client.selectResponsiveNode();
+    return client;
   }
 }

@@ -65,6 +65,16 @@ final class FollowerMonitor {
         >= context.settings().minUsableDiskBytes();
   }
 
+  /**
+   * Returns whether {@code follower} has too little space for client writes, but enough to apply
+   * entries.
+   */
+  boolean isOnlyLowOnDisk(ReplicaId follower) {
+    long usableBytes = listener.getUsableDiskBytes(follower.node());
+    long minUsableBytes = context.settings().minUsableDiskBytes();
+    return usableBytes < minUsableBytes && usableBytes >= minUsableBytes / 4;
+  }
+
   long getLowestUsableDiskBytes() {
     return lowestUsableDiskBytes;
   }
