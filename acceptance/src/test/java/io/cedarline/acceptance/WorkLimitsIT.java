@@ -19,6 +19,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Without its limit, each request here takes minutes or exhausts the heap. */
 class WorkLimitsIT {
@@ -65,8 +67,23 @@ class WorkLimitsIT {
     ApiResponse response =
         send("/items/_update/keys?timeout=3s", "{'doc':{'price':1},'_source':" + PATTERNS + "}");
 
-    assertThat(assertStatus(response, 504).at("/error/type").asText())
+    assertThat(assertStatus(response, 500).at("/error/type").asText())
         .isEqualTo("outcome_unknown_exception");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 504", "false, 500"})
+  void bulkWhoseSourceFilterTimesOutIsRetryableOnlyIfEveryItemHasAKey(
+      boolean hasSecondKey, int expectedStatus) throws Exception {
+    String body =
+        """
+        {'update':{'_id':'keys','idempotency_key':'first-%d'}}
+        {'doc':{'price':2},'_source':%s}
+        {'delete':{'_id':'missing'%s}}
+        """
+            .formatted(expectedStatus, PATTERNS, hasSecondKey ? ",'idempotency_key':'second'" : "");
+
+    assertStatus(send("/items/_bulk?timeout=3s", body), expectedStatus);
   }
 
   @Test

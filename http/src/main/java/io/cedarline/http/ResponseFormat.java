@@ -71,7 +71,10 @@ record ResponseFormat(
     return apply(createErrorResponse(error), _ -> {});
   }
 
-  /** Like {@link #apply}, but throws a 504 if matching {@code filter_path} takes too long. */
+  /**
+   * Like {@link #apply}, but throws a 500 if matching {@code filter_path} takes too long. The
+   * request may have been a write without a key.
+   */
   RestResponse applyCancellable(
       RestResponse response, MemoryReservation memory, BooleanSupplier isInputClosed) {
     long startNanos = System.nanoTime();
@@ -81,7 +84,7 @@ record ResponseFormat(
           return System.nanoTime() - startNanos < timeout.toNanos()
               ? null
               : new CedarlineException(
-                  ErrorType.OUTCOME_UNKNOWN,
+                  ErrorType.NON_RETRYABLE_OUTCOME_UNKNOWN,
                   "the request was executed, but [filter_path] took over %d s; use fewer patterns"
                       .formatted(timeout.toSeconds()));
         },

@@ -1,8 +1,10 @@
 package io.cedarline.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cedarline.common.error.CedarlineException;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -19,6 +21,8 @@ class FilterTimeoutTest {
 
     assertThatThrownBy(
             () -> format.applyCancellable(RestResponse.ofJsonBytes(200, body), _ -> {}, () -> true))
-        .hasMessageContaining("[filter_path] took over 1 s");
+        .hasMessageContaining("[filter_path] took over 1 s")
+        .isInstanceOfSatisfying(
+            CedarlineException.class, error -> assertThat(error.getType().status()).isEqualTo(500));
   }
 }

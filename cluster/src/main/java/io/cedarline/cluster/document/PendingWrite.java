@@ -24,10 +24,6 @@ import org.jspecify.annotations.Nullable;
  * thread to thread.
  */
 final class PendingWrite implements ShardBatches.Part<ClientMutation, WriteOutcome> {
-  /** The official clients resend after a 504, which without a key would be a second write. */
-  private static final ErrorType KEYLESS_OUTCOME_UNKNOWN =
-      new ErrorType(500, ErrorType.OUTCOME_UNKNOWN.name());
-
   private final WriteItem item;
   private String indexName;
   private @Nullable WriteTarget target;
@@ -229,7 +225,9 @@ final class PendingWrite implements ShardBatches.Part<ClientMutation, WriteOutco
       // Clients know only this 503 as a promise that nothing was applied.
       return ErrorType.NO_QUORUM;
     }
-    return isOutcomeUnknown() && getRequest().key().generated() ? KEYLESS_OUTCOME_UNKNOWN : type;
+    return isOutcomeUnknown() && getRequest().key().generated()
+        ? ErrorType.NON_RETRYABLE_OUTCOME_UNKNOWN
+        : type;
   }
 
   WriteResult toResult(int quorumSize, boolean refreshed) {

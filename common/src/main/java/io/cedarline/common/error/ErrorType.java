@@ -29,4 +29,8 @@ public record ErrorType(int status, String name) {
 
   public static final ErrorType TIMEOUT = new ErrorType(504, "timeout_exception");
   public static final ErrorType OUTCOME_UNKNOWN = new ErrorType(504, "outcome_unknown_exception");
+
+  /** For a request that a resend could apply twice. The official clients resend after a 504. */
+  public static final ErrorType NON_RETRYABLE_OUTCOME_UNKNOWN =
+      new ErrorType(500, OUTCOME_UNKNOWN.name());
 }

@@ -75,6 +75,7 @@ public final class BulkRoutes {
             results ->
                 sourceRenderer.renderWrite(
                     request,
+                    writes,
                     options.timeout(),
                     () ->
                         renderResults(

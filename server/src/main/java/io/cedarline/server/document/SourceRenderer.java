@@ -1,5 +1,6 @@
 package io.cedarline.server.document;
 
+import io.cedarline.cluster.document.WriteItem;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.runtime.Cancellation;
@@ -7,6 +8,7 @@ import io.cedarline.common.runtime.Futures;
 import io.cedarline.http.RestRequest;
 import io.cedarline.http.RestResponse;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -86,16 +88,22 @@ public final class SourceRenderer {
   }
 
   /**
-   * Like {@link #renderRead}, but the second call fails only with a 504: a 4xx would mean that
-   * nothing was written.
+   * Like {@link #renderRead}, but the second call fails only with a 5xx: a 4xx would mean that
+   * nothing was written. It is a 504, which clients resend, only if all {@code writes} have a key.
    */
   CompletableFuture<RestResponse> renderWrite(
-      RestRequest request, Duration timeout, Supplier<RestResponse> renderer) {
+      RestRequest request,
+      List<WriteItem> writes,
+      Duration timeout,
+      Supplier<RestResponse> renderer) {
+    boolean isRetryable =
+        request.findHeader(DocumentParameters.IDEMPOTENCY_KEY_HEADER) != null
+            || writes.stream().allMatch(write -> write.idempotencyKey() != null);
     return renderResponse(request, timeout, renderer, writeExecutor)
         .exceptionally(
             failure -> {
               throw new CedarlineException(
-                  ErrorType.OUTCOME_UNKNOWN,
+                  isRetryable ? ErrorType.OUTCOME_UNKNOWN : ErrorType.NON_RETRYABLE_OUTCOME_UNKNOWN,
                   "the request was executed, but its response failed: "
                       + Futures.unwrap(failure).getMessage(),
                   failure);

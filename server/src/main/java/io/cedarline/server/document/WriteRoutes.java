@@ -19,6 +19,7 @@ import io.cedarline.http.Router;
 import io.cedarline.search.fetch.SourceFilter;
 import io.cedarline.server.document.DocumentParameters.WriteOptions;
 import java.net.URLEncoder;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Index, create, update and delete of one document. */
@@ -110,6 +111,7 @@ public final class WriteRoutes {
             result ->
                 sourceRenderer.renderWrite(
                     request,
+                    List.of(write.item()),
                     options.timeout(),
                     () ->
                         renderResult(

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -52,7 +53,8 @@ class SourceRendererTest {
                             return writeResponse.join();
                           });
                   return renderer
-                      .renderWrite(request, TIMEOUT, () -> renderSlowly(Duration.ofMillis(100)))
+                      .renderWrite(
+                          request, List.of(), TIMEOUT, () -> renderSlowly(Duration.ofMillis(100)))
                       .thenApply(writeResponse::complete)
                       .thenCompose(_ -> readResponse);
                 }));
