@@ -464,3 +464,8 @@ Five tests had lost strictness.
 | `RestoreIT` | `_commit` of an earlier former cursor must get 200, and must move the position in neither direction. |
 | `SearchOverloadTest` | It runs at both feature levels. Level 1 omits the stalls under one repeated query, which shed searches there, as docs/upgrade.md says. |
 | `LoadIT` | Its template test lost the NDJSON case to clients-59. `load_truncates_json_prices_under_template.py` has that case. |
+
+## The status of a write without a key
+
+`WorkLimitsIT.updateWhoseSourceFilterTimesOutHasAnUnknownOutcome` expected 504 for an update without a key, which is
+[core-41](core-41-keyless-write-gets-resendable-status.md). It now expects 500, and a new case expects 504 with keys.
