@@ -3,7 +3,7 @@
 One entry for each design decision, with its options, measurements and failures.
 
 Each bug that has been worked on since release 0.2.0 has a file whose name starts with its id, such as `feed-8-`: who found it, how it
-showed, its cause, the fix and its test. The table omits those files. [findings/](findings) describes all bugs as they were found.
+showed, its cause, the fix and its test. A duplicate is named in the title of the other id's file. The table omits those files. [findings/](findings) describes all bugs as they were found.
 
 | Entry | Subject |
 |---|---|
@@ -20,6 +20,7 @@ showed, its cause, the fix and its test. The table omits those files. [findings/
 | [cold-nodes](cold-nodes.md) | A cold node declines queries, and warms up on copies of them |
 | [colliding-json-names](colliding-json-names.md) | Documents that broke the JSON parser |
 | [conjunctions](conjunctions.md) | Conjunctions, geo filters and rare terms in the query phase |
+| [cost-of-correctness-fixes](cost-of-correctness-fixes.md) | The cost of the fixes after 0.2.0 |
 | [disk-faults](disk-faults.md) | Damaged and full disks |
 | [distributed-search-path](distributed-search-path.md) | The cost of a search over 16 nodes |
 | [distribution](distribution.md) | The archive, the service and the JVM options |
@@ -50,9 +51,11 @@ showed, its cause, the fix and its test. The table omits those files. [findings/
 | [kafka-relay](kafka-relay.md) | Exactly once into Kafka |
 | [live-housekeeping-measurements](live-housekeeping-measurements.md) | What housekeeping costs the clients |
 | [load-generators](load-generators.md) | Load from several machines |
+| [load-identity](load-identity.md) | The ids of rows without ids |
 | [load](load.md) | Loading a file exactly once |
 | [local-cluster](local-cluster.md) | Many nodes on one machine |
 | [log-store](log-store.md) | The log store: a ring, append-only segments and one record per change |
+| [long-runs-after-fixes](long-runs-after-fixes.md) | Long runs after the fixes |
 | [mapped-file-faults](mapped-file-faults.md) | I/O errors in mapped Lucene files |
 | [mapping-history](mapping-history.md) | Which mappings index a document |
 | [metadata-fences](metadata-fences.md) | Fencing metadata changes |

@@ -33,5 +33,5 @@ so it no longer covers that case, which became [cluster-9](cluster-9-empty-node-
 ## Still open
 
 Which shards have trimmed a start time or a restored cursor is read from the product's own state. The events of the deleted consumer are not checked.
-A second reader added that a duplicate excuses every later loss of that name, so the simulator could not find cluster-8, and that a duplicate,
+A review by a model added that a duplicate excuses every later loss of that name, so the simulator could not find cluster-8, and that a duplicate,
 a foreign node or a shrink excludes later losses of a disk.

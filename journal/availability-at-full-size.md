@@ -5,7 +5,7 @@
 At 25 million listings per node, the release `8370ec2` stopped all searches for three minutes in a reshard, and writes to
 healthy shards for 29 s in a rebuild (on 48 machines, so those figures are no direct baseline). This entry checks the changes that
 followed: [shared segments](shared-segments.md), [a store per replica](store-per-replica.md), [warm-up](cold-nodes.md),
-[pacing](background-pacing.md) and shedding at the coordinator. Its author wrote none of them. The goals are:
+[pacing](background-pacing.md) and shedding at the coordinator. The goals are:
 
 1. Through a split, a repair, a rollover, a restart and a rebuild, with searches at half of saturation, no request to a live
    node fails, no write waits over 1 s, and search and edit p99 stay within twice their quiet values in every 10 s window

@@ -1,4 +1,4 @@
-# clients-35: a bulk stored the next action line as a document
+# clients-35 and core-20: a bulk stored the next action line as a document
 
 - **Found by** a model tester of the clients, and by one of the core as core-20. After an empty line, a delete action overwrote a listing.
 - **Cause.** `BulkParser` skipped blank lines before a document.

@@ -9,8 +9,8 @@ overwrote a later edit.
 
 ## Cause
 
-The outcome recorded the first request's name, and a lookup ignored every other name. The fix's author had seen this case, and wrongly
-guessed that no client sends one key to one index under two names. The client of core-24 does, until the switch.
+The outcome recorded the first request's name, and a lookup ignored every other name. This case was known, and the wrong
+guess was that no client sends one key to one index under two names. The client of core-24 does, until the switch.
 
 ## Fix
 

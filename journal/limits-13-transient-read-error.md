@@ -19,4 +19,4 @@ mistake: it ignored the trailer of a stored value.
 **Cost.** A failing read blocks its thread for 60 ms. A replica with a bad sector that is not replaced within 30 s reopens, and fails
 again at the next read of that sector.
 
-**Not covered.** An I/O error that reaches the replica from a flush or from opening the database does not reopen it.
+**Not covered.** An I/O error that reaches the replica from a flush or from opening the database did not reopen it; see [cluster-5](cluster-5-store-io-error.md).

@@ -5,4 +5,4 @@
 - **Fix.** Each value gets a new set.
 - **Test.** `LinearAnalysisTest.uniqueFilterAcceptsManyValuesAfterALongOne`.
 - **Cost.** One allocation per value.
-- **Not covered.** The tester also saw runs of a million underscores delay indexing by 11 to 21 s with the standard tokenizer.
+- **Not covered.** The tester also saw runs of a million underscores delay indexing by 11 to 21 s with the standard tokenizer. That is [since fixed](limits-2-quadratic-analysis.md#underscores-and-zero-width-joiners).

@@ -17,7 +17,7 @@ consumer that they know.
 
 ## Test
 
-`RestoreIT.consumersKeepTheirStartAndGetOnlyLaterWrites`.
+`RestoreIT.consumersKeepTheirStartAndGetOnlyUndeliveredWrites`.
 
 ## Cost
 

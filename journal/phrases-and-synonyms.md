@@ -29,7 +29,7 @@ this path was tested but not timed.
 
 CPU µs for a whole HTTP search of a million listings, from `bench-sweep` on an 8-core virtual machine. Before is one round
 on a server that was not fully warm; after is three. The ratios, from alternating runs, are the safer figures. Other changes
-to the engine and the fetch landed in between.
+to the engine and the fetch were committed in between.
 
 | Shape | Before | After | OpenSearch over ours, before | After (worst round) |
 |---|--:|--:|--:|--:|

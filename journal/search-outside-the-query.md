@@ -27,7 +27,7 @@ misses a hit, or 5 µs.
 | Start | 411, 411, 424 |
 | Filter sources as bytes, without a tree | 327, 361, 320 |
 | Call the local node directly; one timer for all requests; heap merge; rank each node once | 349, 305, 290 |
-| (The new query executor landed; nothing here changed) | 305, 269, 298 |
+| (The new query executor was added; nothing here changed) | 305, 269, 298 |
 | Fetch cache | 137, 129, 131 |
 | (A later run of the same design) | 129, 124, 119; 129, 118, 116 |
 | Copy sources into the response as bytes; keep the request's own bytes; no pattern for integers | 113, 99, 115; 115, 116, 110 |

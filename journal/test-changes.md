@@ -384,7 +384,7 @@ releases everything that it has reserved.
 
 ## Forwarding of repeated searches, and scarce memory
 
-A reader who wrote neither change checked these.
+A model that wrote neither change checked these.
 
 | Change | Verdict |
 |---|---|

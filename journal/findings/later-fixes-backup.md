@@ -40,7 +40,7 @@ The scripts are in `operations/` and `feed/`.
 - Script: `restore_repeats_committed_events.py`: "100 writes gave 200 exported events". 2 of 2; the control passes.
 - 0.2.0 (`--previous`): no.
 
-## backup-11: the fix of operations-24 landed without its check (22348681)
+## backup-11: the fix of operations-24 was committed without its check (22348681)
 - Promises: O6; docs/backup.md and CHANGELOG.md promise a 404, and no longer ask to stop the writers.
 - Trigger: plain use. A write arrives between the deletion and the restore.
 - Effect: 201, an index without consumers, and a failed restore.
