@@ -11,3 +11,4 @@ trigger, and a cause that was read in the code but not confirmed.
   the successor's transaction is open, and doubles its timeout, up to 16 minutes, if none begins. A relay also counts as superseded once it has
   committed its session record, not only after its claim; otherwise two starting relays could fence each other between those steps.
   `TakeoverTimerTest` covers the timer. Repeated deaths of a starting successor, or repeated fencing on brokers before 3.0, lengthen the pause.
+- **Planted again.** The Java test fails with the fix disabled.

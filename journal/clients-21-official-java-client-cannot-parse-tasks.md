@@ -10,3 +10,4 @@ trigger, and a cause that was read in the code but not confirmed.
 - **Limit.** A task that 0.2.0 started has id 0 in the client's list. Its `get` failed there too, and now has id 0 if the `User-Agent` is that client's
   (`TaskRoutesTest`, `official_java_client_cannot_parse_released_task.py`). A number for all clients would break programs that look for their UUID.
 - **Rejected on paper.** A JSON number, or OpenSearch's list alone, would break programs that follow the released docs.
+- **Planted again.** The Java test fails with the fix disabled.

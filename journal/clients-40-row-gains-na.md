@@ -7,3 +7,4 @@
 - **Cost.** It stops if a column of markers was mapped since. Without a checkpoint, the guess remains.
 - **Checked later.** After the revision of the ids, the test passed without this fix, because an exact match has precedence. It now also has a case in which the old row is gone.
   Without a checkpoint, the load now stops instead of guessing.
+- **Planted again.** The Java test fails with the fix disabled.

@@ -8,4 +8,5 @@
 - **Cost.** The sources of that load have `20.0`, and those of later ones `20`.
 - **Failed attempt.** `load` first mapped such a field itself, by the template for `double`. That caused clients-60, 64, 65 and a need for the
   admin role, and was undone.
-- **Limit.** NDJSON is sent as it is, so there a whole first value still selects the template for `long`.
+- **Second fix.** For NDJSON, `copy_to` and `fields`, see [clients-82](clients-82-load-truncates-copy-to-target.md). `load_truncates_json_prices_under_template.py` shows it.
+- **Limit.** There the first value still decides without the admin role, and if more than 1% of the values are text. In any file, it also decides below a new object that a template matches.

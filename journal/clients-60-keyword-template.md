@@ -5,3 +5,4 @@
 - **Fix.** That version of the fix is undone.
 - **Test.** `InputTest.fractionsStayAsWrittenUnderAKeywordTemplate` and `load_converts_cells_under_keyword_template.py`.
 - **Cost.** None.
+- **Planted again.** The Java test fails with the fix disabled.

@@ -5,3 +5,4 @@
 - **Fix.** Equal values suffice.
 - **Test.** `LoadIdentityIT.otherOptionsAndSpellingsAddNoRowAfterAChangeOfType` and `load_doubles_retyped_rows_after_new_option.py`.
 - **Cost.** None.
+- **Planted again.** The Java test fails with the fix disabled.

@@ -5,3 +5,4 @@
 - **Fix.** An entry has both ids, and a row with new text takes the document of an entry with its derived id.
 - **Test.** `LoadIdentityIT.otherOptionsAndSpellingsAddNoRowAfterAChangeOfType` and `load_doubles_retyped_rows_after_respelling.py`.
 - **Cost.** A further entry for each row after a change of type. A row whose type and spelling both change between two loads is still new, as in 0.2.0.
+- **Planted again.** The Java test fails with the fix disabled.

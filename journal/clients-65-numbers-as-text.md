@@ -5,3 +5,4 @@
 - **Fix.** It is undone: such fields are left to the index again.
 - **Test.** `InputTest.leavesNdjsonNumbersToTemplates` and `load_maps_numbers_as_text_under_template.py`.
 - **Cost.** See the limit of clients-59.
+- **Planted again.** The Java test fails with a change that maps NDJSON fields although a template matches them.

@@ -5,3 +5,4 @@
 - **Fix.** The load stops there, and the user decides.
 - **Test.** `LoadIdentityIT.aLoadedPathWithTheContentOfAnotherLegacyFileNeedsADecision` and `load_merges_file_with_released_version_of_another.py`.
 - **Cost.** A rotation of files that 0.2.0 loaded stops once.
+- **Planted again.** The Java test fails with the fix disabled.

@@ -5,3 +5,4 @@
 - **Fix.** It is undone.
 - **Test.** `InputTest.leavesNdjsonNumbersToTemplates` and `load_needs_admin_role_under_template.py`.
 - **Cost.** See the limit of clients-59.
+- **Planted again.** The Java test fails with a change that maps NDJSON fields although a template matches them.

@@ -5,3 +5,4 @@
 - **Fix.** The relay checks them again after each read without a page (`FeedStore.handleIdleRead`), and commits the result.
 - **Test.** `KafkaRelayRestartIT.anIdleRelayRecordsThatItsEventsHaveBecomeReadable` and `relay_reports_loss_of_delivered_events.py`.
 - **Cost.** One request for each idle read while there are such events. A relay that stops before that read, and stays down beyond the retention, still reports them.
+- **Planted again.** The Java test fails with the fix disabled.

@@ -5,3 +5,4 @@
 - **Fix.** `FeedProcessor` also calls `handleIdleRead` every 2 s while it waits for a read.
 - **Test.** `KafkaRelayRestartIT.anIdleRelayRecordsThatItsEventsHaveBecomeReadable` and `relay_reports_loss_after_pause.py`.
 - **Cost.** That of clients-68.
+- **Planted again.** The Java test fails with the fix disabled.

@@ -10,7 +10,7 @@ from load_support import create_index, run_load
 from cluster import CONTROL, Cluster, run_reproduction, send_checked
 
 
-def main():
+def main(deletes_first_target=False):
     with Cluster(1, memory="1500mb", cores=2) as cluster:
         url, file = cluster.urls[0], cluster.directory / "current.csv"
         create_index(url, "listings")
@@ -22,9 +22,12 @@ def main():
                 file.symlink_to(target)
             elif not CONTROL:
                 shutil.rmtree(cluster.directory / "load-state")
+                if deletes_first_target:
+                    (cluster.directory / "day-1.csv").unlink()
             assert run_load(cluster, url, file, "listings", "--restart") == 0
         if (count := send_checked(url, "GET", "/listings/_count")["count"]) != 4:
             return f"4 rows have {count} documents"
 
 
-run_reproduction(main)
+if __name__ == "__main__":
+    run_reproduction(main)

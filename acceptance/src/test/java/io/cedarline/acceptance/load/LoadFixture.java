@@ -101,7 +101,7 @@ final class LoadFixture {
     };
   }
 
-  private Result runCommand(String url, Path file, String target, String... options) {
+  Result runCommand(String url, Path file, String target, String... options) {
     List<String> arguments =
         new ArrayList<>(List.of("load", file.toString(), "--index=" + target, "--url=" + url));
     arguments.addAll(

@@ -254,11 +254,31 @@ class LoadIT {
   {"c": {"match": "c*", "mapping": {"type": "{dynamic_type}"}}}]}
 """);
     assertExit(restartLoad("a.csv", "_id,a,b,c\n1,20.00,20,20\n1,19.99,0.5,0.5\n"), 0, "2 written");
+    assertExit(
+        restartLoad("a.ndjson", "{\"_id\":\"1\",\"a2\":20}\n{\"_id\":\"1\",\"a2\":19.99}\n"),
+        0,
+        "2 written");
     assertThat(
             sendRequest("GET", "/" + index + "/_mapping", null)
                 .findPath("properties")
                 .findValuesAsText("type"))
-        .containsExactlyInAnyOrder("scaled_float", "float", "float");
+        .containsExactlyInAnyOrder("scaled_float", "scaled_float", "float", "float");
+  }
+
+  @Test
+  void mapsAFieldWithFractionsAndItsCopyTargetBeforeAWholeFirstValue() throws Exception {
+    sendRequest(
+        "PUT",
+        "/" + index + "/_mapping",
+"""
+{"properties": {"offers": {"type": "nested"}},
+ "dynamic_templates": [{"prices": {"match": "price", "mapping": {"copy_to": "offers.amounts"}}}]}
+""");
+    String content = "{\"offers\":[{\"price\":20},{\"price\":19.99}]}\n";
+    assertExit(restartLoad("a.ndjson", content), 0, "1 written");
+    JsonNode offers = sendRequest("GET", "/" + index + "/_mapping", null).findPath("offers");
+    assertThat(offers.findValuesAsText("type"))
+        .containsExactlyInAnyOrder("nested", "float", "double");
   }
 
   @Test

@@ -6,11 +6,14 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpHandlers;
 import io.cedarline.acceptance.fixture.CommandProcess.Result;
 import io.cedarline.acceptance.fixture.FeedReader;
 import io.cedarline.acceptance.fixture.TestCluster;
 import io.cedarline.client.IdempotencyKeys;
+import io.cedarline.client.http.ApiResponse;
 import io.cedarline.common.codec.Codec;
 import io.cedarline.common.json.Json;
 import io.cedarline.storage.disk.AtomicFile;
@@ -20,10 +23,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.codec.digest.DigestUtils;
@@ -89,6 +94,76 @@ class LoadIdentityIT {
     assertExit(loadText(content, "--date-format=d/M/yyyy"), 0, "2 written");
     assertExit(loadText(content, "--date-format=M/d/yyyy", "--restart"), 0, "1 written");
     assertThat(readValues("day")).containsExactly("2024-02-01", "2024-03-03", "2024-01-02");
+  }
+
+  @Test
+  void digitsAreANewRowOnlyIfTheyAreReadAsAnotherDate() throws Exception {
+    String content = "day\n20240102\n";
+    assertExit(loadText(content), 0, "1 written");
+    loads.rollOver(index, "day", "date");
+    assertExit(loadText(content, "--date-format=yyyyMMdd", "--restart"), 0, "0 written");
+    file = directory.resolve("dates.csv");
+    content = "day\n01022024\n03032024\n";
+    assertExit(loadText(content, "--date-format=MMddyyyy"), 0, "2 written");
+    assertExit(loadText(content, "--date-format=ddMMyyyy", "--restart"), 0, "1 written");
+    assertThat(readValues("day"))
+        .containsExactly("20240102", "2024-01-02", "2024-03-03", "2024-02-01");
+  }
+
+  @Test
+  void aResumedLoadConvertsAColumnByTheMappingThatTheUserHasAdded() throws IOException {
+    String path = "/" + index + "/_mapping";
+    loads.sendRequest(
+        "PUT", path, "{'dynamic': false, 'properties': {'zip': {'type': 'keyword'}}}");
+    Files.writeString(file, "zip,model\n" + "90210,1.10\n".repeat(7));
+    assertExit(
+        loads.runLoadWithFault(file, index, 0, loads.createInterruption(true)), 1, "interrupted");
+    loads.sendRequest("PUT", path, "{'properties': {'model': {'type': 'keyword'}}}");
+    assertExit(loads.runLoad(file, index), 0, "7 written");
+    assertExit(loads.runLoad(file, index, "--restart"), 0, "0 written");
+    assertThat(readValues("model"))
+        .containsExactly("1.1", "1.1", "1.1", "1.1", "1.1", "1.10", "1.10");
+  }
+
+  @Test
+  void aRowThatRequiresAnAliasIsRejectedInALoadIntoAnIndex() throws IOException {
+    file = directory.resolve("a.ndjson");
+    String content =
+        "{\"index\":{\"require_alias\":true}}\n{}\n" + "{\"index\":{}}\n{}\n".repeat(6);
+    assertExit(loadText(content), 3, "Rejected line 1", "6 written");
+  }
+
+  @Test
+  void aLookupThatExceedsTheResponseLimitIsDivided() throws IOException {
+    writeLegacyLoad("code\n7\n", "{'code':7}", null, true);
+    Files.writeString(file, "code\n7\n8\n");
+    HttpHandler limit =
+        exchange -> {
+          ApiResponse response = FaultProxy.forwardRequest(cluster, exchange);
+          String body =
+              response.parseJson().path("docs").size() > 1
+                  ? "{\"docs\":[{\"error\":{\"type\":\"content_too_long_exception\"}}]}"
+                  : response.getText();
+          HttpHandlers.of(200, Headers.of(), body).handle(exchange);
+        };
+    try (FaultProxy proxy = new FaultProxy(cluster, "_mget", 0, limit)) {
+      assertExit(
+          loads.runCommand(proxy.getUrl(), file, index, "--restart", "--retry-timeout=10s"),
+          0,
+          "1 written, 1 unchanged");
+    }
+  }
+
+  @Test
+  void anIndexWithTemplatesIsLoadedIfMappingsAreForbidden() throws IOException {
+    Files.writeString(file, "price\n20\n19.99\n");
+    HttpHandler refusal = HttpHandlers.of(403, Headers.of(), "forbidden");
+    try (FaultProxy proxy = new FaultProxy(cluster, "_mapping", 0, refusal)) {
+      assertExit(loads.runCommand(proxy.getUrl(), file, index), 0, "Warning", "2 written");
+    }
+    assertThat(loads.sendRequest("GET", "/" + index + "/_mapping", "").findPath("price"))
+        .hasToString("{\"type\":\"float\"}");
+    assertExit(loads.runLoad(file, index, "--restart"), 0, "0 written");
   }
 
   @Test
@@ -335,6 +410,91 @@ class LoadIdentityIT {
     assertExit(loadThroughLink("2", copy), 0, "0 written");
     assertExit(loadThroughLink("3-4", copy), 0, "1 written, 1 unchanged");
     assertExit(loadThroughLink("2-3", copy), 1, "rows of two loaded files");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "day-%d.csv, 'size\n%d'",
+    "day-%d/items.csv, 'size\n%d'",
+    "day-%d.ndjson, '{\"size\":%d}'"
+  })
+  void aSecondLinkTargetKeepsItsIdsWithoutTheStateDirectory(String pathFormat, String contentFormat)
+      throws IOException {
+    Path link = directory.resolve("current" + pathFormat.substring(pathFormat.indexOf('.')));
+    for (int day = 1; day <= 2; day++) {
+      Path target = directory.resolve(pathFormat.formatted(day));
+      Files.createDirectories(target.getParent());
+      Files.deleteIfExists(link);
+      Files.createSymbolicLink(link, Files.writeString(target, contentFormat.formatted(day)));
+      assertExit(loads.runLoad(link, index, "--restart"), 0, "1 written");
+    }
+    loads.discardCheckpoints();
+    assertExit(loads.runLoad(link, index), 0, "0 written, 1 unchanged");
+    assertThat(readValues("size")).containsExactly("1", "2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({SKIP + ", '1 written, 1 unchanged'", RESEND + ", 2 written"})
+  void aPartlyLoadedLinkTargetNeedsADecisionWithoutTheStateDirectory(
+      String option, String expectedCounts) throws IOException {
+    assertExit(loadThroughLink("1", index), 0, "1 written");
+    assertExit(loadThroughLink("2", index), 0, "1 written");
+    loads.discardCheckpoints();
+    assertExit(loadThroughLink("2-3", index), 1, "1.csv", "no row was written");
+    assertExit(loads.runLoad(file, index, option), 0, expectedCounts);
+    loads.discardCheckpoints();
+    assertExit(loads.runLoad(file, index), 0, "0 written, 2 unchanged");
+  }
+
+  @Test
+  void aLinkTargetDoesNotTakeTheIdsOfARecordedSibling() throws IOException {
+    Path sibling = Files.writeString(directory.resolve("sibling.csv"), "size\n1\n2\n");
+    assertExit(loads.runLoad(sibling, index), 0, "2 written");
+    assertExit(loadThroughLink("1", index), 0, "1 written");
+  }
+
+  @Test
+  void aRowThatOneLoadLacksKeepsItsIdInACopyOfItsIndex() throws IOException {
+    assertExit(loadText("price,size\n1,7\n2,8\n"), 0, "2 written");
+    String copy = createName();
+    loads.createIndex(copy, "{}");
+    for (var event : feed.readAvailableEvents()) {
+      String path = "/" + copy + "/_doc/" + event.get("id").asText();
+      loads.sendRequest("PUT", path, event.get("after").toString());
+    }
+    assertExit(loads.runLoad(Files.writeString(file, "price,size\n1,7\n"), copy), 0, "0 written");
+    Files.writeString(file, "size,price\n7,1\n8,2\n9,3\n");
+    assertExit(loads.runLoad(file, copy, "--restart"), 0, "1 written, 2 unchanged");
+  }
+
+  @Test
+  void onlyAnEmptyIndexLimitsTheLookupsForEarlierIndices() throws IOException {
+    assertExit(loadThroughLink("0", index), 0, "1 written");
+    assertExit(loadThroughLink("1", index), 0, "1 written");
+    List<Integer> lookupCounts = new ArrayList<>();
+    for (int day = 2; day <= 5; day++) {
+      String emptyIndex = createName();
+      loads.createIndex(emptyIndex, "{}");
+      Files.delete(file);
+      Files.createSymbolicLink(
+          file, Files.writeString(directory.resolve(day + ".csv"), "size\n" + day));
+      AtomicInteger lookupCount = new AtomicInteger();
+      HttpHandler counter =
+          exchange -> {
+            lookupCount.incrementAndGet();
+            FaultProxy.forwardExchange(cluster, exchange);
+          };
+      try (FaultProxy proxy = new FaultProxy(cluster, "_mget", 0, counter)) {
+        assertExit(loads.runCommand(proxy.getUrl(), file, emptyIndex), 0, "1 written");
+      }
+      lookupCounts.add(lookupCount.get());
+    }
+    assertThat(lookupCounts.get(3)).isEqualTo(lookupCounts.get(2));
+    String copy = createName();
+    loads.createIndex(copy, "{}");
+    String id = feed.readAvailableEvents().getLast().get("id").asText();
+    loads.sendRequest("PUT", "/" + copy + "/_doc/" + id, "{'size':1}");
+    assertExit(loadThroughLink("1", copy), 0, "0 written");
   }
 
   /** {@code sizes} names the link's target, and has its rows between hyphens. */

@@ -20,8 +20,8 @@ final class Column {
    */
   static final String FRACTION_TYPE = "fraction";
 
-  private static final Set<String> INTEGER_TYPES = Set.of("long", "integer", "short", "byte");
-  private static final Set<String> DECIMAL_TYPES =
+  static final Set<String> INTEGER_TYPES = Set.of("long", "integer", "short", "byte");
+  static final Set<String> DECIMAL_TYPES =
       Set.of("double", "float", "half_float", "scaled_float", FRACTION_TYPE);
 
   /** A shorter number is more likely a spreadsheet's day count, or seconds. */

@@ -54,8 +54,8 @@ public final class CsvRow {
   }
 
   /**
-   * Returns the value of each of {@link #getCells}, in its order. It is empty for text and for
-   * digits, which have only one reading.
+   * Returns the value of each of {@link #getCells}, in its order. It is empty for text, and for
+   * digits that are not a date, which have only one reading.
    */
   public List<String> formatTypedValues() {
     SortedMap<String, String> typedValues = getCells();
@@ -63,15 +63,18 @@ public final class CsvRow {
     columns.forEach(
         (index, column) -> {
           String cell = values.get(index);
-          JsonNode value =
-              cell.chars().allMatch(Character::isDigit) ? null : column.parseCell(cell);
-          if (value != null) {
+          JsonNode value = column.parseCell(cell);
+          if (value != null && (value.isTextual() || !hasOnlyDigits(cell))) {
             typedValues.put(
                 columnNames.get(index),
                 value.isNumber() ? Double.toString(value.doubleValue()) : value.asText());
           }
         });
     return List.copyOf(typedValues.values());
+  }
+
+  public static boolean hasOnlyDigits(String cell) {
+    return cell.chars().allMatch(Character::isDigit);
   }
 
   /** Returns the row's {@code body} with the fractions that {@link Column#FRACTION_TYPE} needs. */

@@ -1,5 +1,6 @@
 package io.cedarline.cli.input;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.cli.input.CsvReader.Cells;
 import io.cedarline.common.json.Json;
@@ -132,6 +133,7 @@ final class CsvSource implements RowSource {
       FieldMappings mappings, ColumnTypes fixedTypes, Consumer<String> warnings) {
     Map<String, ColumnTypes.Field> documentFields = new LinkedHashMap<>();
     Map<Integer, ColumnTypes.Field> fieldsByIndex = new LinkedHashMap<>();
+    Map<Integer, Column> fixedColumns = new LinkedHashMap<>();
     Map<String, String> newFields = new LinkedHashMap<>();
     for (int i = 0; i < profiles.size(); i++) {
       String name = header.values().get(i);
@@ -158,14 +160,22 @@ final class CsvSource implements RowSource {
               path,
               Objects.requireNonNullElse(type, Column.NULL_TYPE),
               mappings.findGeoPoint(path));
-      field = fixedTypes.fields().getOrDefault(name, field);
+      ColumnTypes.Field fixedField = fixedTypes.fields().get(name);
+      if (fixedField != null) {
+        fixedColumns.put(i, new Column(fixedField, profile, false));
+        // Where dynamic mapping is off, a mapping is the user's, and not a result of this load.
+        if (mappings.findType(path) == null || mappings.isDynamic(path)) {
+          field = fixedField;
+        }
+      }
       documentFields.put(name, field);
       fieldsByIndex.put(i, field);
       columns.put(i, new Column(field, profile, false));
     }
     checkDistinctFields(documentFields);
     columnTypes = new ColumnTypes(documentFields);
-    legacyConverter = new LegacyConverter(fieldsByIndex, profiles, idColumn, mappings);
+    legacyConverter =
+        new LegacyConverter(fieldsByIndex, profiles, idColumn, mappings, fixedColumns);
     if (options.datePattern != null
         && documentFields.values().stream().noneMatch(field -> field.type().equals("date"))) {
       warnings.accept(
@@ -174,6 +184,20 @@ final class CsvSource implements RowSource {
     }
     checkLastRow(warnings);
     return newFields;
+  }
+
+  @Override
+  public Map<String, JsonNode> defineDecimalFields(FieldMappings mappings) {
+    Set<String> decimalPaths = new HashSet<>();
+    Set<String> nonNumericPaths = new HashSet<>();
+    for (ColumnTypes.Field field : columnTypes.fields().values()) {
+      String type = field.type();
+      if (type.equals(Column.FRACTION_TYPE) || Column.INTEGER_TYPES.contains(type)) {
+        continue;
+      }
+      (Column.DECIMAL_TYPES.contains(type) ? decimalPaths : nonNumericPaths).add(field.name());
+    }
+    return mappings.defineDecimalFields(decimalPaths, nonNumericPaths);
   }
 
   @Override

@@ -1,31 +1,48 @@
 package io.cedarline.cli.input;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.MissingNode;
+import io.cedarline.common.json.Json;
 import io.cedarline.search.mapping.DynamicTemplate;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The fields that an index maps, by their dotted paths. Immutable. */
 public final class FieldMappings {
-  private static final String DYNAMIC_TYPE = "{dynamic_type}";
-
   private final Map<String, JsonNode> fields = new LinkedHashMap<>();
   private final List<DynamicTemplate> templates = new ArrayList<>();
   private final String rootDynamicRule;
+  private final JsonNode mappings;
+  private final boolean allowsNewFields;
 
   public FieldMappings(JsonNode mappings) {
+    this(mappings, true);
+  }
+
+  private FieldMappings(JsonNode mappings, boolean allowsNewFields) {
+    this.mappings = mappings;
+    this.allowsNewFields = allowsNewFields;
     addFields("", mappings);
     rootDynamicRule = mappings.path("dynamic").asText("true");
     for (JsonNode entry : mappings.path("dynamic_templates")) {
       entry.forEachEntry(
           (name, definition) -> templates.add(DynamicTemplate.parse(name, definition)));
     }
+  }
+
+  /** Returns these mappings for a load that leaves every new field to dynamic mapping. */
+  public FieldMappings withoutNewFields() {
+    return new FieldMappings(mappings, false);
+  }
+
+  public boolean hasTemplates() {
+    return !templates.isEmpty();
   }
 
   private void addFields(String prefix, JsonNode parent) {
@@ -73,17 +90,25 @@ public final class FieldMappings {
 
   /** Returns whether no rule of the index decides about a new field with values of {@code type}. */
   boolean acceptsNewField(String path, String type) {
+    boolean detectsDates = mappings.path("date_detection").asBoolean(true);
+    boolean hasCustomDateFormats = detectsDates && mappings.has("dynamic_date_formats");
+    if (hasCustomDateFormats && hasTemplates() && type.equals("text")) {
+      return false;
+    }
     List<String> detectedTypes =
         switch (type) {
           case "text", "keyword" -> List.of("string");
           case "double" -> List.of("double", "long");
+          case "date" ->
+              detectsDates && !hasCustomDateFormats ? List.of("date") : List.of("date", "string");
           default -> List.of(type);
         };
-    return isDynamic(path)
+    return allowsNewFields
+        && isDynamic(path)
         && detectedTypes.stream().noneMatch(detectedType -> hasTemplate(path, detectedType));
   }
 
-  private boolean isDynamic(String path) {
+  boolean isDynamic(String path) {
     String dynamicRule = rootDynamicRule;
     for (int end = path.indexOf('.'); end >= 0; end = path.indexOf('.', end + 1)) {
       String parentPath = path.substring(0, end);
@@ -116,20 +141,69 @@ public final class FieldMappings {
    * select an integer type, and with one no field indexes their spelling.
    */
   boolean needsFraction(String path) {
-    JsonNode mapping = findTemplateMapping(path, "double");
-    return isDynamic(path)
-        && List.of(DYNAMIC_TYPE, "long", "integer", "short", "byte")
-            .contains(findTemplateMapping(path, "long").path("type").asText(DYNAMIC_TYPE))
-        && List.of(DYNAMIC_TYPE, "double", "float", "half_float", "scaled_float")
-            .contains(mapping.path("type").asText(DYNAMIC_TYPE))
-        && !mapping.has("copy_to")
-        && !mapping.has("fields");
+    JsonNode definition = predictDefinition(path, "double");
+    return mayTruncateFractions(path) && !definition.has("copy_to") && !definition.has("fields");
   }
 
-  private JsonNode findTemplateMapping(String path, String detectedType) {
+  /**
+   * Returns the definition that a fraction selects, for each new field that a whole first value
+   * would make an integer: those of {@code decimalPaths} that a template matches, and their {@code
+   * copy_to} targets. A field that also gets the values of {@code nonNumericPaths} is left out.
+   */
+  Map<String, JsonNode> defineDecimalFields(Set<String> decimalPaths, Set<String> nonNumericPaths) {
+    Set<String> paths = addCopyTargets(decimalPaths, "double");
+    for (String detectedType : List.of("string", "date", "boolean")) {
+      paths.removeAll(addCopyTargets(nonNumericPaths, detectedType));
+    }
+    Map<String, JsonNode> definitions = new LinkedHashMap<>();
+    for (String path : paths) {
+      // The server first matches an array of numbers as an object, for a geo_point template.
+      if (findType(path) == null
+          && !(decimalPaths.contains(path) && acceptsNewField(path, "double"))
+          && mayTruncateFractions(path)
+          && !predictType(path, "object").equals("geo_point")) {
+        definitions.put(path, predictDefinition(path, "double"));
+      }
+    }
+    return definitions;
+  }
+
+  private Set<String> addCopyTargets(Set<String> paths, String detectedType) {
+    Set<String> allPaths = new TreeSet<>(paths);
+    for (String path : paths) {
+      JsonNode targets =
+          fields.getOrDefault(path, predictDefinition(path, detectedType)).path("copy_to");
+      if (fields.containsKey(path) || isDynamic(path)) {
+        (targets.isTextual() ? Stream.of(targets) : targets.valueStream())
+            .forEach(target -> allPaths.add(target.asText()));
+      }
+    }
+    return allPaths;
+  }
+
+  /** Returns whether a new field's first value decides between an integer and a decimal type. */
+  private boolean mayTruncateFractions(String path) {
+    return isDynamic(path)
+        && Column.INTEGER_TYPES.contains(predictType(path, "long"))
+        && Column.DECIMAL_TYPES.contains(predictType(path, "double"));
+  }
+
+  private String predictType(String path, String detectedType) {
+    return predictDefinition(path, detectedType).path("type").asText();
+  }
+
+  /**
+   * Returns what a template makes of a new field. Without one, its type is {@code detectedType}.
+   */
+  private JsonNode predictDefinition(String path, String detectedType) {
+    String dynamicType = detectedType.equals("double") ? "float" : detectedType;
     return findTemplate(path, detectedType)
-        .map(DynamicTemplate::mapping)
-        .orElse(MissingNode.getInstance());
+        .map(template -> template.instantiate(getLeafName(path), dynamicType))
+        .orElseGet(() -> Json.MAPPER.createObjectNode().put("type", detectedType));
+  }
+
+  private static String getLeafName(String path) {
+    return path.substring(path.lastIndexOf('.') + 1);
   }
 
   private boolean hasTemplate(String path, String detectedType) {
@@ -137,7 +211,7 @@ public final class FieldMappings {
   }
 
   private Optional<DynamicTemplate> findTemplate(String path, String detectedType) {
-    String name = path.substring(path.lastIndexOf('.') + 1);
+    String name = getLeafName(path);
     return templates.stream()
         .filter(template -> template.matches(path, name, detectedType))
         .findFirst();

@@ -97,8 +97,7 @@ final class JsonProfile {
         continue;
       }
       long textCount = textCounts.getOrDefault(path, 0L);
-      if (ColumnProfile.toleratesMisfits(
-          textCount, textCount + numberCounts.getOrDefault(path, 0L))) {
+      if (isNumeric(path)) {
         newFields.put(path, "double");
       } else if (mappings.acceptsNewField(path, "text")) {
         newFields.put(path, "text");
@@ -112,6 +111,21 @@ final class JsonProfile {
       }
     }
     return newFields;
+  }
+
+  private boolean isNumeric(String path) {
+    long textCount = textCounts.getOrDefault(path, 0L);
+    return ColumnProfile.toleratesMisfits(
+        textCount, textCount + numberCounts.getOrDefault(path, 0L));
+  }
+
+  Map<String, JsonNode> defineDecimalFields(FieldMappings mappings) {
+    Set<String> decimalPaths = new HashSet<>(decimalFields);
+    decimalPaths.removeIf(path -> !integerFields.contains(path) || !isNumeric(path));
+    Set<String> nonNumericPaths = new HashSet<>(stringFields.keySet());
+    nonNumericPaths.addAll(textCounts.keySet());
+    nonNumericPaths.removeAll(decimalPaths);
+    return mappings.defineDecimalFields(decimalPaths, nonNumericPaths);
   }
 
   private static void checkStrings(String path, ColumnProfile profile, Consumer<String> warnings) {

@@ -40,6 +40,11 @@ final class NdjsonSource implements RowSource {
   }
 
   @Override
+  public Map<String, JsonNode> defineDecimalFields(FieldMappings mappings) {
+    return profile.defineDecimalFields(mappings);
+  }
+
+  @Override
   public ColumnTypes getColumnTypes() {
     return ColumnTypes.NONE;
   }

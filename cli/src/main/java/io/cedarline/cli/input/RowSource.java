@@ -1,5 +1,6 @@
 package io.cedarline.cli.input;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -10,10 +11,16 @@ public interface RowSource {
    * Decides how values are read, and returns the types of the fields that should be mapped before
    * the load. The last call applies to {@link #readRows}.
    *
-   * @param fixedTypes take precedence over the mappings
+   * @param fixedTypes take precedence over the mappings, except where dynamic mapping is off
    */
   Map<String, String> resolveFields(
       FieldMappings mappings, ColumnTypes fixedTypes, Consumer<String> warnings);
+
+  /**
+   * Returns the definitions of further new fields, whose fractions dynamic mapping could truncate.
+   * It follows {@link #resolveFields}.
+   */
+  Map<String, JsonNode> defineDecimalFields(FieldMappings mappings);
 
   /** Returns the types that {@link #resolveFields} has decided. */
   ColumnTypes getColumnTypes();

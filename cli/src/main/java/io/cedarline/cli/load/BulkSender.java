@@ -61,7 +61,10 @@ final class BulkSender {
             unchangedCount++;
         case WriteResult.Failure failure when hasExpiredKey(failure) && !item.hasOwnKey() ->
             expiredCount++;
-        case WriteResult.Failure failure when isRowError(failure) || hasExpiredKey(failure) ->
+        case WriteResult.Failure failure
+            when isRowError(failure)
+                || hasExpiredKey(failure)
+                || lacksAlias(item, batch, failure) ->
             rejections.add(new Row.Rejected(item.write().line(), failure.error().reason()));
         case WriteResult.Failure failure -> {
           if (hasErrorType(failure, "index_not_found_exception")) {
@@ -196,6 +199,13 @@ final class BulkSender {
         && (ROW_ERROR_STATUSES.contains(error.status())
             || VERSION_CONFLICT.equals(error.type())
             || "document_missing_exception".equals(error.type()));
+  }
+
+  /** Returns whether the row's own {@code require_alias} failed, as it would in every run. */
+  private static boolean lacksAlias(Item item, Checkpoint batch, WriteResult.Failure failure) {
+    return item.requiresAlias()
+        && batch.alias() == null
+        && hasErrorType(failure, "index_not_found_exception");
   }
 
   private static boolean hasExpiredKey(WriteResult.Failure failure) {

@@ -56,7 +56,10 @@ record Checkpoint(
 
   /** Returns whether this load, or one that it restarts, may have rows in the index. */
   boolean mayHaveWritten() {
-    return hasBatchInFlight() || getLoadedRowCount() > 0 || resolveState().isRestart();
+    return hasBatchInFlight()
+        || getLoadedRowCount() > 0
+        || counts.skippedCount() > 0
+        || resolveState().isRestart();
   }
 
   /** Gives the rows up to {@code newEndRow} new keys. */

@@ -3,13 +3,17 @@ package io.cedarline.cli.load;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.apache.commons.codec.digest.DigestUtils;
 
 /**
@@ -49,6 +53,39 @@ record FileSnapshot(
       }
     }
     return false;
+  }
+
+  /**
+   * Returns the files to which {@code givenPath} may have resolved, and whose paths differ from
+   * {@code path} in one name, the oldest first. Unreadable directories are skipped.
+   */
+  List<Path> listLinkTargetCandidates() throws IOException {
+    Map<Path, Long> modifiedTimes = new TreeMap<>();
+    for (Path prefix = path;
+        prefix.getParent() != null && !givenPath.startsWith(prefix);
+        prefix = prefix.getParent()) {
+      for (Path sibling : listReadableDirectory(prefix.getParent())) {
+        Path candidate = sibling.resolve(prefix.relativize(path));
+        if (!candidate.equals(path)
+            && !candidate.equals(givenPath)
+            && mayHaveResolvedTo(candidate)
+            && Files.isRegularFile(candidate)) {
+          modifiedTimes.put(candidate, candidate.toFile().lastModified());
+        }
+      }
+    }
+    return modifiedTimes.entrySet().stream()
+        .sorted(Map.Entry.comparingByValue())
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private static List<Path> listReadableDirectory(Path directory) throws IOException {
+    try (Stream<Path> entries = Files.list(directory)) {
+      return entries.toList();
+    } catch (FileSystemException _) {
+      return List.of();
+    }
   }
 
   boolean hasCopyAt(Path other) {

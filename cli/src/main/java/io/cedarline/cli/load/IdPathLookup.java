@@ -7,12 +7,16 @@ import io.cedarline.cli.input.RowSource;
 import io.cedarline.cli.load.LoadHistory.Load;
 import io.cedarline.cli.load.LoadHistory.Request;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -23,11 +27,21 @@ import org.jspecify.annotations.Nullable;
  * instance.
  */
 final class IdPathLookup {
+  private static final int MAX_CANDIDATE_COUNT = 1000;
+  private static final int MAX_SAMPLE_SIZE = 32;
+
+  /**
+   * The number of checked paths, each a pass over the file, after which an empty index ends the
+   * lookup.
+   */
+  private static final int MAX_PATH_COUNT_IF_EMPTY = 3;
+
   private record RowIds(List<String> ids, List<String> excludedIds) {}
 
   private final CheckpointStore store;
   private final RowSource source;
   private final Function<List<String>, Set<String>> existingIdFinder;
+  private final BooleanSupplier isIndexEmpty;
   private final Consumer<String> warnings;
   private final TargetIndex.Description index;
   private boolean hasFoundRow;
@@ -37,18 +51,20 @@ final class IdPathLookup {
       RowSource source,
       TargetIndex.Description index,
       Function<List<String>, Set<String>> existingIdFinder,
+      BooleanSupplier isIndexEmpty,
       Consumer<String> warnings) {
     this.store = store;
     this.source = source;
     this.index = index;
     this.existingIdFinder = existingIdFinder;
+    this.isIndexEmpty = isIndexEmpty;
     this.warnings = warnings;
   }
 
   /**
    * Returns null unless the index has rows of the file under a path that {@code history} lacks for
    * it. A restore changes the index's UUID, so the checkpoints of a moved or linked file are then
-   * among those of other indices.
+   * among those of other indices. If they are lost, the link's possible targets are tried.
    */
   @Nullable String findRestoredIdPath(Request request, LoadHistory history, @Nullable Load previous)
       throws IOException {
@@ -58,7 +74,15 @@ final class IdPathLookup {
     Set<String> checkedPaths = new HashSet<>();
     checkedPaths.add(
         previous == null ? request.file().path().toString() : previous.checkpoint().path());
-    for (LoadHistory other : store.readOtherHistories(warnings)) {
+    List<LoadHistory> otherHistories = store.readOtherHistories(warnings);
+    boolean hasCountedDocuments = false;
+    for (LoadHistory other : otherHistories) {
+      if (!hasCountedDocuments && checkedPaths.size() >= MAX_PATH_COUNT_IF_EMPTY) {
+        if (isIndexEmpty.getAsBoolean()) {
+          return null;
+        }
+        hasCountedDocuments = true;
+      }
       Load ofPath = other.findPreviousLoad(request);
       Load original = other.findOriginal(request, ofPath);
       if (original != null
@@ -76,7 +100,74 @@ final class IdPathLookup {
         return ofPath.checkpoint().path();
       }
     }
-    return null;
+    if (previous != null || request.uncertainRows() == SendOptions.UncertainRows.RESEND) {
+      return null;
+    }
+    return findFormerLinkTarget(
+        request,
+        request.file().listLinkTargetCandidates().stream()
+            .map(Path::toString)
+            .filter(path -> !history.hasIdPath(path))
+            .filter(path -> otherHistories.stream().noneMatch(other -> other.hasIdPath(path)))
+            .limit(MAX_CANDIDATE_COUNT)
+            .toList());
+  }
+
+  /**
+   * Returns the one of {@code candidatePaths}, which no checkpoint records, from which the file's
+   * ids were derived, or null. Throws if the matching documents may be those of another file.
+   */
+  private @Nullable String findFormerLinkTarget(Request request, List<String> candidatePaths)
+      throws IOException {
+    String idPath = candidatePaths.isEmpty() ? null : findLikeliestIdPath(request, candidatePaths);
+    if (idPath == null || hasAnyRow(request.file().path().toString(), null)) {
+      return null;
+    }
+    if (request.uncertainRows() == SendOptions.UncertainRows.SKIP
+        || (!request.file().hasCopyAt(Path.of(idPath)) && hasEveryRow(idPath))) {
+      return idPath;
+    }
+    throw new IllegalArgumentException(
+        ("[%s] has no ids and is behind a symbolic link, and has rows that were loaded with the ids"
+                + " of [%s]. The state directory has no record of that load, so no row was written."
+                + " If the link had that target, pass --uncertain-rows skip, which loads each row"
+                + " once. Otherwise pass --uncertain-rows resend, which loads all rows as further"
+                + " documents.")
+            .formatted(request.file().givenPath(), idPath));
+  }
+
+  /** Returns the path under which most sampled rows have a document, or null if none has one. */
+  private @Nullable String findLikeliestIdPath(Request request, List<String> candidatePaths)
+      throws IOException {
+    List<Row.Write> sample = sampleRows(Math.ceilDiv(request.rowCount(), MAX_SAMPLE_SIZE));
+    String likeliestPath = null;
+    int maxMatchCount = 0;
+    for (String path : candidatePaths) {
+      List<String> ids =
+          sample.stream().map(createIdDeriver(path)).flatMap(List::stream).distinct().toList();
+      int matchCount = existingIdFinder.apply(ids).size();
+      if (matchCount > maxMatchCount) {
+        likeliestPath = path;
+        maxMatchCount = matchCount;
+      }
+    }
+    return likeliestPath;
+  }
+
+  /** Returns one in {@code stride} of the rows without ids. */
+  private List<Row.Write> sampleRows(long stride) throws IOException {
+    source.resolveFields(index.mappings(), ColumnTypes.NONE, _ -> {});
+    List<Row.Write> sample = new ArrayList<>();
+    AtomicLong rowIndex = new AtomicLong();
+    source.readRows(
+        row -> {
+          if (row instanceof Row.Write write
+              && write.needsId()
+              && rowIndex.getAndIncrement() % stride == 0) {
+            sample.add(write);
+          }
+        });
+    return sample;
   }
 
   /**
@@ -115,6 +206,23 @@ final class IdPathLookup {
    * excludedPath}.
    */
   boolean hasAnyRow(String idPath, @Nullable String excludedPath) throws IOException {
+    return hasMatchingRow(
+        idPath,
+        excludedPath,
+        (row, existingIds) ->
+            !Collections.disjoint(existingIds, row.ids)
+                && Collections.disjoint(existingIds, row.excludedIds));
+  }
+
+  private boolean hasEveryRow(String idPath) throws IOException {
+    return !hasMatchingRow(
+        idPath, null, (row, existingIds) -> Collections.disjoint(existingIds, row.ids));
+  }
+
+  /** {@code filter} gets a row's ids, and a set with those of them that have a document. */
+  private boolean hasMatchingRow(
+      String idPath, @Nullable String excludedPath, BiPredicate<RowIds, Set<String>> filter)
+      throws IOException {
     source.resolveFields(index.mappings(), ColumnTypes.NONE, _ -> {});
     Function<Row.Write, List<String>> ids = createIdDeriver(idPath);
     Function<Row.Write, List<String>> excludedIds =
@@ -126,11 +234,11 @@ final class IdPathLookup {
           if (!hasFoundRow && row instanceof Row.Write write && write.needsId()) {
             rows.add(new RowIds(ids.apply(write), excludedIds.apply(write)));
             if (rows.size() >= LegacyIdLookup.IDS_PER_REQUEST) {
-              lookUpRows(rows);
+              lookUpRows(rows, filter);
             }
           }
         });
-    lookUpRows(rows);
+    lookUpRows(rows, filter);
     return hasFoundRow;
   }
 
@@ -154,19 +262,14 @@ final class IdPathLookup {
     };
   }
 
-  private void lookUpRows(List<RowIds> rows) {
+  private void lookUpRows(List<RowIds> rows, BiPredicate<RowIds, Set<String>> filter) {
     Set<String> existingIds =
         existingIdFinder.apply(
             rows.stream()
                 .flatMap(row -> Stream.concat(row.ids.stream(), row.excludedIds.stream()))
                 .distinct()
                 .toList());
-    hasFoundRow |=
-        rows.stream()
-            .anyMatch(
-                row ->
-                    !Collections.disjoint(existingIds, row.ids)
-                        && Collections.disjoint(existingIds, row.excludedIds));
+    hasFoundRow |= rows.stream().anyMatch(row -> filter.test(row, existingIds));
     rows.clear();
   }
 }

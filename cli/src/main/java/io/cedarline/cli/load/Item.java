@@ -16,6 +16,10 @@ record Item(long rowNumber, Row.Write write, boolean hasDerivedId) {
     return write.metadata().path(Row.ID).asText();
   }
 
+  boolean requiresAlias() {
+    return write.metadata().path("require_alias").asBoolean();
+  }
+
   boolean hasOwnKey() {
     return write.metadata().has("idempotency_key");
   }

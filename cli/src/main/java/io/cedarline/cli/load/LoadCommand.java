@@ -1,6 +1,8 @@
 package io.cedarline.cli.load;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.cli.input.FieldMappings;
 import io.cedarline.cli.input.InputOptions;
 import io.cedarline.cli.input.Row;
 import io.cedarline.cli.input.RowSource;
@@ -8,7 +10,9 @@ import io.cedarline.cli.support.ConnectionOptions;
 import io.cedarline.cli.support.ProgressBar;
 import io.cedarline.client.CedarlineClient;
 import io.cedarline.client.http.ApiClient;
+import io.cedarline.client.http.ApiResponse;
 import io.cedarline.client.http.RetryPolicy;
+import io.cedarline.common.json.Json;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -76,7 +80,6 @@ public final class LoadCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     sendOptions.checkOptions();
     ApiClient client = connection.createClient();
-    client.selectResponsiveNode();
     client.get("/").requireSuccess();
     ObjectNode definition = TargetIndex.readDefinition(mappingsFile);
     FileSnapshot file = FileSnapshot.capture(input.getFile());
@@ -108,7 +111,12 @@ public final class LoadCommand implements Callable<Integer> {
               .findStart(
                   request,
                   new IdPathLookup(
-                      store, source, description, existingIdFinder, this::printWarning));
+                      store,
+                      source,
+                      description,
+                      existingIdFinder,
+                      () -> index.isEmpty(description),
+                      this::printWarning));
       if (checkpoint.firstRow() > 0 && checkpoint.firstRow() == rowCount) {
         printResult("This file was loaded before, so nothing is sent; --restart loads it again.");
       } else {
@@ -122,7 +130,12 @@ public final class LoadCommand implements Callable<Integer> {
         if (idLog != null && !description.isNew() && state.needsLegacyLookup()) {
           assignLegacyIds(source, store, checkpoint, idLog, existingIdFinder);
         }
-        mapNewFields(index, newFields);
+        FieldMappings mappings = description.mappings();
+        if (!tryMapNewFields(index, newFields, mappings)) {
+          mappings = mappings.withoutNewFields();
+          source.resolveFields(mappings, state.columnTypes(), _ -> {});
+        }
+        mapDecimalFields(index, source.defineDecimalFields(mappings));
         checkpoint = checkpoint.withState(state.beginWriting(source.getColumnTypes()));
         BulkSender sender =
             new BulkSender(new CedarlineClient(client, retryPolicy), index, description);
@@ -163,8 +176,7 @@ public final class LoadCommand implements Callable<Integer> {
       IdLog idLog,
       Function<List<String>, Set<String>> existingIdFinder)
       throws IOException {
-    List<IdLog> otherLogs =
-        start.resolveState().isRestart() ? List.of() : store.readOtherIdLogs(start.path(), source);
+    List<IdLog> otherLogs = store.readOtherIdLogs(start.path(), source);
     try (ProgressBar progress = new ProgressBar(getErrorOutput(), "Looking up rows", rowCount)) {
       Set<Integer> retypedColumnIndices =
           new RetypedColumnProbe(start.path(), rowCount)
@@ -174,10 +186,37 @@ public final class LoadCommand implements Callable<Integer> {
     }
   }
 
-  private void mapNewFields(TargetIndex index, Map<String, String> newFields) throws IOException {
-    if (!newFields.isEmpty()) {
-      index.addFields(newFields);
-      printResult("Mapped new fields: " + newFields);
+  /** Returns false if the credential may not map fields, and the index has templates. */
+  private boolean tryMapNewFields(
+      TargetIndex index, Map<String, String> newFields, FieldMappings mappings) throws IOException {
+    if (newFields.isEmpty()) {
+      return true;
+    }
+    ApiResponse response = index.addFields(newFields);
+    if (response.status() == 403 && mappings.hasTemplates()) {
+      printWarning(
+          "the fields %s are left to dynamic mapping. %s".formatted(newFields.keySet(), response));
+      return false;
+    }
+    response.checkSuccess();
+    printResult("Mapped new fields: " + newFields);
+    return true;
+  }
+
+  /** A refusal does not stop the load, because dynamic mapping needs no admin role. */
+  private void mapDecimalFields(TargetIndex index, Map<String, JsonNode> definitions)
+      throws IOException {
+    if (definitions.isEmpty()) {
+      return;
+    }
+    ApiResponse response = index.putProperties(Json.MAPPER.valueToTree(definitions));
+    if (response.status() == 400 || response.status() == 403) {
+      printWarning(
+          "cannot map the fields %s, so a whole first value makes them integers, which truncates later values; map them before the load. %s"
+              .formatted(definitions.keySet(), response));
+    } else {
+      response.checkSuccess();
+      printResult("Mapped new fields for fractions: " + definitions);
     }
   }
 

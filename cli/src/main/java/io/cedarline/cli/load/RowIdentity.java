@@ -2,10 +2,10 @@ package io.cedarline.cli.load;
 
 import io.cedarline.cli.input.CsvRow;
 import io.cedarline.cli.input.Row;
+import java.util.Iterator;
 import java.util.Objects;
-import java.util.stream.Collectors;
+import java.util.StringJoiner;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.apache.commons.codec.digest.DigestUtils;
 
 /**
@@ -17,6 +17,9 @@ import org.apache.commons.codec.digest.DigestUtils;
  */
 record RowIdentity(String textId, String valueHashes, String derivedId) {
   private static final int HASH_LENGTH = 8;
+
+  /** Ends the hash of a date that has only digits, such as 01022024. */
+  private static final String DIGITS_SUFFIX = "_";
 
   /** Counts identical rows, so it serves one pass over a file. One thread owns it. */
   static final class Factory {
@@ -32,28 +35,41 @@ record RowIdentity(String textId, String valueHashes, String derivedId) {
       CsvRow row = Objects.requireNonNull(write.csvRow());
       return new RowIdentity(
           textIds.deriveId(row.formatCells()),
-          Stream.concat(Stream.of(row.formatValueOptions()), row.formatTypedValues().stream())
-              .map(
-                  text ->
-                      text.isEmpty() ? "" : DigestUtils.sha256Hex(text).substring(0, HASH_LENGTH))
-              .collect(Collectors.joining(".")),
+          hashValues(row),
           documentIds.deriveId(Objects.requireNonNull(write.body())));
     }
   }
 
+  private static String hashValues(CsvRow row) {
+    StringJoiner hashes = new StringJoiner(".").add(hashText(row.formatValueOptions()));
+    Iterator<String> cells = row.getCells().values().iterator();
+    for (String value : row.formatTypedValues()) {
+      String suffix = CsvRow.hasOnlyDigits(cells.next()) ? DIGITS_SUFFIX : "";
+      hashes.add(value.isEmpty() ? "" : hashText(value) + suffix);
+    }
+    return hashes.toString();
+  }
+
+  private static String hashText(String text) {
+    return DigestUtils.sha256Hex(text).substring(0, HASH_LENGTH);
+  }
+
   /**
    * Returns false if the same cells were read as other values, as 01/02/2024 can be. Under the same
-   * options, a cell that is text in one of the two has only changed its type.
+   * options, a cell that is text in one of the two has only changed its type. So have digits that
+   * are a date in only one, under any options.
    */
   boolean hasCompatibleValues(String otherHashes) {
-    if (valueHashes.substring(HASH_LENGTH).equals(otherHashes.substring(HASH_LENGTH))) {
-      return true;
-    }
     String[] own = valueHashes.split("\\.", -1);
     String[] other = otherHashes.split("\\.", -1);
     return own.length == other.length
-        && own[0].equals(other[0])
         && IntStream.range(1, own.length)
-            .allMatch(i -> own[i].isEmpty() || other[i].isEmpty() || own[i].equals(other[i]));
+            .allMatch(i -> isCompatibleValue(own[i], other[i], own[0].equals(other[0])));
+  }
+
+  private static boolean isCompatibleValue(String hash, String otherHash, boolean hasSameOptions) {
+    return hash.equals(otherHash)
+        || ((hash.isEmpty() || otherHash.isEmpty())
+            && (hasSameOptions || (hash + otherHash).endsWith(DIGITS_SUFFIX)));
   }
 }

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -128,7 +129,11 @@ final class TargetIndex {
     Retries retries = new Retries(client, retryPolicy);
     try {
       while (true) {
-        JsonNode documents = sendRequest("POST", target, body).requireSuccess().path("docs");
+        ApiResponse response = sendRequest("POST", target, body);
+        if (ids.size() > 1 && response.status() == 413) {
+          return findExistingIdsInHalves(index, ids);
+        }
+        JsonNode documents = response.requireSuccess().path("docs");
         JsonNode error = documents.findPath("error");
         if (error.isMissingNode()) {
           return documents
@@ -136,6 +141,9 @@ final class TargetIndex {
               .filter(document -> document.path("found").asBoolean())
               .map(document -> document.path("_id").asText())
               .collect(Collectors.toSet());
+        }
+        if (ids.size() > 1 && error.path("type").asText().equals("content_too_long_exception")) {
+          return findExistingIdsInHalves(index, ids);
         }
         String reason = error.path("reason").asText();
         if (!retries.awaitRetry(reason)) {
@@ -148,10 +156,16 @@ final class TargetIndex {
     }
   }
 
+  /** The limit on a response's bytes counts the sources even with {@code _source=false}. */
+  private Set<String> findExistingIdsInHalves(Description index, List<String> ids) {
+    Set<String> existingIds = new HashSet<>(findExistingIds(index, ids.subList(0, ids.size() / 2)));
+    existingIds.addAll(findExistingIds(index, ids.subList(ids.size() / 2, ids.size())));
+    return existingIds;
+  }
+
   /** Maps new fields. Text gets the same keyword multi-field as in dynamic mapping. */
-  void addFields(Map<String, String> typesByField) throws IOException {
-    ObjectNode body = Json.MAPPER.createObjectNode();
-    ObjectNode properties = body.putObject("properties");
+  ApiResponse addFields(Map<String, String> typesByField) throws IOException {
+    ObjectNode properties = Json.MAPPER.createObjectNode();
     typesByField.forEach(
         (field, type) -> {
           ObjectNode mapping = properties.putObject(field).put("type", type);
@@ -163,7 +177,12 @@ final class TargetIndex {
                 .put("ignore_above", MAX_KEYWORD_LENGTH);
           }
         });
-    sendRequest("PUT", path + "/_mapping", body.toString()).requireSuccess();
+    return putProperties(properties);
+  }
+
+  ApiResponse putProperties(JsonNode properties) throws IOException {
+    JsonNode body = Json.MAPPER.createObjectNode().set("properties", properties);
+    return sendRequest("PUT", path + "/_mapping", body.toString());
   }
 
   /** Throws if the index was deleted, or the alias has other indices. A bulk would not tell. */
@@ -199,6 +218,24 @@ final class TargetIndex {
     JsonNode indices = response.requireSuccess();
     JsonNode entry = indices.path(index.name()).path("aliases").path(alias);
     return indices.size() == 1 && entry.isObject() && entry.path("is_write_index").asBoolean(true);
+  }
+
+  /** Returns false if the index has a document, or its refresh or count is incomplete. */
+  boolean isEmpty(Description index) {
+    String indexPath = "/" + ApiClient.encodeComponent(index.name());
+    try {
+      if (!isComplete(sendRequest("POST", indexPath + "/_refresh", null))) {
+        return false;
+      }
+      ApiResponse response = sendRequest("GET", indexPath + "/_count", null);
+      return isComplete(response) && response.parseJson().path("count").asLong(-1) == 0;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static boolean isComplete(ApiResponse response) {
+    return response.isSuccessful() && response.parseJson().at("/_shards/failed").asInt() == 0;
   }
 
   void refreshIndex() throws IOException {

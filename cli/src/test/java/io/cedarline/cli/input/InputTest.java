@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.common.json.Json;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -29,6 +30,7 @@ class InputTest {
   private final List<String> warnings = new ArrayList<>();
   private String mappings = "{}";
   private Map<String, String> newFields;
+  private Map<String, JsonNode> decimalDefinitions;
 
   private List<String> readText(String name, String text, String... options) throws IOException {
     return readFile(Files.writeString(directory.resolve(name), text), options);
@@ -48,6 +50,8 @@ class InputTest {
     newFields =
         source.resolveFields(
             new FieldMappings(Json.MAPPER.readTree(mappings)), ColumnTypes.NONE, warnings::add);
+    decimalDefinitions =
+        source.defineDecimalFields(new FieldMappings(Json.MAPPER.readTree(mappings)));
     List<String> rows = new ArrayList<>();
     source.readRows(
         row ->
@@ -298,6 +302,65 @@ class InputTest {
         ("{'dynamic_templates':[{'a':{'match_mapping_type':'double','mapping':" + mapping + "}}]}")
             .replace('\'', '"');
     assertThat(readText("a.csv", "size\n42.5\n42")).contains("index {} {'size':42}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'dynamic_templates':[{'a':{'match':'price','mapping':{'type':'double','copy_to':'sum'}}}]",
+        "'properties':{'price':{'type':'double','copy_to':['sum']}}"
+      })
+  void definesTheCopyTargetOfAFieldWithFractions(String rule) throws IOException {
+    mappings = "{" + rule.replace('\'', '"') + "}";
+    readText("a.csv", "price\n20.00\n19.99");
+    assertThat(decimalDefinitions).hasToString("{sum={\"type\":\"double\"}}");
+    readText("a.ndjson", "{\"price\":[20,19.99]}");
+    assertThat(decimalDefinitions).hasToString("{sum={\"type\":\"double\"}}");
+  }
+
+  @Test
+  void definesNoCopyTargetThatAlsoGetsText() throws IOException {
+    mappings = "{\"dynamic_templates\":[{\"a\":{\"mapping\":{\"copy_to\":\"all\"}}}]}";
+    readText("a.csv", "title,price\nlamp,20\nrug,19.99");
+    assertThat(decimalDefinitions).hasToString("{price={\"copy_to\":\"all\",\"type\":\"float\"}}");
+    readText("a.ndjson", "{\"title\":\"lamp\",\"price\":[20,19.99]}");
+    assertThat(decimalDefinitions).containsOnlyKeys("price");
+  }
+
+  @Test
+  void definesOnlyNumericFieldsThatAWholeValueWouldTruncate() throws IOException {
+    mappings =
+"""
+{"properties": {"fixed": {"dynamic": false}, "mapped": {"type": "long"}},
+ "dynamic_templates": [
+  {"a": {"match": "version", "mapping": {"type": "keyword"}}},
+  {"b": {"match": "weight", "mapping": {"type": "double"}}},
+  {"c": {"match_mapping_type": "double", "mapping": {"type": "half_float"}}},
+  {"d": {"match": "location", "mapping": {"type": "geo_point"}}}]}
+""";
+    String document =
+        "{'price':[2,1.5],'version':[2,1.5],'weight':[2,1.5],'location':[2,1.5],'mapped':[2,1.5],"
+            + "'fixed':{'a':[2,1.5]},'size':[2,1.5,'M','L'],'count':2}";
+    readText("a.ndjson", document.replace('\'', '"'));
+    assertThat(decimalDefinitions).hasToString("{price={\"type\":\"half_float\"}}");
+  }
+
+  @Test
+  void mapsNoColumnAgainstTheDateRulesOfAnIndexWithTemplates() throws IOException {
+    mappings =
+"""
+{"dynamic_date_formats": ["dd.MM.yy"],
+ "dynamic_templates": [{"a": {"match_mapping_type": "date", "mapping": {"type": "date"}}}]}
+""";
+    readText("a.csv", "listed,size\n13.01.23,7");
+    assertThat(newFields).containsOnlyKeys("size");
+    mappings =
+"""
+{"date_detection": false,
+ "dynamic_templates": [{"a": {"match_mapping_type": "string", "mapping": {"type": "keyword"}}}]}
+""";
+    readText("a.csv", "listed,size\n2023-01-13,7");
+    assertThat(newFields).containsOnlyKeys("size");
   }
 
   @Test

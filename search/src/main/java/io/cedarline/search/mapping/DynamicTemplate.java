@@ -90,7 +90,7 @@ public record DynamicTemplate(
   }
 
   /** Returns the mapping with {@code {name}} and {@code {dynamic_type}} replaced. */
-  ObjectNode instantiate(String name, String defaultType) {
+  public ObjectNode instantiate(String name, String defaultType) {
     ObjectNode definition =
         (ObjectNode)
             substitute(
