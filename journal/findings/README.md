@@ -6,7 +6,7 @@ The bug `feed-2` is section 2 of `feed.md`. The scripts are in the area's direct
 [the reproductions](../../acceptance/src/test/reproductions), which also has the list of promises.
 These pages describe that commit; the [README](../../README.md#known-issues) says which bugs are still open.
 
-The pages whose names start with `later-` or `last-` describe the bugs that were found in later commits.
+The pages whose names start with `later-`, `last-` or `final-` describe the bugs that were found in later commits.
 
 The J and T items below were collected from the journal, the documents and the tests.
 

@@ -16,7 +16,7 @@ NIGHT_COUNT = 8
 ROW_COUNT = 10_000
 
 
-def main() -> str | None:
+def main(is_empty: bool = True) -> str | None:
     with Cluster(1, memory="1500mb", cores=2) as cluster:
         url, link = cluster.urls[0], cluster.directory / "latest.csv"
         loader, paths, lookup_counts = os.environ.get("CEDARLINE", "bin/cedarline"), [], []
@@ -27,6 +27,8 @@ def main() -> str | None:
             link.unlink(missing_ok=True)
             link.symlink_to(file)
             send_checked(url, "PUT", f"/{index}", {"settings": {"number_of_replicas": 0}})
+            if not is_empty:
+                send_checked(url, "PUT", f"/{index}/_doc/other", {})
             paths.clear()
             start_time, source = time.monotonic(), file if CONTROL else link
             assert run_load(cluster, proxy_url, source, index, executable=loader) == 0
@@ -38,4 +40,5 @@ def main() -> str | None:
         return None
 
 
-run_reproduction(main)
+if __name__ == "__main__":
+    run_reproduction(main)
