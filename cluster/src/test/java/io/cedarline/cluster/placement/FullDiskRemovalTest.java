@@ -7,42 +7,58 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cedarline.cluster.simulation.SimulatedCluster;
 import io.cedarline.cluster.simulation.SimulatedNode;
 import io.cedarline.common.id.NodeId;
+import io.cedarline.common.id.ReplicaId;
 import java.time.Duration;
+import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 class FullDiskRemovalTest {
   private static final long MIN_USABLE_BYTES = 512 << 20;
 
-  @Test
-  void drainedLeadersAreRemovedWhileAllDisksRefuseWrites() {
-    SimulatedCluster cluster =
-        SimulatedCluster.start(
-            1,
-            3,
-            SimulatedCluster.Options.createDefault(3).withMinUsableDiskBytes(MIN_USABLE_BYTES));
-    UUID indexUuid = cluster.createIndex("items", 12).uuid();
+  private final SimulatedCluster cluster =
+      SimulatedCluster.start(
+          1, 3, SimulatedCluster.Options.createDefault(3).withMinUsableDiskBytes(MIN_USABLE_BYTES));
+  private final UUID indexUuid = cluster.createIndex("items", 12).uuid();
+
+  private void fillDisksAndSetReplicaCount(List<SimulatedNode> nodes, int replicaCount) {
     cluster.runFor(Duration.ofSeconds(10));
-    for (SimulatedNode node : cluster.getNodes()) {
+    for (SimulatedNode node : nodes) {
       node.getDisk().setCapacity(node.getDisk().getUsedBytes() + MIN_USABLE_BYTES * 3 / 4);
     }
     cluster.runFor(Duration.ofSeconds(10));
-
     cluster.await(
         cluster
             .getProcess(0)
             .getIndices()
-            .updateSettings("items", parseJson("{}").put("number_of_replicas", 1), TIMEOUT));
+            .updateSettings(
+                "items", parseJson("{}").put("number_of_replicas", replicaCount), TIMEOUT));
+  }
+
+  private List<List<ReplicaId>> awaitVoters() {
+    cluster.runFor(Duration.ofMinutes(1));
+    return cluster.getState().getRoutes(indexUuid).stream()
+        .map(route -> route.membership().voters())
+        .toList();
+  }
+
+  @Test
+  void drainedLeadersAreRemovedWhileAllDisksRefuseWrites() {
+    fillDisksAndSetReplicaCount(cluster.getNodes(), 1);
     NodeId drainedNode = cluster.getNode(2).getId();
     cluster.await(cluster.getProcess(0).getPlacement().startDrain(drainedNode, true, TIMEOUT));
-    cluster.runFor(Duration.ofMinutes(1));
 
-    assertThat(cluster.getState().getRoutes(indexUuid))
+    assertThat(awaitVoters())
         .hasSize(12)
         .allSatisfy(
-            route ->
-                assertThat(route.membership().voters())
-                    .hasSize(2)
-                    .noneMatch(voter -> voter.node().equals(drainedNode)));
+            voters ->
+                assertThat(voters).hasSize(2).noneMatch(voter -> voter.node().equals(drainedNode)));
+  }
+
+  @Test
+  void surplusVotersAreRemovedBesideOneFullDisk() {
+    fillDisksAndSetReplicaCount(List.of(cluster.getNode(0)), 0);
+
+    assertThat(awaitVoters()).hasSize(12).allSatisfy(voters -> assertThat(voters).hasSize(1));
   }
 }
