@@ -41,6 +41,7 @@ The tables describe each bug when its test was written. Many have been fixed sin
 | history-5 | The first script waited for green health on one node with replicas. |
 | operations-18 | Shown in the simulator, by `WrongValueTest`. |
 | J22 | At Lord Howe's clock changes, empty and filled buckets have the same starts (`j22_empty_bucket_moves_at_clock_change.py` passes). The difference from OpenSearch was [another one](J22-small-differences.md). |
+| clients-6, clients-43, clients-90, clients-96, history-4, identity-5, limits-5, operations-27 | The first script showed a remaining case of each. |
 | clients-1, clients-4 | The first script showed each, the second on Kafka 2.4.1. |
 | J7 on brokers before 3.0 | Two drafts passed: one lost the first page's cursor, and both let the relay run on after the loss. A kill at its next cursor record repeats ten events. A proxy drops the marker; that Kafka 2.4.1 drops one by itself was not shown. |
 | metadata-12 | At level 2 the first script passed, because every node reports the tunnel. Level 1 shows the bug. |
