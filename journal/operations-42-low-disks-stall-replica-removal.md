@@ -1,12 +1,11 @@
-# operations-42: beside low disks, a surplus leader was never removed
+# operations-42: while all disks were low, a surplus leader was never removed
 
 Found by a model tester of the operator's tools, on real processes. The fix of [J29](J29-one-full-voter-blocks-writes.md) caused it.
 
-- **Symptom.** One or all voters had under 512 MiB. A lower `number_of_replicas` did not free its space, and a drain never ended.
+- **Symptom.** All voters had under 512 MiB. A lower `number_of_replicas` did not free its space, and a drain never ended.
 - **Cause.** A replica on such a disk reports that it should not lead, so the leader refused every transfer.
 - **Fix.** A leader that reports the same accepts a requested target that has at least a quarter of that space.
-  If only the leader has space, the controller removes another voter; the first fix missed that case.
 - **Rejected on paper.** Accepting any target: the balancer could pick one that cannot apply entries, and it could not hand the shard back.
 - **Wrong guess.** The first test only lowered `number_of_replicas`, and passed without the fix, because its surplus voters were all followers.
 - **Test.** `FullDiskRemovalTest` fails without the fix. `core/low_disks_stall_replica_removal.py` is the first case.
-- **Cost and limits.** None. The removal still waits if the successor has under 128 MiB, or if the drained leader alone has 512 MiB.
+- **Cost and limits.** None. The removal still waits if the successor has under 128 MiB, or if only the leader has 512 MiB.

@@ -67,6 +67,20 @@ class NodeFailoverTest {
   }
 
   @Test
+  void nodeAfterADeadFirstNodeIsSelectedWithoutARace() throws IOException {
+    try (ScriptedNode healthy = new ScriptedNode(OK);
+        ScriptedNode failing = new ScriptedNode(ScriptedNode.DISCONNECT)) {
+      URI deadUrl = openSilentSocket(0);
+      closeSockets();
+      ApiClient client = new ApiClient(List.of(deadUrl, healthy.getUrl(), failing.getUrl()));
+      client.selectResponsiveNode();
+
+      assertThat(client.get("/").status()).isEqualTo(200);
+      assertThat(failing.bodies).isEmpty();
+    }
+  }
+
+  @Test
   @Timeout(60)
   void unreachableNodesCostOneConnectTimeout() throws IOException {
     List<URI> urls = new ArrayList<>();

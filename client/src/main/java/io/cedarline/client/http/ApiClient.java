@@ -163,11 +163,21 @@ public final class ApiClient {
 
   /** Leaves the next node for another that responds, if it is frozen or unreachable. */
   public void selectResponsiveNode() throws InterruptedIOException {
-    if (urls.size() > 1
-        && selectFirstResponder(List.of(selector.getNextNode()), FIRST_NODE_TIMEOUT.toNanos())
-            == null) {
-      selectFirstResponder(urls, TimeUnit.NANOSECONDS.convert(settings.timeout()));
+    if (urls.size() == 1) {
+      return;
     }
+    // The order of the URLs is preferred to a race, which a node that only fails tends to win.
+    long startNanos = System.nanoTime();
+    for (int i = 0;
+        i < urls.size() && System.nanoTime() - startNanos < 2 * FIRST_NODE_TIMEOUT.toNanos();
+        i++) {
+      if (selectFirstResponder(List.of(selector.getNextNode()), FIRST_NODE_TIMEOUT.toNanos())
+          != null) {
+        return;
+      }
+      selector.advance();
+    }
+    selectFirstResponder(urls, TimeUnit.NANOSECONDS.convert(settings.timeout()));
   }
 
   /** Returns the first candidate that reacts to a probe, and makes it the next node. */

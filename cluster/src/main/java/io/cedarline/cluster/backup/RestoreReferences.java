@@ -73,7 +73,7 @@ public record RestoreReferences(
     current.formerIndices().forEach(former -> formerIndices.put(former.uuid(), former));
     for (WriteHistory.FormerIndex former : restored.formerIndices()) {
       for (UUID uuid : listOutcomeHolders(state, former)) {
-        formerIndices.putIfAbsent(
+        formerIndices.merge(
             uuid,
             new WriteHistory.FormerIndex(
                 uuid,
@@ -81,7 +81,8 @@ public record RestoreReferences(
                 former.switchMillis(),
                 former.fencedMillis(),
                 0,
-                state.version() + 1));
+                state.version() + 1),
+            WriteHistory.FormerIndex::withLaterSwitch);
       }
     }
     return new WriteHistory(

@@ -68,7 +68,13 @@ record WriteHistoryPlanner(ClusterState before, ClusterState after, long epochMi
     findWriteIndex(before, name)
         .map(
             index ->
-                new FormerIndex(index.uuid(), index.name(), switchMillis, epochMillis, 0, version))
+                new FormerIndex(
+                    index.uuid(),
+                    index.name(),
+                    index.restoring() ? 0 : switchMillis,
+                    epochMillis,
+                    0,
+                    version))
         .ifPresent(candidates::add);
     for (FormerIndex former : history.formerIndices()) {
       candidates.add(

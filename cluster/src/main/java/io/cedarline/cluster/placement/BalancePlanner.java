@@ -53,6 +53,8 @@ record BalancePlanner(PlacementPlan plan) {
   void planTransfer(LedGroup group) {
     NodeId leader = group.getLeaderNode();
     plan.listSuccessors(group)
+        // A low disk hides whether the successor can apply entries.
+        .filter(successor -> !plan.getNode(successor.node()).diskLow())
         .filter(successor -> plan.getNode(successor.node()).canRelieve(plan.getNode(leader)))
         .filter(
             successor ->

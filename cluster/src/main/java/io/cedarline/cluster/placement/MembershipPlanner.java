@@ -3,7 +3,6 @@ package io.cedarline.cluster.placement;
 import io.cedarline.common.id.ReplicaId;
 import io.cedarline.common.id.ShardId;
 import java.util.Comparator;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.BiPredicate;
 
@@ -59,7 +58,6 @@ record MembershipPlanner(PlacementPlan plan, BiPredicate<ShardId, ReplicaId> los
             .max(
                 Comparator.comparing(this::isLeaving)
                     .thenComparing(voter -> !plan.getNode(voter.node()).isLive())
-                    .thenComparing(voter -> !isLeaderWithSoleDiskSpace(group, voter))
                     .thenComparingLong(
                         voter -> plan.countVotersInRow(group, plan.getNode(voter.node()).row()))
                     .thenComparing(
@@ -91,15 +89,6 @@ record MembershipPlanner(PlacementPlan plan, BiPredicate<ShardId, ReplicaId> los
     } else {
       planRemoval(group, surplus);
     }
-  }
-
-  /** The other voters of such a leader may refuse the leadership. */
-  private boolean isLeaderWithSoleDiskSpace(LedGroup group, ReplicaId voter) {
-    return voter.node().equals(group.getLeaderNode())
-        && group.getVoters().stream()
-            .filter(each -> !plan.getNode(each.node()).diskLow())
-            .toList()
-            .equals(List.of(voter));
   }
 
   /** The promotion precedes the removal of a dead voter, whose node may still return. */

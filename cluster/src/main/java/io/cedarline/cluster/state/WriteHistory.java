@@ -29,7 +29,8 @@ public record WriteHistory(
   /**
    * A former write index.
    *
-   * @param switchMillis when the name left it, from {@link ClusterState#computeNextSwitchMillis}
+   * @param switchMillis when the name left it, from {@link ClusterState#computeNextSwitchMillis}; 0
+   *     if it left during a restore, which accepts no writes
    * @param fencedMillis the wall-clock time until which it may have accepted writes to the name
    * @param ageMillis the monotonic time that has certainly passed since then
    * @param stateVersion the version that last set {@code ageMillis}
@@ -44,6 +45,16 @@ public record WriteHistory(
     /** Returns a time above that of every dated key that the index got through the name. */
     public long getKeyTimeBound() {
       return fencedMillis + MAX_CLOCK_SKEW.toMillis();
+    }
+
+    public FormerIndex withLaterSwitch(FormerIndex other) {
+      return new FormerIndex(
+          uuid,
+          name,
+          Math.max(switchMillis, other.switchMillis),
+          fencedMillis,
+          ageMillis,
+          stateVersion);
     }
 
     public FormerIndex withFence(long fencedMillis, long ageMillis, long stateVersion) {

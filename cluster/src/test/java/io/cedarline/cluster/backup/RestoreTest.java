@@ -9,6 +9,7 @@ import io.cedarline.cluster.index.AliasAction;
 import io.cedarline.cluster.index.CreateIndex;
 import io.cedarline.cluster.metadata.Resolved;
 import io.cedarline.cluster.simulation.SimulatedCluster;
+import io.cedarline.cluster.state.WriteHistory;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.RoutingHash;
 import io.cedarline.common.id.ShardId;
@@ -22,6 +23,7 @@ import io.cedarline.shard.event.EventType;
 import io.cedarline.shard.event.Origin;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
@@ -63,6 +65,47 @@ class RestoreTest {
     assertThat(beginRestore("second")).isEqualTo(second);
     assertThat(cluster.getState().indices().get("listings").restoring()).isFalse();
     assertThat(cluster.getState().writeHistories()).isEmpty();
+  }
+
+  private long restoreSwitchTime(UUID indexUuid, long switchMillis) {
+    WriteHistory history =
+        new WriteHistory(
+            List.of(
+                new WriteHistory.FormerIndex(new UUID(1, 1), "listings", switchMillis, 0, 0, 0)),
+            0);
+    cluster.await(
+        node.getBackups()
+            .restoreReferences(
+                new RestoreReferences(indexUuid, Map.of("live", history), List.of())));
+    return node.getMetadata()
+        .getState()
+        .getWriteHistory("live")
+        .formerIndices()
+        .getFirst()
+        .switchMillis();
+  }
+
+  @Test
+  void aliasThatMovesDuringARestoreKeepsTheLatestSwitchTimeOfTheBackups() {
+    UUID former = beginRestore("first");
+    UUID current =
+        cluster.await(
+            node.getBackups()
+                .beginRestore(
+                    new RestoreSpec(
+                        "current",
+                        new RestoreSpec.Definition("{}", "{}"),
+                        List.of(
+                            new AliasAction(AliasAction.Type.ADD, "current", "live", true, false)),
+                        0,
+                        0,
+                        0,
+                        "second",
+                        null)));
+
+    assertThat(restoreSwitchTime(former, 5)).isEqualTo(5);
+    assertThat(restoreSwitchTime(current, 7)).isEqualTo(7);
+    assertThat(restoreSwitchTime(former, 5)).isEqualTo(7);
   }
 
   @Test

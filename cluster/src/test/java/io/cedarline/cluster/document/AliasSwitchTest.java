@@ -186,6 +186,29 @@ class AliasSwitchTest {
   }
 
   @Test
+  void staleWriteDoesNotTakeAnOutcomeFromAfterTheSwitch() {
+    SimulatedNode staleNode = findFollowerOfFirstIndex();
+    ClusterNode otherNode = cluster.getProcess((cluster.getNodes().indexOf(staleNode) + 1) % 3);
+    cluster
+        .getNetwork()
+        .setDropFilter(
+            packet ->
+                packet.rpcName().equals("document.write")
+                    && packet.sender().equals(staleNode.getId()));
+    CompletableFuture<WriteResult> pending =
+        write(staleNode.getProcess(), createIndexItem(ALIAS, "a", "{}", "key"));
+    cluster.runFor(Duration.ofMillis(500));
+    switchAlias("second");
+    cluster.await(write(otherNode, createIndexItem("first", "a", "{}", "key")));
+    cluster.getNetwork().heal();
+
+    WriteResult result = cluster.await(pending);
+
+    assertThat(result.indexName()).isEqualTo("second");
+    assertThat(awaitWrite("a", "key")).isEqualTo(result);
+  }
+
+  @Test
   void attemptsThatRaceWithSwitchesAgreeOnOneResult() {
     Map<String, List<CompletableFuture<WriteResult>>> attemptsById = new LinkedHashMap<>();
     for (int step = 0; step < 1500; step++) {

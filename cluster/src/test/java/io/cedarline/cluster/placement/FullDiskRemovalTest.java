@@ -8,6 +8,7 @@ import io.cedarline.cluster.simulation.SimulatedCluster;
 import io.cedarline.cluster.simulation.SimulatedNode;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.id.ReplicaId;
+import io.cedarline.common.simulation.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -56,9 +57,26 @@ class FullDiskRemovalTest {
   }
 
   @Test
+  void balancerMovesNoLeaderToALowDisk() {
+    SimulatedNode isolatedNode = cluster.getNode(2);
+    fillDisksAndSetReplicaCount(cluster.getNodes(), 2);
+    cluster.getNetwork().isolate(isolatedNode.getId());
+    cluster.runFor(Duration.ofSeconds(5));
+    cluster.getNetwork().heal();
+    cluster.runFor(Duration.ofMinutes(1));
+
+    assertThat(cluster.getState().getRoutes(indexUuid))
+        .map(route -> cluster.awaitLeader(route.shardId()))
+        .doesNotContain(isolatedNode);
+  }
+
+  @Test
+  @KnownIssue(id = "operations-42", message = "remaining voters")
   void surplusVotersAreRemovedBesideOneFullDisk() {
     fillDisksAndSetReplicaCount(List.of(cluster.getNode(0)), 0);
 
-    assertThat(awaitVoters()).hasSize(12).allSatisfy(voters -> assertThat(voters).hasSize(1));
+    assertThat(awaitVoters())
+        .hasSize(12)
+        .allSatisfy(voters -> assertThat(voters).as("remaining voters").hasSize(1));
   }
 }

@@ -54,6 +54,12 @@ public record Fingerprint(long high, long low) {
         && (low & TIME_MASK) >= (lookup.low & TIME_MASK);
   }
 
+  /** Returns whether this write followed a switch of which the write {@code other} is unaware. */
+  public boolean hasLaterSwitchThan(Fingerprint other) {
+    return getTag() == WRITE_TAG
+        && (other.getTag() != WRITE_TAG || (low & TIME_MASK) > (other.low & TIME_MASK));
+  }
+
   private Fingerprint withTag(long tag, String name, long switchMillis) {
     return isTagged()
         ? this

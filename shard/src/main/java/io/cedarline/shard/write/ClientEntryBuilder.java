@@ -221,6 +221,13 @@ final class ClientEntryBuilder {
       // A repeated key must not read a large source again.
       answers.put(outcomeKey, known);
     }
+    if (known != null && known.request.fingerprint().hasLaterSwitchThan(mutation.fingerprint())) {
+      // Another request stored the outcome, possibly after the mutation's alias had left.
+      Optional<WriteOutcome> staleRefusal = checkResolution(mutation);
+      if (staleRefusal.isPresent()) {
+        return staleRefusal.get();
+      }
+    }
     if (known != null) {
       return StoredOutcomes.limitSource(
           StoredOutcomes.answerRetry(
@@ -253,7 +260,7 @@ final class ClientEntryBuilder {
   }
 
   /**
-   * Checks a mutation whose key has no outcome here. A fence refuses every other attempt with the
+   * Checks a mutation that has stored no outcome here. A fence refuses every other attempt with the
    * same resolution too, so its refusal shows that none of them was or will be applied.
    */
   private Optional<WriteOutcome> checkResolution(ClientMutation mutation) {
