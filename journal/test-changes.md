@@ -469,3 +469,12 @@ Five tests had lost strictness.
 
 `WorkLimitsIT.updateWhoseSourceFilterTimesOutHasAnUnknownOutcome` expected 504 for an update without a key, which is
 [core-41](core-41-keyless-write-gets-resendable-status.md). It now expects 500, and a new case expects 504 with keys.
+
+## The loader's undone rules
+
+| Test | Change |
+|---|---|
+| `LoadIdentityIT.aResumedLoadConvertsAColumnByTheMappingThatTheUserHasAdded` | Removed with the fix of clients-90, whose script is now an expected failure. Two tests for clients-104 to 106 replace it. |
+| `LoadIdentityIT`'s two tests of links without the state directory | They expected the guess of clients-109. They now expect a stop, and the same counts after `--uncertain-rows skip`. |
+| `load_doubles_link_target_without_state.py`, `load_skips_linked_file_beside_unrelated_file.py` | They answer that stop, and expect the same documents. |
+| `InputTest.definesNoCopyTargetThatAlsoGetsText`, `LoadIT.mapsAFieldWithFractionsAndItsCopyTargetBeforeAWholeFirstValue` | They expected the `float` of clients-103, and now expect `double`. |

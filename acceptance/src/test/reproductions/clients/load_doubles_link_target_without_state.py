@@ -5,7 +5,7 @@
 
 import shutil
 
-from load_support import create_index, run_load
+from load_support import create_index, run_load_with_decision
 
 from cluster import CONTROL, Cluster, run_reproduction, send_checked
 
@@ -24,7 +24,8 @@ def main(deletes_first_target=False):
                 shutil.rmtree(cluster.directory / "load-state")
                 if deletes_first_target:
                     (cluster.directory / "day-1.csv").unlink()
-            assert run_load(cluster, url, file, "listings", "--restart") == 0
+            arguments = [cluster, url, file, "listings", "--restart"]
+            assert run_load_with_decision("skip", *arguments) == 0
         if (count := send_checked(url, "GET", "/listings/_count")["count"]) != 4:
             return f"4 rows have {count} documents"
 

@@ -21,3 +21,12 @@ def run_load(*arguments, **options):
     exit_code, output = clients_support.run_load(*arguments, **options)
     print(f"load exited with {exit_code}: {output.strip()[-400:]}")
     return exit_code
+
+
+def run_load_with_decision(decision, *arguments, **options):
+    """Repeats a load with --uncertain-rows=decision if it stops and asks for that option."""
+    exit_code, output = clients_support.run_load(*arguments, **options)
+    print(output.strip())
+    if exit_code == 1 and f"--uncertain-rows {decision}" in output:
+        return run_load(*arguments, f"--uncertain-rows={decision}", **options)
+    return exit_code

@@ -278,7 +278,7 @@ class LoadIT {
     assertExit(restartLoad("a.ndjson", content), 0, "1 written");
     JsonNode offers = sendRequest("GET", "/" + index + "/_mapping", null).findPath("offers");
     assertThat(offers.findValuesAsText("type"))
-        .containsExactlyInAnyOrder("nested", "float", "double");
+        .containsExactlyInAnyOrder("nested", "double", "double");
   }
 
   @Test

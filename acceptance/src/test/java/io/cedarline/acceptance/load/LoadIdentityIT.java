@@ -111,18 +111,44 @@ class LoadIdentityIT {
   }
 
   @Test
-  void aResumedLoadConvertsAColumnByTheMappingThatTheUserHasAdded() throws IOException {
+  void epochMillisecondsAreANewRowOnlyIfTheyAreReadAsAnotherDate() throws IOException {
+    loads.sendRequest("PUT", "/" + index + "/_mapping", "{'properties':{'day':{'type':'date'}}}");
+    String content = "day\n240131103000\n1706697000000\n";
+    assertExit(loadText(content), 0, "2 written");
+    assertExit(loadText(content, "--date-format=yyMMddHHmmss", "--restart"), 0, "1 written");
+    assertThat(readValues("day"))
+        .containsExactly("240131103000", "1706697000000", "2024-01-31T10:30:00");
+  }
+
+  @Test
+  void aResumedLoadKeepsTheOrderOfAnIdUnderANewMapping() throws IOException {
     String path = "/" + index + "/_mapping";
-    loads.sendRequest(
-        "PUT", path, "{'dynamic': false, 'properties': {'zip': {'type': 'keyword'}}}");
-    Files.writeString(file, "zip,model\n" + "90210,1.10\n".repeat(7));
+    loads.sendRequest("PUT", path, "{'dynamic': false}");
+    Files.writeString(file, "_id,model\na,12b\nb,7\nc,8\na,12\n");
     assertExit(
         loads.runLoadWithFault(file, index, 0, loads.createInterruption(true)), 1, "interrupted");
     loads.sendRequest("PUT", path, "{'properties': {'model': {'type': 'keyword'}}}");
+    assertExit(loads.runLoad(file, index), 3, "3 written");
+    assertThat(readValues("model")).containsExactly("7", "8", "12");
+  }
+
+  @Test
+  void aResumedLoadKeepsItsConversionsInAnIndexThatHasBecomeStrict() throws IOException {
+    String path = "/" + index + "/_mapping";
+    loads.sendRequest(
+        "PUT",
+        path,
+"""
+{'dynamic_templates': [
+  {'a': {'match_mapping_type': 'double', 'mapping': {'type': 'double'}}},
+  {'b': {'match': 'day', 'mapping': {'type': 'date', 'format': 'yyyy-MM-dd||epoch_millis'}}}]}
+""");
+    Files.writeString(file, "_id,price,day\n" + "a,20.00,31/01/2024\n".repeat(7));
+    assertExit(
+        loads.runLoadWithFault(file, index, 0, loads.createInterruption(true)), 1, "interrupted");
+    loads.sendRequest("PUT", path, "{'dynamic': 'strict'}");
     assertExit(loads.runLoad(file, index), 0, "7 written");
-    assertExit(loads.runLoad(file, index, "--restart"), 0, "0 written");
-    assertThat(readValues("model"))
-        .containsExactly("1.1", "1.1", "1.1", "1.1", "1.1", "1.10", "1.10");
+    assertThat(readValues("day")).hasSize(7).containsOnly("2024-01-31");
   }
 
   @Test
@@ -429,7 +455,9 @@ class LoadIdentityIT {
       assertExit(loads.runLoad(link, index, "--restart"), 0, "1 written");
     }
     loads.discardCheckpoints();
-    assertExit(loads.runLoad(link, index), 0, "0 written, 1 unchanged");
+    assertExit(loads.runLoad(link, index), 1, "day-1", "no row was written");
+    assertExit(loads.runLoad(link, index, SKIP), 0, "0 written, 1 unchanged");
+    assertExit(loads.runLoad(link, index, "--restart"), 0, "0 written, 1 unchanged");
     assertThat(readValues("size")).containsExactly("1", "2");
   }
 
@@ -443,7 +471,12 @@ class LoadIdentityIT {
     assertExit(loadThroughLink("2-3", index), 1, "1.csv", "no row was written");
     assertExit(loads.runLoad(file, index, option), 0, expectedCounts);
     loads.discardCheckpoints();
-    assertExit(loads.runLoad(file, index), 0, "0 written, 2 unchanged");
+    Result result = loads.runLoad(file, index);
+    if (option.equals(SKIP)) {
+      assertExit(result, 1, "1.csv", "no row was written");
+      result = loads.runLoad(file, index, SKIP);
+    }
+    assertExit(result, 0, "0 written, 2 unchanged");
   }
 
   @Test

@@ -36,6 +36,7 @@ final class Column {
   private final @Nullable ValueParser parser;
   private final String expectation;
   private final boolean needsFraction;
+  private final boolean isDate;
 
   /** {@code ignoresZoneNames} converts dates as release 0.2.0 did. */
   Column(ColumnTypes.Field target, ColumnProfile profile, boolean ignoresZoneNames) {
@@ -43,13 +44,14 @@ final class Column {
     geoPoint = target.geoPoint();
     String type = target.type();
     needsFraction = type.equals(FRACTION_TYPE);
+    isDate = type.equals("date");
     if (INTEGER_TYPES.contains(type)) {
       parser = restrictToIntegers(profile.selectNumberSpelling());
       expectation = "a whole number, without a unit";
     } else if (DECIMAL_TYPES.contains(type)) {
       parser = profile.selectNumberSpelling();
       expectation = "a number, without a unit and with the column's decimal separator";
-    } else if (type.equals("date")) {
+    } else if (isDate) {
       ValueParser dates =
           ValueParser.combine(
               List.of(profile.selectDateSpelling(), DateStyle.ISO, Column::parseEpochMillis));
@@ -94,6 +96,10 @@ final class Column {
       }
     }
     return null;
+  }
+
+  boolean isDate() {
+    return isDate;
   }
 
   boolean needsFraction() {

@@ -64,7 +64,7 @@ public final class CsvRow {
         (index, column) -> {
           String cell = values.get(index);
           JsonNode value = column.parseCell(cell);
-          if (value != null && (value.isTextual() || !hasOnlyDigits(cell))) {
+          if (value != null && (column.isDate() || !hasOnlyDigits(cell))) {
             typedValues.put(
                 columnNames.get(index),
                 value.isNumber() ? Double.toString(value.doubleValue()) : value.asText());

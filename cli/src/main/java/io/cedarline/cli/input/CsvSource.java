@@ -133,7 +133,6 @@ final class CsvSource implements RowSource {
       FieldMappings mappings, ColumnTypes fixedTypes, Consumer<String> warnings) {
     Map<String, ColumnTypes.Field> documentFields = new LinkedHashMap<>();
     Map<Integer, ColumnTypes.Field> fieldsByIndex = new LinkedHashMap<>();
-    Map<Integer, Column> fixedColumns = new LinkedHashMap<>();
     Map<String, String> newFields = new LinkedHashMap<>();
     for (int i = 0; i < profiles.size(); i++) {
       String name = header.values().get(i);
@@ -160,22 +159,14 @@ final class CsvSource implements RowSource {
               path,
               Objects.requireNonNullElse(type, Column.NULL_TYPE),
               mappings.findGeoPoint(path));
-      ColumnTypes.Field fixedField = fixedTypes.fields().get(name);
-      if (fixedField != null) {
-        fixedColumns.put(i, new Column(fixedField, profile, false));
-        // Where dynamic mapping is off, a mapping is the user's, and not a result of this load.
-        if (mappings.findType(path) == null || mappings.isDynamic(path)) {
-          field = fixedField;
-        }
-      }
+      field = fixedTypes.fields().getOrDefault(name, field);
       documentFields.put(name, field);
       fieldsByIndex.put(i, field);
       columns.put(i, new Column(field, profile, false));
     }
     checkDistinctFields(documentFields);
     columnTypes = new ColumnTypes(documentFields);
-    legacyConverter =
-        new LegacyConverter(fieldsByIndex, profiles, idColumn, mappings, fixedColumns);
+    legacyConverter = new LegacyConverter(fieldsByIndex, profiles, idColumn, mappings);
     if (options.datePattern != null
         && documentFields.values().stream().noneMatch(field -> field.type().equals("date"))) {
       warnings.accept(
@@ -192,12 +183,14 @@ final class CsvSource implements RowSource {
     Set<String> nonNumericPaths = new HashSet<>();
     for (ColumnTypes.Field field : columnTypes.fields().values()) {
       String type = field.type();
-      if (type.equals(Column.FRACTION_TYPE) || Column.INTEGER_TYPES.contains(type)) {
+      if (type.equals(Column.FRACTION_TYPE)
+          || type.equals(Column.NULL_TYPE)
+          || Column.INTEGER_TYPES.contains(type)) {
         continue;
       }
       (Column.DECIMAL_TYPES.contains(type) ? decimalPaths : nonNumericPaths).add(field.name());
     }
-    return mappings.defineDecimalFields(decimalPaths, nonNumericPaths);
+    return mappings.defineDecimalFields(decimalPaths, decimalPaths, nonNumericPaths);
   }
 
   @Override

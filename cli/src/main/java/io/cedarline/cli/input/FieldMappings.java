@@ -90,17 +90,13 @@ public final class FieldMappings {
 
   /** Returns whether no rule of the index decides about a new field with values of {@code type}. */
   boolean acceptsNewField(String path, String type) {
-    boolean detectsDates = mappings.path("date_detection").asBoolean(true);
-    boolean hasCustomDateFormats = detectsDates && mappings.has("dynamic_date_formats");
-    if (hasCustomDateFormats && hasTemplates() && type.equals("text")) {
-      return false;
-    }
+    boolean hasCustomDateFormats = detectsDates() && mappings.has("dynamic_date_formats");
     List<String> detectedTypes =
         switch (type) {
-          case "text", "keyword" -> List.of("string");
+          case "text" -> hasCustomDateFormats ? List.of("string", "date") : List.of("string");
+          case "keyword" -> List.of("string");
           case "double" -> List.of("double", "long");
-          case "date" ->
-              detectsDates && !hasCustomDateFormats ? List.of("date") : List.of("date", "string");
+          case "date" -> detectsDates() ? List.of("date") : List.of("date", "string");
           default -> List.of(type);
         };
     return allowsNewFields
@@ -108,7 +104,11 @@ public final class FieldMappings {
         && detectedTypes.stream().noneMatch(detectedType -> hasTemplate(path, detectedType));
   }
 
-  boolean isDynamic(String path) {
+  private boolean detectsDates() {
+    return mappings.path("date_detection").asBoolean(true);
+  }
+
+  private boolean isDynamic(String path) {
     String dynamicRule = rootDynamicRule;
     for (int end = path.indexOf('.'); end >= 0; end = path.indexOf('.', end + 1)) {
       String parentPath = path.substring(0, end);
@@ -130,7 +130,8 @@ public final class FieldMappings {
 
   /** Returns whether one template maps a new field as text, for {@code type} and for strings. */
   boolean hasTextTemplate(String path, String type) {
-    Optional<DynamicTemplate> template = findTemplate(path, type);
+    String detectedType = type.equals("date") && !detectsDates() ? "string" : type;
+    Optional<DynamicTemplate> template = findTemplate(path, detectedType);
     return template.isPresent()
         && template.equals(findTemplate(path, "string"))
         && List.of("keyword", "text").contains(template.get().mapping().path("type").asText());
@@ -147,11 +148,16 @@ public final class FieldMappings {
 
   /**
    * Returns the definition that a fraction selects, for each new field that a whole first value
-   * would make an integer: those of {@code decimalPaths} that a template matches, and their {@code
-   * copy_to} targets. A field that also gets the values of {@code nonNumericPaths} is left out.
+   * would make an integer. Such a field matches a template or is a {@code copy_to} target, and gets
+   * the values of {@code decimalPaths} and {@code integerPaths}, but not of {@code
+   * nonNumericPaths}.
    */
-  Map<String, JsonNode> defineDecimalFields(Set<String> decimalPaths, Set<String> nonNumericPaths) {
+  Map<String, JsonNode> defineDecimalFields(
+      Set<String> decimalPaths, Set<String> integerPaths, Set<String> nonNumericPaths) {
+    Set<String> integerTargets = addCopyTargets(integerPaths, "long");
+    integerTargets.addAll(addCopyTargets(integerPaths, "double"));
     Set<String> paths = addCopyTargets(decimalPaths, "double");
+    paths.retainAll(integerTargets);
     for (String detectedType : List.of("string", "date", "boolean")) {
       paths.removeAll(addCopyTargets(nonNumericPaths, detectedType));
     }
@@ -168,11 +174,20 @@ public final class FieldMappings {
     return definitions;
   }
 
+  /** Returns whether the field is mapped as a number, or a fraction would map it as one. */
+  boolean hasNumericType(String path) {
+    String type = resolveDefinition(path, "double").path("type").asText();
+    return Column.DECIMAL_TYPES.contains(type) || Column.INTEGER_TYPES.contains(type);
+  }
+
+  private JsonNode resolveDefinition(String path, String detectedType) {
+    return fields.getOrDefault(path, predictDefinition(path, detectedType));
+  }
+
   private Set<String> addCopyTargets(Set<String> paths, String detectedType) {
     Set<String> allPaths = new TreeSet<>(paths);
     for (String path : paths) {
-      JsonNode targets =
-          fields.getOrDefault(path, predictDefinition(path, detectedType)).path("copy_to");
+      JsonNode targets = resolveDefinition(path, detectedType).path("copy_to");
       if (fields.containsKey(path) || isDynamic(path)) {
         (targets.isTextual() ? Stream.of(targets) : targets.valueStream())
             .forEach(target -> allPaths.add(target.asText()));
@@ -196,9 +211,8 @@ public final class FieldMappings {
    * Returns what a template makes of a new field. Without one, its type is {@code detectedType}.
    */
   private JsonNode predictDefinition(String path, String detectedType) {
-    String dynamicType = detectedType.equals("double") ? "float" : detectedType;
     return findTemplate(path, detectedType)
-        .map(template -> template.instantiate(getLeafName(path), dynamicType))
+        .map(template -> template.instantiate(getLeafName(path), detectedType))
         .orElseGet(() -> Json.MAPPER.createObjectNode().put("type", detectedType));
   }
 

@@ -120,12 +120,15 @@ final class JsonProfile {
   }
 
   Map<String, JsonNode> defineDecimalFields(FieldMappings mappings) {
-    Set<String> decimalPaths = new HashSet<>(decimalFields);
-    decimalPaths.removeIf(path -> !integerFields.contains(path) || !isNumeric(path));
     Set<String> nonNumericPaths = new HashSet<>(stringFields.keySet());
     nonNumericPaths.addAll(textCounts.keySet());
-    nonNumericPaths.removeAll(decimalPaths);
-    return mappings.defineDecimalFields(decimalPaths, nonNumericPaths);
+    nonNumericPaths.removeIf(
+        path ->
+            decimalFields.contains(path)
+                && integerFields.contains(path)
+                && isNumeric(path)
+                && mappings.hasNumericType(path));
+    return mappings.defineDecimalFields(decimalFields, integerFields, nonNumericPaths);
   }
 
   private static void checkStrings(String path, ColumnProfile profile, Consumer<String> warnings) {

@@ -28,16 +28,12 @@ final class LegacyConverter {
   private final Set<String> unmappedFields = new HashSet<>();
   private final Set<String> fieldsWithoutValues = new HashSet<>();
 
-  /**
-   * The keys of {@code fields}, and {@code idColumn}, are indices into {@code profiles}. {@code
-   * fixedColumns} is the conversion that a checkpoint records, or empty.
-   */
+  /** The keys of {@code fields}, and {@code idColumn}, are indices into {@code profiles}. */
   LegacyConverter(
       Map<Integer, ColumnTypes.Field> fields,
       List<ColumnProfile> profiles,
       int idColumn,
-      FieldMappings mappings,
-      Map<Integer, Column> fixedColumns) {
+      FieldMappings mappings) {
     Map<Integer, Column> withMappings = new LinkedHashMap<>();
     Map<Integer, Column> beforeTemplates = new LinkedHashMap<>();
     Map<Integer, Column> beforeMappings = new LinkedHashMap<>();
@@ -69,14 +65,7 @@ final class LegacyConverter {
             unmappedFields.add(field.name());
           }
         });
-    conversions =
-        Stream.of(
-                withMappings,
-                beforeTemplates,
-                beforeMappings,
-                fixedColumns.isEmpty() ? withMappings : fixedColumns)
-            .distinct()
-            .toList();
+    conversions = Stream.of(withMappings, beforeTemplates, beforeMappings).distinct().toList();
   }
 
   private static String inferType(ColumnProfile profile) {

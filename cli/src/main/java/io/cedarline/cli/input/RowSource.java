@@ -11,7 +11,7 @@ public interface RowSource {
    * Decides how values are read, and returns the types of the fields that should be mapped before
    * the load. The last call applies to {@link #readRows}.
    *
-   * @param fixedTypes take precedence over the mappings, except where dynamic mapping is off
+   * @param fixedTypes take precedence over the mappings
    */
   Map<String, String> resolveFields(
       FieldMappings mappings, ColumnTypes fixedTypes, Consumer<String> warnings);

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -115,7 +114,8 @@ final class IdPathLookup {
 
   /**
    * Returns the one of {@code candidatePaths}, which no checkpoint records, from which the file's
-   * ids were derived, or null. Throws if the matching documents may be those of another file.
+   * ids were derived, or null. The matching documents may be those of another file, so a match
+   * throws unless {@code --uncertain-rows skip} confirms it.
    */
   private @Nullable String findFormerLinkTarget(Request request, List<String> candidatePaths)
       throws IOException {
@@ -123,8 +123,7 @@ final class IdPathLookup {
     if (idPath == null || hasAnyRow(request.file().path().toString(), null)) {
       return null;
     }
-    if (request.uncertainRows() == SendOptions.UncertainRows.SKIP
-        || (!request.file().hasCopyAt(Path.of(idPath)) && hasEveryRow(idPath))) {
+    if (request.uncertainRows() == SendOptions.UncertainRows.SKIP) {
       return idPath;
     }
     throw new IllegalArgumentException(
@@ -206,23 +205,6 @@ final class IdPathLookup {
    * excludedPath}.
    */
   boolean hasAnyRow(String idPath, @Nullable String excludedPath) throws IOException {
-    return hasMatchingRow(
-        idPath,
-        excludedPath,
-        (row, existingIds) ->
-            !Collections.disjoint(existingIds, row.ids)
-                && Collections.disjoint(existingIds, row.excludedIds));
-  }
-
-  private boolean hasEveryRow(String idPath) throws IOException {
-    return !hasMatchingRow(
-        idPath, null, (row, existingIds) -> Collections.disjoint(existingIds, row.ids));
-  }
-
-  /** {@code filter} gets a row's ids, and a set with those of them that have a document. */
-  private boolean hasMatchingRow(
-      String idPath, @Nullable String excludedPath, BiPredicate<RowIds, Set<String>> filter)
-      throws IOException {
     source.resolveFields(index.mappings(), ColumnTypes.NONE, _ -> {});
     Function<Row.Write, List<String>> ids = createIdDeriver(idPath);
     Function<Row.Write, List<String>> excludedIds =
@@ -234,11 +216,11 @@ final class IdPathLookup {
           if (!hasFoundRow && row instanceof Row.Write write && write.needsId()) {
             rows.add(new RowIds(ids.apply(write), excludedIds.apply(write)));
             if (rows.size() >= LegacyIdLookup.IDS_PER_REQUEST) {
-              lookUpRows(rows, filter);
+              lookUpRows(rows);
             }
           }
         });
-    lookUpRows(rows, filter);
+    lookUpRows(rows);
     return hasFoundRow;
   }
 
@@ -262,14 +244,19 @@ final class IdPathLookup {
     };
   }
 
-  private void lookUpRows(List<RowIds> rows, BiPredicate<RowIds, Set<String>> filter) {
+  private void lookUpRows(List<RowIds> rows) {
     Set<String> existingIds =
         existingIdFinder.apply(
             rows.stream()
                 .flatMap(row -> Stream.concat(row.ids.stream(), row.excludedIds.stream()))
                 .distinct()
                 .toList());
-    hasFoundRow |= rows.stream().anyMatch(row -> filter.test(row, existingIds));
+    hasFoundRow |=
+        rows.stream()
+            .anyMatch(
+                row ->
+                    !Collections.disjoint(existingIds, row.ids)
+                        && Collections.disjoint(existingIds, row.excludedIds));
     rows.clear();
   }
 }

@@ -322,9 +322,59 @@ class InputTest {
   void definesNoCopyTargetThatAlsoGetsText() throws IOException {
     mappings = "{\"dynamic_templates\":[{\"a\":{\"mapping\":{\"copy_to\":\"all\"}}}]}";
     readText("a.csv", "title,price\nlamp,20\nrug,19.99");
-    assertThat(decimalDefinitions).hasToString("{price={\"copy_to\":\"all\",\"type\":\"float\"}}");
+    assertThat(decimalDefinitions).hasToString("{price={\"copy_to\":\"all\",\"type\":\"double\"}}");
     readText("a.ndjson", "{\"title\":\"lamp\",\"price\":[20,19.99]}");
     assertThat(decimalDefinitions).containsOnlyKeys("price");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'dynamic_templates':[{'a':{'match':'size','mapping':{'type':'keyword','copy_to':'all'}}}]",
+        "'properties':{'size':{'type':'keyword','copy_to':'all'}}"
+      })
+  void definesNoCopyTargetOfAKeywordWithText(String rule) throws IOException {
+    mappings = "{" + rule.replace('\'', '"') + "}";
+    readText("a.ndjson", "{\"size\":[\"XL\",9,9.5]}");
+    assertThat(decimalDefinitions).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"price,sale_price\n20,\n19.99,", "{\"price\":20,\"sale_price\":19.99}"})
+  void definesACopyTargetThatSeveralFieldsShare(String content) throws IOException {
+    mappings =
+"""
+{"dynamic_templates": [{"a": {"match": "*price", "mapping": {"type": "double", "copy_to": "sum"}}}]}
+""";
+    readText(content.startsWith("{") ? "a.ndjson" : "a.csv", content);
+    assertThat(decimalDefinitions).hasToString("{sum={\"type\":\"double\"}}");
+    readText("a.ndjson", "{\"count\":2,\"price\":19.99}");
+    assertThat(decimalDefinitions).isEmpty();
+  }
+
+  @Test
+  void convertsDatesOnlyForADateFieldUnderATemplateForStrings() throws IOException {
+    String template =
+"""
+"dynamic_templates": [{"a": {"match_mapping_type": "string", "mapping": {"type": "keyword"}}}]}
+""";
+    mappings = "{\"date_detection\": false," + template;
+    assertThat(readText("a.csv", "day\n31/01/2024")).contains("index {} {'day':'31/01/2024'}");
+    assertThat(newFields).isEmpty();
+    mappings = "{\"dynamic_date_formats\": [\"dd/MM/yyyy\"]," + template;
+    assertThat(readText("a.csv", "day\n31/01/2024")).contains("index {} {'day':'2024-01-31'}");
+    assertThat(newFields).isEqualTo(Map.of("day", "date"));
+  }
+
+  @Test
+  void mapsATextColumnBesideDateFormatsAndAnUnrelatedTemplate() throws IOException {
+    mappings =
+"""
+{"dynamic_date_formats": ["yyyy-MM-dd"],
+ "dynamic_templates": [{"a": {"match_mapping_type": "double", "mapping": {"type": "double"}}}]}
+""";
+    readText("a.csv", "available\n2024-01-31\nsoon\nlater\nnever");
+    assertThat(newFields).isEqualTo(Map.of("available", "text"));
   }
 
   @Test

@@ -1,0 +1,7 @@
+# clients-112: an NDJSON field with `20` and `"19.99"` becomes a `long`
+
+- **Found by** a model tester of the loader. See [its findings](findings/final-fixes-loader.md).
+- **Cause.** `JsonProfile` does not count a quoted fraction as a fraction. Its warning wrongly says that the field is loaded as text.
+- **Status.** Open. No fix was attempted.
+- **Rejected on paper.** Counting it would make a `double` of versions such as `"1.10"` and `2`, which are text if a string comes first.
+- **Test.** `load_truncates_quoted_fractions.py`, an expected failure.
