@@ -441,6 +441,7 @@ Each verdict is from a model that had not written the change.
 | `consumer_history_check.py` | It required a snapshot's copy to be a document's first event. F12 orders it only before edits, as `SnapshotChecker` and `history_checker.py` do. | Copies of a rollover or split may precede it, if they have its version and source. `consumer_checker_self_test.py` forces that order on a real node; the feed passes, and nine planted corruptions each fail. |
 | `history_with_resource_faults.py` | Its default faults included `wipe` and `old_disk`, which deleted a mount point. | They empty and refill the tmpfs. Runs with each fault passed. |
 | `j29_lagging_full_voter_stops_reads.py` | It read one document. A shard whose leader keeps running still serves reads, as one did in a rerun. | It stops a leader, and reads 16 documents. |
+| `slow_filters_delay_filtered_bulk.py` | On a fast machine, its 24 reads ended in about the 12 s that it allows. | It sends 72, of which 55 were late. |
 
 ## Second reading of the late changes
 

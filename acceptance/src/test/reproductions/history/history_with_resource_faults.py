@@ -2,6 +2,9 @@
 more clients that check each response against an exact model.
 
     history_with_resource_faults.py --seconds 300 --faults low_disk,slow_link,duplicate_node,kill
+
+A low disk trims history, which the checker accepts only if --settings has feed.retention_bytes.
+That setting turns off the checks that need the whole history.
 """
 
 import collections

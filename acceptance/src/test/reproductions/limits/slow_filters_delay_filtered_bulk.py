@@ -17,7 +17,7 @@ from cluster import CONTROL, run_reproduction
 
 EXECUTABLE = os.environ["PREVIOUS_CEDARLINE"] if "--previous" in sys.argv else CURRENT_EXECUTABLE
 DOCUMENT_IDS = [str(number) for number in range(5000)]
-READER_COUNT = 24
+READER_COUNT = 72
 
 
 def main() -> str | None:
