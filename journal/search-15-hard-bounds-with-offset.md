@@ -20,4 +20,4 @@ of `extended_bounds` with an `interval` of 0.1, which also happens without `hard
 
 **Tests.** `AggregationExamplesTest`, `search/hard_bounds_with_offset_differ_from_opensearch.py`.
 
-**Cost.** The outer buckets of such requests change. A node of 0.2.0 collects by the old rule, so their counts can be incomplete until all nodes are upgraded.
+**Cost.** The outer buckets of such requests change. It needs feature level 2; the first fix lacked that, and caused limits-31.

@@ -46,8 +46,13 @@ public final class Aggregations {
     return allAggregations.stream().anyMatch(TopHitsAggregation.class::isInstance);
   }
 
-  public boolean hasCardinality() {
-    return allAggregations.stream().anyMatch(CardinalityAggregation.class::isInstance);
+  public boolean dependsOnFeatureLevel() {
+    return allAggregations.stream()
+        .anyMatch(
+            aggregation ->
+                aggregation instanceof CardinalityAggregation
+                    || (aggregation instanceof HistogramAggregation histogram
+                        && histogram.hasHardBounds()));
   }
 
   /** Returns whether nodes can report buckets without their sub-aggregations. */

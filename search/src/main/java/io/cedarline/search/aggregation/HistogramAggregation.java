@@ -80,6 +80,26 @@ record HistogramAggregation(
         : rounding.findLastAllowedCode(format.parseBound(maximum));
   }
 
+  boolean hasHardBounds() {
+    return hardBounds.minimum() != null || hardBounds.maximum() != null;
+  }
+
+  /** Below feature level 2, all nodes collect the buckets of release 0.2.0. */
+  private long findFirstCodeAtLevel1(ValueFormat format) {
+    JsonNode minimum = hardBounds.minimum();
+    long code = findBucket(minimum, Long.MIN_VALUE, format);
+    boolean isDropped =
+        minimum != null
+            && rounding instanceof NumberRounding
+            && rounding.getStart(code) < format.parseBound(minimum);
+    return isDropped ? rounding.getNextBucket(code) : code;
+  }
+
+  private long findLastCodeAtLevel1(ValueFormat format) {
+    long code = findBucket(hardBounds.maximum(), Long.MAX_VALUE, format);
+    return rounding instanceof DateRounding ? code - 1 : code;
+  }
+
   /** The bucket that contains a hard bound can be added, even if it collects no documents. */
   private long findFirstExtendedCode(ValueFormat format) {
     long code = findBucket(extendedBounds.minimum(), Long.MAX_VALUE, format);
@@ -99,8 +119,10 @@ record HistogramAggregation(
   public Aggregator createAggregator(CollectionContext context) {
     ValueSource source = new ValueSource(values, context);
     BucketTable buckets = new BucketTable(context, children);
-    long firstCode = findFirstAllowedCode(source.getFormat());
-    long lastCode = findLastAllowedCode(source.getFormat());
+    ValueFormat format = source.getFormat();
+    boolean isFirstLevel = context.getOptions().equals(CollectionOptions.FIRST_LEVEL);
+    long firstCode = isFirstLevel ? findFirstCodeAtLevel1(format) : findFirstAllowedCode(format);
+    long lastCode = isFirstLevel ? findLastCodeAtLevel1(format) : findLastAllowedCode(format);
     return new Aggregator() {
       @Override
       public Leaf openLeaf(LeafReaderContext leaf) throws IOException {

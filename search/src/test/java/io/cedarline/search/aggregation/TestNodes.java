@@ -60,8 +60,11 @@ final class TestNodes {
 
   /** Returns the response as a client would parse it. */
   ObjectNode aggregate(String request, boolean typedKeys) {
-    Aggregations aggregations =
-        Aggregations.parse(TestSchemas.parseJson(request), 0, CollectionOptions.FIRST_LEVEL);
+    return aggregate(request, typedKeys, CollectionOptions.FIRST_LEVEL);
+  }
+
+  ObjectNode aggregate(String request, boolean typedKeys, CollectionOptions options) {
+    Aggregations aggregations = Aggregations.parse(TestSchemas.parseJson(request), 0, options);
     List<byte[]> results = collectResults(aggregations);
     return TestSchemas.parseJson(
         aggregations

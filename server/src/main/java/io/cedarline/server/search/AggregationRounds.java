@@ -29,7 +29,7 @@ record AggregationRounds(
     Aggregations aggregations = request.aggregations();
     if (aggregations == null
         || searches.getFeatureLevel() < FeatureLevel.SECOND
-        || !(aggregations.hasCardinality() || aggregations.canOmitChildren())) {
+        || !(aggregations.dependsOnFeatureLevel() || aggregations.canOmitChildren())) {
       return searcher.apply(request);
     }
     renderer.reservation().reserve(JsonMemory.estimateTreeBytes(request.json()));
