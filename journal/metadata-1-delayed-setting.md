@@ -32,3 +32,12 @@ if only a dynamic mapping overtook it. The validation of a start time and the su
 
 These waits still do not count, and were not reproduced: an index creation's wait for a pending deletion of its name, the hashing of a
 new password, the check of a stored credential (at most 3 s), and earlier attempts that each took under 5 s.
+
+## A pause before the submission
+
+feed-10's `paused_node_applies_abandoned_change.py` failed once on a busy machine. A review found a window between the HTTP server's check of the connection
+and the submission. `metadata/pause_before_submission_applies_change.py` pauses a node there, and lost a saved document in three of three runs; the first
+failure itself was not traced.
+
+`RequestAge` now carries the time since that check through the handler, and `submitPrepared` answers 503 after 5 s. It does not reach asynchronous steps.
+`DelayedCommandTest.requestThatWasPausedBeforeItsSubmissionChangesNothing` fails without the check. A client that still waits gets that 503 too.

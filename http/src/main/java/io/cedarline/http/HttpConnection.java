@@ -2,6 +2,7 @@ package io.cedarline.http;
 
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.runtime.RequestAge;
 import io.cedarline.common.security.Principal;
 import io.cedarline.common.security.Role;
 import io.netty.buffer.Unpooled;
@@ -23,6 +24,7 @@ import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -372,9 +374,17 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
    */
   private CompletableFuture<RestResponse> handleUnlessAbandoned(RestRequest request) {
     RestHandler handler = request.getRoute().handler();
-    return request.isAdministrativeChange()
-        ? checkInputOpen().thenComposeAsync(_ -> handler.handle(request), request.getExecutor())
-        : handler.handle(request);
+    if (!request.isAdministrativeChange()) {
+      return handler.handle(request);
+    }
+    long checkNanos = System.nanoTime();
+    return checkInputOpen()
+        .thenComposeAsync(
+            _ ->
+                RequestAge.callHandler(
+                    () -> Duration.ofNanos(System.nanoTime() - checkNanos),
+                    () -> handler.handle(request)),
+            request.getExecutor());
   }
 
   private CompletableFuture<Void> checkInputOpen() {

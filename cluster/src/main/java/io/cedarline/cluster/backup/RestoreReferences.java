@@ -82,7 +82,7 @@ public record RestoreReferences(
                 former.fencedMillis(),
                 0,
                 state.version() + 1),
-            WriteHistory.FormerIndex::withLaterSwitch);
+            (existing, added) -> existing.withLaterSwitch(added.switchMillis()));
       }
     }
     return new WriteHistory(

@@ -19,6 +19,7 @@ import io.cedarline.common.id.ShardId;
 import io.cedarline.common.runtime.Clock;
 import io.cedarline.common.runtime.EventLoop;
 import io.cedarline.common.runtime.NodeRuntime;
+import io.cedarline.common.runtime.RequestAge;
 import java.time.Duration;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -85,6 +86,10 @@ public final class RoutedMetadataClient implements MetadataClient {
     // No attempt starts after the deadline, so each carries a version that was read before it.
     StateVersion initial = StateVersion.of(getState());
     Deadline resubmissionDeadline = Deadline.after(clock, deadline.limit(MAX_RESUBMISSION_DELAY));
+    if (RequestAge.getCurrent().compareTo(MAX_RESUBMISSION_DELAY) > 0) {
+      // After a pause, even the initial version may include later requests of the client.
+      return failedFuture(MetadataClient.createSupersededError());
+    }
     return preparation
         .thenCompose(
             command -> {

@@ -71,7 +71,9 @@ record WriteHistoryPlanner(ClusterState before, ClusterState after, long epochMi
                 new FormerIndex(
                     index.uuid(),
                     index.name(),
-                    index.restoring() ? 0 : switchMillis,
+                    index.restoring() && before.featureLevel() >= FeatureLevel.SECOND
+                        ? FormerIndex.UNDATED
+                        : switchMillis,
                     epochMillis,
                     0,
                     version))
@@ -88,7 +90,9 @@ record WriteHistoryPlanner(ClusterState before, ClusterState after, long epochMi
     for (FormerIndex former : candidates) {
       IndexMetadata index = indicesByUuid.get(former.uuid());
       if (index != null && index.retainsOutcomes(former.ageMillis())) {
-        retained.add(former);
+        boolean needsSwitchTime =
+            former.switchMillis() == FormerIndex.UNDATED && !index.restoring();
+        retained.add(needsSwitchTime ? former.withLaterSwitch(switchMillis) : former);
       } else if (index != null || !wasRestoring(former)) {
         // Soon after a switch, the midpoint tolerates fast and slow client clocks equally.
         long midpoint = (former.fencedMillis() + epochMillis) / 2;

@@ -29,8 +29,7 @@ public record WriteHistory(
   /**
    * A former write index.
    *
-   * @param switchMillis when the name left it, from {@link ClusterState#computeNextSwitchMillis}; 0
-   *     if it left during a restore, which accepts no writes
+   * @param switchMillis when the name left it, from {@link ClusterState#computeNextSwitchMillis}
    * @param fencedMillis the wall-clock time until which it may have accepted writes to the name
    * @param ageMillis the monotonic time that has certainly passed since then
    * @param stateVersion the version that last set {@code ageMillis}
@@ -42,16 +41,19 @@ public record WriteHistory(
       long fencedMillis,
       long ageMillis,
       long stateVersion) {
+    /** The switch time of a restoring index, until a backup or its opening supplies one. */
+    public static final long UNDATED = -1;
+
     /** Returns a time above that of every dated key that the index got through the name. */
     public long getKeyTimeBound() {
       return fencedMillis + MAX_CLOCK_SKEW.toMillis();
     }
 
-    public FormerIndex withLaterSwitch(FormerIndex other) {
+    public FormerIndex withLaterSwitch(long otherSwitchMillis) {
       return new FormerIndex(
           uuid,
           name,
-          Math.max(switchMillis, other.switchMillis),
+          Math.max(switchMillis, otherSwitchMillis),
           fencedMillis,
           ageMillis,
           stateVersion);

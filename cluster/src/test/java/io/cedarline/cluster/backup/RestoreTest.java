@@ -77,6 +77,10 @@ class RestoreTest {
         node.getBackups()
             .restoreReferences(
                 new RestoreReferences(indexUuid, Map.of("live", history), List.of())));
+    return getSwitchTime();
+  }
+
+  private long getSwitchTime() {
     return node.getMetadata()
         .getState()
         .getWriteHistory("live")
@@ -88,24 +92,39 @@ class RestoreTest {
   @Test
   void aliasThatMovesDuringARestoreKeepsTheLatestSwitchTimeOfTheBackups() {
     UUID former = beginRestore("first");
-    UUID current =
-        cluster.await(
-            node.getBackups()
-                .beginRestore(
-                    new RestoreSpec(
-                        "current",
-                        new RestoreSpec.Definition("{}", "{}"),
-                        List.of(
-                            new AliasAction(AliasAction.Type.ADD, "current", "live", true, false)),
-                        0,
-                        0,
-                        0,
-                        "second",
-                        null)));
+    UUID current = restoreNewWriteIndex();
 
     assertThat(restoreSwitchTime(former, 5)).isEqualTo(5);
     assertThat(restoreSwitchTime(current, 7)).isEqualTo(7);
     assertThat(restoreSwitchTime(former, 5)).isEqualTo(7);
+    cluster.await(node.getBackups().finishRestore(former));
+    assertThat(getSwitchTime()).isEqualTo(7);
+  }
+
+  @Test
+  void switchThatNoBackupDatesGetsTheTimeOfTheOpening() {
+    UUID former = beginRestore("first");
+    restoreNewWriteIndex();
+    long earlierMillis = cluster.getNode(0).getRuntime().getClock().getEpochMillis();
+    cluster.runFor(Duration.ofSeconds(1));
+    cluster.await(node.getBackups().finishRestore(former));
+
+    assertThat(getSwitchTime()).isGreaterThan(earlierMillis);
+  }
+
+  private UUID restoreNewWriteIndex() {
+    return cluster.await(
+        node.getBackups()
+            .beginRestore(
+                new RestoreSpec(
+                    "current",
+                    new RestoreSpec.Definition("{}", "{}"),
+                    List.of(new AliasAction(AliasAction.Type.ADD, "current", "live", true, false)),
+                    0,
+                    0,
+                    0,
+                    "second",
+                    null)));
   }
 
   @Test

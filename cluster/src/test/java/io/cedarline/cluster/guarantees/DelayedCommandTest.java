@@ -26,6 +26,7 @@ import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.index.IndexDefinition;
+import io.cedarline.common.runtime.RequestAge;
 import io.cedarline.shard.consumer.ConsumerStart;
 import io.cedarline.shard.event.Origin;
 import java.time.Duration;
@@ -68,6 +69,21 @@ class DelayedCommandTest {
     cluster.getNetwork().heal();
     cluster.runFor(GuaranteeFixture.SETTLE_DURATION);
     return cluster.getState();
+  }
+
+  @Test
+  void requestThatWasPausedBeforeItsSubmissionChangesNothing() {
+    CompletableFuture<Boolean> deletion =
+        RequestAge.callHandler(
+            () -> Duration.ofSeconds(10),
+            () ->
+                delayedNode
+                    .getProcess()
+                    .getIndices()
+                    .deleteIndices(GuaranteeFixture.INDEX, false, TIMEOUT));
+
+    assertFailure(deletion, MetadataClient.SUPERSEDED);
+    assertThat(deliverDelayedCommands().indices()).containsKey(GuaranteeFixture.INDEX);
   }
 
   private void assertFailure(CompletableFuture<?> result, ErrorType expected) {

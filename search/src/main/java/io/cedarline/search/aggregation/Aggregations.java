@@ -113,7 +113,13 @@ public final class Aggregations {
     ObjectNode output = Json.MAPPER.createObjectNode();
     group.render(
         results.stream().map(NodeResult::partials).toList(),
-        new RenderContext(fields, nowMillis, style, memory, incompleteKeyListener),
+        new RenderContext(
+            fields,
+            nowMillis,
+            results.stream().anyMatch(NodeResult::isFirstLevel),
+            style,
+            memory,
+            incompleteKeyListener),
         output);
     return output;
   }

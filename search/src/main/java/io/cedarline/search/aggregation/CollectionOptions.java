@@ -16,6 +16,10 @@ import org.jspecify.annotations.Nullable;
 public record CollectionOptions(boolean hashesNumbersByValue, @Nullable Set<String> requiredKeys) {
   public static final CollectionOptions FIRST_LEVEL = new CollectionOptions(false, null);
 
+  boolean isFirstLevel() {
+    return equals(FIRST_LEVEL);
+  }
+
   static String encodeKey(BucketKey key) {
     BinaryWriter output = new BinaryWriter();
     key.write(output);

@@ -120,7 +120,7 @@ record HistogramAggregation(
     ValueSource source = new ValueSource(values, context);
     BucketTable buckets = new BucketTable(context, children);
     ValueFormat format = source.getFormat();
-    boolean isFirstLevel = context.getOptions().equals(CollectionOptions.FIRST_LEVEL);
+    boolean isFirstLevel = context.getOptions().isFirstLevel();
     long firstCode = isFirstLevel ? findFirstCodeAtLevel1(format) : findFirstAllowedCode(format);
     long lastCode = isFirstLevel ? findLastCodeAtLevel1(format) : findLastAllowedCode(format);
     return new Aggregator() {
@@ -197,6 +197,10 @@ record HistogramAggregation(
         merged.keySet().stream().mapToLong(HistogramAggregation::getCode).summaryStatistics();
     long first = Math.min(codes.getMin(), findFirstExtendedCode(format));
     long last = Math.max(codes.getMax(), findLastExtendedCode(format));
+    if (context.isFirstLevel()) {
+      first = Math.max(first, findFirstCodeAtLevel1(format));
+      last = Math.min(last, findLastCodeAtLevel1(format));
+    }
     for (long code = first; code <= last; code = rounding.getNextBucket(code)) {
       merged.computeIfAbsent(
           new LongKey(code),

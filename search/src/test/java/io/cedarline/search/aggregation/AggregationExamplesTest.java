@@ -216,6 +216,17 @@ class AggregationExamplesTest {
   }
 
   @Test
+  void extendedBoundsAddNoUncollectedBucketAtLevel1() {
+    JsonNode result =
+        aggregate(
+            NODES,
+            "'histogram': {'field': 'price', 'interval': 2, 'offset': 1, 'hard_bounds': {'min': 0,"
+                + " 'max': 8}, 'extended_bounds': {'min': 0, 'max': 8}}");
+
+    assertThat(result.findValuesAsText("key")).containsExactly("1.0", "3.0", "5.0", "7.0");
+  }
+
+  @Test
   void roundsHardDateBoundsWithoutTheOffset() {
     JsonNode result =
         aggregateAtLevel2(

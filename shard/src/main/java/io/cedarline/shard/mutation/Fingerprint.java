@@ -60,12 +60,13 @@ public record Fingerprint(long high, long low) {
         && (other.getTag() != WRITE_TAG || (low & TIME_MASK) > (other.low & TIME_MASK));
   }
 
+  /** A {@code switchMillis} of -1 is unknown, and counts as the latest time. */
   private Fingerprint withTag(long tag, String name, long switchMillis) {
     return isTagged()
         ? this
         : new Fingerprint(
             (high & ~NAME_MASK) | (RoutingHash.compute(name) & NAME_MASK),
-            (tag << TIME_BIT_COUNT) | Math.min(switchMillis, TIME_MASK));
+            (tag << TIME_BIT_COUNT) | (Math.min(switchMillis, TIME_MASK) & TIME_MASK));
   }
 
   private boolean isTagged() {
