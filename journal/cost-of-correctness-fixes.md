@@ -33,6 +33,17 @@ No run had a wrong answer.
 
 **The median CPU is 15% higher for a single edit, and 32% higher in bulks, whose peak rate is a third lower.** No fix was timed alone.
 
+A third comparison took 0f85214b, and a fourth compared that with 7e6dc71a, whose write path is nearly the same. The runs are in order, and none had a wrong answer.
+
+| Comparison | Build | CPU per single edit, µs | CPU per edit in bulks, µs | Time that the cores waited for the host, s |
+|---|---|---|---|---|
+| Third | 596f9e9 | 486, 482, 518 | 166, 172, 184 | 11, 18, 17 |
+| Third | 0f85214b | 655, 588, 640 | 232, 241, 205 | 64, 15, 33 |
+| Fourth | 7e6dc71a | 1,062, 531, 534 | 275, 170, 183 | 290, 2, 2 |
+| Fourth | 0f85214b | 697, 553, 521 | 214, 207, 181 | 63, 7, 1 |
+
+The third gives **32% for a single edit and 35% in bulks**. The fourth shows no difference beyond the noise, which follows the host's waits.
+
 ## Searches
 
 `cedarline bench storefront --listings 200000 --warmup 10s --duration 6s --checked-searches 100` ran alternately on 3bccdf41, and on that commit
