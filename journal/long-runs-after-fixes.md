@@ -21,7 +21,7 @@ At 0f85214b, an equal test passed with 144 s for the writes and 14 s for the bac
 | 0eb59e0d | 360 s | Passed: 544,107 writes, 9 faults, and splits up to 64 shards |
 | 3691c5f3 | Ended early | **Failed:** not green 3 minutes after two kills. All 158,684 writes passed their checks. |
 | 3691c5f3 | 660 s | Passed: 643,839 writes, 14 faults, and splits up to 64 shards |
-| 6bc6d1b3 | 600 s, with 40 GB | Passed: 654,164 writes, 30 faults, and **the split from 64 to 128 shards**, which took 12 s |
+| 6bc6d1b3 | 600 s, with 40 GB | Passed: 654,164 writes, 30 faults, and **the split from 64 to 128 shards**, which began 6 s after two kills and took 12 s |
 
 The failed run competed with tests of a higher priority, at a load average of about 130, and its nodes kept losing the metadata leader. Its last
 health response named only an index of the alias workload, which had no search view. Overload is the presumed cause; it was not traced.
