@@ -13,6 +13,9 @@ public final class FeatureLevel {
   /** The first level that release 0.2.0 does not support. */
   public static final int SECOND = 2;
 
+  /** The first level that release 0.3.0 does not support. */
+  public static final int THIRD = 3;
+
   private final LevelRange supported;
   private final AtomicInteger committed;
 
