@@ -3,7 +3,7 @@
 Three secured nodes are upgraded and rolled back, one at a time. Each mix of releases changes
 metadata and credentials, writes, delivers events and runs tasks. Each release copies replicas from
 the other, and the previous one restores a backup of this build. A format that changes without a
-feature level makes a node of the previous release exit or a request fail. PREVIOUS_CEDARLINE is
+feature level makes a node of the previous release exit or a request fail. CEDARLINE_0_3_0 is
 that release's launcher.
 """
 
@@ -107,7 +107,7 @@ def restore_with_previous_release(url, directory, executable):
 
 
 def main():
-    previous_executable = os.environ["PREVIOUS_CEDARLINE"]
+    previous_executable = os.environ["CEDARLINE_0_3_0"]
     with Deployment() as deployment:
         queue_url = deployment.start_queue(9, previous_executable).url
         deployment.enable_security(["n0", "n1", "n2"])

@@ -4,23 +4,29 @@ import static io.cedarline.acceptance.fixture.ApiAssertions.assertError;
 import static io.cedarline.acceptance.fixture.ApiAssertions.assertStatus;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.acceptance.fixture.CommandProcess;
 import io.cedarline.acceptance.fixture.FeedReader;
+import io.cedarline.acceptance.fixture.PortBlock;
 import io.cedarline.acceptance.fixture.TestCluster;
 import io.cedarline.cli.launcher.ManagedProcess;
 import io.cedarline.client.http.ApiResponse;
 import io.cedarline.common.json.Json;
+import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.runtime.LevelRange;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
@@ -28,6 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Starts this build on the data of a killed cluster of a release, and compares its responses with
@@ -38,9 +45,17 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 abstract class UpgradeIT {
   @RegisterExtension final TestCluster cluster;
 
-  UpgradeIT(String release) {
-    Path archive = Path.of("src/test/fixtures", release + ".tar.gz");
-    cluster = new TestCluster(3).enableSecurity().withArchive(archive);
+  private final Path archive;
+  private final int storedLevel;
+
+  UpgradeIT(String fixtureName, int storedLevel) {
+    this.storedLevel = storedLevel;
+    archive = Path.of("src/test/fixtures", fixtureName + ".tar.gz");
+    cluster =
+        new TestCluster(3)
+            .enableSecurity()
+            .withArchive(archive)
+            .withAllNodesStopped(storedLevel == FeatureLevel.FIRST);
   }
 
   /** A request, with an empty {@code key} if it has none, and the response of the release. */
@@ -127,18 +142,53 @@ abstract class UpgradeIT {
   }
 
   @Test
-  void startsAtTheFirstFeatureLevelAndRefusesAnUnsupportedOne() throws Exception {
+  void startsAtTheSecondFeatureLevelAndRefusesAnUnsupportedOne() throws Exception {
     String path = "/_cluster/feature_level";
     JsonNode levels = sendRequest("GET", path, "");
 
-    assertThat(levels.get("level").asInt()).isOne();
+    assertThat(levels.get("level").asInt()).isEqualTo(2);
     assertThat(levels.findValuesAsText("release"))
         .hasSize(3)
         .containsOnly(sendRequest("GET", "/", "").at("/version/build_hash").asText());
-    assertThat(sendRequest("PUT", path + "?level=1", "").get("level").asInt()).isOne();
+    assertThat(sendRequest("PUT", path + "?level=2", "").get("level").asInt()).isEqualTo(2);
     assertError(
         cluster.getClient().send("PUT", path + "?level=99", ""), 409, "feature_level_exception");
     assertError(cluster.getClient().send("PUT", path, ""), 400, "illegal_argument_exception");
+  }
+
+  @Test
+  void changesNoFileOfTheFirstLevelWithoutConfirmation(@TempDir Path directory) throws Exception {
+    assumeTrue(storedLevel == FeatureLevel.FIRST, "later levels need no confirmation");
+    TestCluster.extractArchive(archive, directory);
+    Path dataDirectory = directory.resolve("n0");
+    Map<Path, FileTime> expectedTimes = readModificationTimes(dataDirectory);
+
+    CommandProcess.Result result;
+    try (PortBlock ports = PortBlock.reserve()) {
+      result =
+          CommandProcess.runToExit(
+              directory,
+              List.of(
+                  "node",
+                  "start",
+                  "--data=" + dataDirectory,
+                  "--port=" + ports.getBasePort(),
+                  "--transport-port=" + (ports.getBasePort() + 1)));
+    }
+
+    assertThat(result.exitCode()).isOne();
+    assertThat(result.output()).contains("at feature level 1", "--all-nodes-stopped");
+    assertThat(readModificationTimes(dataDirectory)).isEqualTo(expectedTimes);
+  }
+
+  private static Map<Path, FileTime> readModificationTimes(Path directory) throws IOException {
+    Map<Path, FileTime> times = new HashMap<>();
+    try (Stream<Path> paths = Files.walk(directory)) {
+      for (Path path : paths.toList()) {
+        times.put(path, Files.getLastModifiedTime(path));
+      }
+    }
+    return times;
   }
 
   @Test

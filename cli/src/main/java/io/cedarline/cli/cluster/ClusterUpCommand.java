@@ -54,6 +54,11 @@ final class ClusterUpCommand implements Callable<Integer> {
       description = "Turns on TLS and authentication, with certificates and keys in DIR/security.")
   private boolean secure;
 
+  @Option(
+      names = "--all-nodes-stopped",
+      description = "Passes this option to the nodes, which then migrate data of feature level 1.")
+  private boolean allNodesStopped;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     PrintWriter output = command.commandLine().getOut();
@@ -66,7 +71,8 @@ final class ClusterUpCommand implements Callable<Integer> {
             plan,
             runtimeDirectory,
             resources.getJvmOptions(),
-            secure);
+            secure,
+            allNodesStopped);
     LocalCluster cluster = new LocalCluster(spec);
     Foreground.closeOnExit(cluster);
     output.printf(

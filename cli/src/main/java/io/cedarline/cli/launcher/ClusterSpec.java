@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param runtimeDirectory holds the restart markers; null selects the nodes' default
  * @param extraJvmOptions come last, and so override the others
  * @param secure whether the processes use TLS and authentication, with files in {@code security/}
+ * @param allNodesStopped whether the nodes may migrate data of feature level 1
  */
 public record ClusterSpec(
     int nodeCount,
@@ -34,7 +35,8 @@ public record ClusterSpec(
     ResourcePlan resources,
     @Nullable Path runtimeDirectory,
     List<String> extraJvmOptions,
-    boolean secure) {
+    boolean secure,
+    boolean allNodesStopped) {
   public static final int MAX_NODE_COUNT = 48;
 
   static final String HOST = "127.0.0.1";
@@ -63,7 +65,8 @@ public record ClusterSpec(
       ResourcePlan resources,
       @Nullable Path runtimeDirectory,
       List<String> extraJvmOptions) {
-    this(nodeCount, directory, basePort, resources, runtimeDirectory, extraJvmOptions, false);
+    this(
+        nodeCount, directory, basePort, resources, runtimeDirectory, extraJvmOptions, false, false);
   }
 
   public ClusterSecrets getSecrets() {
@@ -132,6 +135,9 @@ public record ClusterSpec(
     arguments.addAll(List.of("--native-memory", (resources.nativeBytes() >> 20) + "mb"));
     arguments.addAll(
         List.of("--heartbeat-interval", resources.heartbeatInterval().toMillis() + "ms"));
+    if (allNodesStopped) {
+      arguments.add("--all-nodes-stopped");
+    }
     if (runtimeDirectory != null) {
       arguments.addAll(
           List.of("--runtime-directory", runtimeDirectory.toAbsolutePath().toString()));

@@ -125,6 +125,13 @@ final class NodeOptions {
       description = "More authorities to trust for https sinks, in PEM.")
   private @Nullable Path sinkAuthorityFile;
 
+  @Option(
+      names = "--all-nodes-stopped",
+      description =
+          "Confirms that no node runs at feature level 1 any more, and migrates data of that level"
+              + " irreversibly. Other data is not affected.")
+  private boolean allNodesStopped;
+
   NodeConfig createConfig() throws IOException {
     if (dataDirectory == null) {
       throw new IllegalArgumentException(
@@ -161,6 +168,7 @@ final class NodeOptions {
         lowSearchPriority,
         listen.readSecurity(),
         sinkAuthorityFile == null ? List.of() : PemFiles.readCertificates(sinkAuthorityFile),
-        listen.insecure);
+        listen.insecure,
+        allNodesStopped);
   }
 }

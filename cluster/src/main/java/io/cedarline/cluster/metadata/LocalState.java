@@ -17,6 +17,7 @@ import io.cedarline.storage.disk.DiskFullException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -67,6 +68,15 @@ public final class LocalState {
             Codec.ofJson(StateDelta.class));
     latestState = readFile();
     visibleState = latestState;
+    if (hasFirstLevelState(disk, directory)) {
+      // Stores level 2 before any replica writes a format of that level.
+      file.write(StateDelta.of(latestState));
+    }
+  }
+
+  /** Returns whether a start would migrate the node's data from feature level 1. Writes nothing. */
+  public static boolean hasFirstLevelState(Disk disk, Path directory) {
+    return readStoredLevel(disk, directory).equals(OptionalInt.of(FeatureLevel.FIRST));
   }
 
   /**
@@ -76,6 +86,11 @@ public final class LocalState {
    * @throws UnsupportedLevelException also if the file has the format of a later release
    */
   public static void loadFeatureLevel(Disk disk, Path directory, FeatureLevel featureLevel) {
+    readStoredLevel(disk, directory)
+        .ifPresent(level -> featureLevel.recordCommitted(Math.max(level, FeatureLevel.SECOND)));
+  }
+
+  private static OptionalInt readStoredLevel(Disk disk, Path directory) {
     AtomicFile<JsonNode> file =
         new AtomicFile<>(
             disk,
@@ -84,17 +99,20 @@ public final class LocalState {
             MAX_FORMAT_VERSION,
             Codec.ofJson(JsonNode.class));
     try {
-      if (file.exists()) {
-        featureLevel.recordCommitted(file.read().path("featureLevel").asInt(FeatureLevel.FIRST));
-      }
+      return file.exists()
+          ? OptionalInt.of(file.read().path("featureLevel").asInt(FeatureLevel.FIRST))
+          : OptionalInt.empty();
     } catch (CorruptDataException _) {
       // The constructor reports the damage, and the level arrives with the state of a seed.
+      return OptionalInt.empty();
     }
   }
 
   private ClusterState readFile() {
     try {
-      return file.exists() ? file.read().applyTo(ClusterState.EMPTY) : ClusterState.EMPTY;
+      return file.exists()
+          ? file.read().migrateFirstLevel().applyTo(ClusterState.EMPTY)
+          : ClusterState.EMPTY;
     } catch (CorruptDataException e) {
       LOG.warn("{} is damaged; the node fetches the cluster state from its seeds", file.path(), e);
       return ClusterState.EMPTY;

@@ -64,7 +64,7 @@ final class MetadataImage {
   }
 
   void apply(Change change) {
-    state = change.delta().applyTo(state);
+    state = change.delta().migrateFirstLevel().applyTo(state);
     change.receipts().forEach(receipt -> receipts.put(receipt.requestId(), receipt));
     while (receipts.size() > MAX_RECEIPT_COUNT) {
       evictedVersion = receipts.pollFirstEntry().getValue().version();

@@ -2,12 +2,9 @@ package io.cedarline.cluster.metadata;
 
 import io.cedarline.cluster.metadata.CommandTarget.Access;
 import io.cedarline.cluster.state.ClusterState;
-import io.cedarline.cluster.state.ClusterStateBuilder;
-import io.cedarline.cluster.state.IndexMetadata;
 import io.cedarline.cluster.state.NodeMetadata;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
-import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.runtime.LevelRange;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,14 +43,6 @@ public record RaiseFeatureLevel(int level) implements MetadataCommand {
           REFUSED,
           "cannot raise the feature level to %d: %s".formatted(level, String.join(", ", reasons)));
     }
-    ClusterStateBuilder builder = state.toBuilder().setFeatureLevel(level);
-    if (state.featureLevel() < FeatureLevel.SECOND) {
-      for (IndexMetadata index : state.indices().values()) {
-        builder.putIndex(index.withLegacyIds(new IndexMetadata.LegacyIds(0, state.version() + 1)));
-        // A coordinator with an older state derives other ids.
-        builder.raiseFence(index.uuid());
-      }
-    }
-    return builder.build();
+    return state.toBuilder().setFeatureLevel(level).build();
   }
 }

@@ -51,7 +51,7 @@ public record ClusterState(
       new ClusterState(
           new UUID(0, 0),
           0,
-          FeatureLevel.FIRST,
+          FeatureLevel.SECOND,
           new TreeMap<>(),
           new TreeMap<>(),
           new TreeMap<>(),

@@ -102,6 +102,37 @@ public record StateDelta(
         Changes.between(base.writeHistories(), after.writeHistories()));
   }
 
+  /**
+   * Converts a stored delta of feature level 1 to level 2. All nodes convert alike, so their states
+   * stay equal without a log entry. A received delta is not converted: its sender runs at level 1.
+   */
+  public StateDelta migrateFirstLevel() {
+    if (featureLevel > FeatureLevel.FIRST) {
+      return this;
+    }
+    IndexMetadata.LegacyIds legacyIds = new IndexMetadata.LegacyIds(0, 0);
+    List<Put<String, IndexMetadata>> migratedIndices =
+        indices.puts.stream()
+            .map(put -> new Put<>(put.key, put.value.withLegacyIds(legacyIds)))
+            .toList();
+    return new StateDelta(
+        clusterUuid,
+        baseVersion,
+        version,
+        FeatureLevel.SECOND,
+        nodes,
+        new Changes<>(migratedIndices, indices.removals),
+        routes,
+        aliases,
+        consumers,
+        tasks,
+        credentials,
+        deletedIndices,
+        fenceVersions,
+        pendingFences,
+        writeHistories);
+  }
+
   public boolean canApplyTo(ClusterState state) {
     return baseVersion == 0
         || (baseVersion == state.version() && clusterUuid.equals(state.clusterUuid()));

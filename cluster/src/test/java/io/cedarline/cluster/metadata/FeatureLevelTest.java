@@ -29,8 +29,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** The simulated network has no handshake, so these tests reach the checks behind it. */
 class FeatureLevelTest {
-  private static final LevelRange OLD_RELEASE = new LevelRange(1, 1);
-  private static final LevelRange NEW_RELEASE = new LevelRange(1, 2);
+  private static final LevelRange OLD_RELEASE = new LevelRange(2, 2);
+  private static final LevelRange NEW_RELEASE = new LevelRange(2, 3);
 
   private final SimulatedCluster cluster =
       new SimulatedCluster(1, SimulatedCluster.Options.createDefault(3));
@@ -98,25 +98,25 @@ class FeatureLevelTest {
       installRelease(i, NEW_RELEASE);
     }
     installRelease(1, OLD_RELEASE);
-    assertThatThrownBy(() -> raiseLevel(2))
-        .hasMessageEndingWith(": node [n1] supports only level 1");
+    assertThatThrownBy(() -> raiseLevel(3))
+        .hasMessageEndingWith(": node [n1] supports only level 2");
     installRelease(1, NEW_RELEASE);
-    assertLevelOnAllNodes(1);
-
-    assertThat(raiseLevel(2)).isEqualTo(2);
-
     assertLevelOnAllNodes(2);
+
+    assertThat(raiseLevel(3)).isEqualTo(3);
+
+    assertLevelOnAllNodes(3);
     assertThatThrownBy(() -> restartNode(cluster.getNode(1), OLD_RELEASE))
         .isInstanceOf(UnsupportedLevelException.class)
-        .hasMessageContainingAll("at feature level 2", "supports only level 1");
+        .hasMessageContainingAll("at feature level 3", "supports only level 2");
     restartNode(cluster.getNode(1), NEW_RELEASE);
-    assertLevelOnAllNodes(2);
+    assertLevelOnAllNodes(3);
     cluster.awaitAllNodes();
     workload.stopAndVerify();
   }
 
   @ParameterizedTest
-  @CsvSource({"2, 1", "3, 2"})
+  @CsvSource({"2, 2", "3, 3"})
   void newClusterStartsAtTheNewestLevelOfAllVoters(int newNodeCount, int expectedLevel) {
     formCluster(newNodeCount);
 
@@ -127,8 +127,8 @@ class FeatureLevelTest {
   void acceptsTheCurrentLevelAndRefusesALowerOne() {
     formCluster(3);
 
-    assertThat(raiseLevel(2)).isEqualTo(2);
-    assertThatThrownBy(() -> raiseLevel(1)).hasMessageContaining("cannot lower");
+    assertThat(raiseLevel(3)).isEqualTo(3);
+    assertThatThrownBy(() -> raiseLevel(2)).hasMessageContaining("cannot lower");
   }
 
   @Test
@@ -138,9 +138,9 @@ class FeatureLevelTest {
     node.kill();
     cluster.awaitState(state -> !state.isLive(node.getId()));
 
-    assertThatThrownBy(() -> raiseLevel(2)).hasMessageContaining("node [n3] is down");
+    assertThatThrownBy(() -> raiseLevel(3)).hasMessageContaining("node [n3] is down");
     submitCommand(new NodeCommands.RemoveNode(node.getId()));
-    assertThat(raiseLevel(2)).isEqualTo(2);
+    assertThat(raiseLevel(3)).isEqualTo(3);
   }
 
   @Test
@@ -148,27 +148,27 @@ class FeatureLevelTest {
     formCluster(0);
     SimulatedNode node = addUpgradedNode();
     node.kill();
-    raiseLevel(2);
+    raiseLevel(3);
     cluster.awaitState(state -> !state.isLive(node.getId()));
 
     restartNode(node, OLD_RELEASE);
 
-    assertThat(awaitFatalError(node)).contains("at feature level 2", "supports only level 1");
+    assertThat(awaitFatalError(node)).contains("at feature level 3", "supports only level 2");
     cluster.runFor(Duration.ofSeconds(1));
     assertThat(cluster.getState().isLive(node.getId())).isFalse();
     installRelease(3, NEW_RELEASE);
-    assertLevelOnAllNodes(2);
+    assertLevelOnAllNodes(3);
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 1, only level 1", "3, 4, levels 3 to 4"})
+  @CsvSource({"2, 2, only level 2", "4, 5, levels 4 to 5"})
   void emptyNodeWithoutTheLevelStoresNoState(int oldest, int newest, String description) {
     formCluster(3);
     SimulatedNode node = cluster.addNode(null);
 
     restartNode(node, new LevelRange(oldest, newest));
 
-    assertThat(awaitFatalError(node)).contains("at feature level 2", description);
+    assertThat(awaitFatalError(node)).contains("at feature level 3", description);
     assertThat(cluster.getState().nodes()).hasSize(3);
     node.start();
     assertThat(node.getProcess().getMetadata().getState().isFormed()).isFalse();
@@ -186,6 +186,6 @@ class FeatureLevelTest {
 
     assertThatThrownBy(
             () -> LocalState.loadFeatureLevel(disk, directory, new FeatureLevel(NEW_RELEASE)))
-        .hasMessageContainingAll("at feature level 7", "levels 1 to 2");
+        .hasMessageContainingAll("at feature level 7", "levels 2 to 3");
   }
 }

@@ -7,7 +7,9 @@ import java.util.concurrent.atomic.AtomicInteger;
  * writes and sends. Thread-safe.
  */
 public final class FeatureLevel {
-  /** The level of a cluster that has never committed one. */
+  /**
+   * The level of releases 0.1.0 and 0.2.0. A node reads its stored formats, but never runs at it.
+   */
   public static final int FIRST = 1;
 
   /** The first level that release 0.2.0 does not support. */

@@ -15,6 +15,7 @@ import io.cedarline.cluster.transport.TransportTls;
 import io.cedarline.common.codec.CorruptDataException;
 import io.cedarline.common.codec.UnsupportedVersionException;
 import io.cedarline.common.runtime.Futures;
+import io.cedarline.common.runtime.LevelRange;
 import io.cedarline.common.runtime.ThreadedRuntime;
 import io.cedarline.common.runtime.UnsupportedLevelException;
 import io.cedarline.common.runtime.WorkerPool;
@@ -95,7 +96,6 @@ public final class Node implements AutoCloseable {
             config.security(),
             config.insecure(),
             Math.ceilDiv(processorCount, 2));
-    DataDirectoryOwner.claimDirectory(config.dataDirectory(), config.name());
     ThreadedRuntime runtime =
         new ThreadedRuntime(
             processorCount,
@@ -103,8 +103,15 @@ public final class Node implements AutoCloseable {
             Node::haltProcess);
     ClusterConfig clusterConfig = createClusterConfig(config, runtime);
     Disk disk = new FileSystemDisk();
+    if (!config.allNodesStopped()
+        && LocalState.hasFirstLevelState(disk, clusterConfig.getMetadataDirectory())) {
+      throw new IOException(
+          "cannot use the data directory [%s], which is unchanged: it is at feature level 1, and this release supports %s. Stop all nodes of the cluster, then start each with --all-nodes-stopped, which migrates its data to level 2 irreversibly. To upgrade without a stop, first raise the level to 2 with release 0.3.0."
+              .formatted(config.dataDirectory(), LevelRange.SUPPORTED));
+    }
     LocalState.loadFeatureLevel(
         disk, clusterConfig.getMetadataDirectory(), runtime.getFeatureLevel());
+    DataDirectoryOwner.claimDirectory(config.dataDirectory(), config.name());
     TransportTls transportTls =
         config.security() == null ? null : new TransportTls(config.security().tls());
     NettyTransport transport =

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  *     more; see journal/search-admission.md
  * @param security null for no TLS and no authentication, on both ports
  * @param sinkAuthorities issuers that are trusted for sinks only
+ * @param allNodesStopped the operator's confirmation that no node runs at feature level 1 any more
  */
 public record NodeConfig(
     NodeId name,
@@ -48,7 +49,8 @@ public record NodeConfig(
     boolean lowSearchPriority,
     @Nullable ServerSecurity security,
     List<X509Certificate> sinkAuthorities,
-    boolean insecure) {
+    boolean insecure,
+    boolean allNodesStopped) {
   public static final long MIN_NATIVE_MEMORY_BYTES = 32 << 20;
 
   /**
