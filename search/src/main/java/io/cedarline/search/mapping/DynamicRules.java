@@ -8,6 +8,7 @@ import io.cedarline.search.parse.JsonOptions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -69,6 +70,11 @@ final class DynamicRules {
             .put("type", "keyword")
             .put("ignore_above", 256);
       }
+    }
+    if (detection.type().equals("long")) {
+      InferredIntegers.addMarkers(
+          definition,
+          Objects.requireNonNullElse(applyTemplate(path, name, "double"), definition.objectNode()));
     }
     if (detection.format() != null && definition.path("type").asText().equals("date")) {
       definition.putIfAbsent("format", definition.textNode(detection.format().getPattern()));

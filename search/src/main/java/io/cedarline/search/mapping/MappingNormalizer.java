@@ -170,6 +170,9 @@ final class MappingNormalizer {
     if (exists) {
       requireSameFixedParameters(path, target, parameters);
     }
+    if (InferredIntegers.hasMarker(target) && !update.hasNonNull("coerce")) {
+      InferredIntegers.addMarker(parameters);
+    }
     JsonNode multiFields = target.get(FIELDS);
     target.removeAll().setAll(parameters);
     if (multiFields != null) {

@@ -1,11 +1,13 @@
 package io.cedarline.search.mapping;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.cedarline.common.error.CedarlineException;
 import io.cedarline.search.mapping.NumberEncoding.FloatingPoint;
 import io.cedarline.search.mapping.NumberEncoding.Integral;
 import io.cedarline.search.mapping.NumberEncoding.Scaled;
 import io.cedarline.search.parse.JsonOptions;
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import org.jspecify.annotations.Nullable;
 
 /** An integer, floating-point or scaled number. */
@@ -15,11 +17,14 @@ public sealed class NumberFieldType extends NumericFieldType permits RankFeature
 
   private final NumberEncoding encoding;
   private final boolean coerces;
+  private final boolean isInferred;
 
   NumberFieldType(String name, JsonOptions parameters, NumberEncoding encoding) {
     super(name, parameters);
     this.encoding = encoding;
     coerces = parameters.getBoolean("coerce", true);
+    JsonNode meta = parameters.find(InferredIntegers.META);
+    isInferred = meta != null && meta.has(InferredIntegers.MARKER);
   }
 
   /** Returns null if {@code type} is not a number type. */
@@ -81,6 +86,29 @@ public sealed class NumberFieldType extends NumericFieldType permits RankFeature
   @Override
   boolean isNull(JsonNode value) {
     return value.isNull() || (coerces && value.isTextual() && value.asText().isEmpty());
+  }
+
+  /** Indexing still truncates, because a node of release 0.3.0 may have accepted the fraction. */
+  @Override
+  void validateValue(JsonNode value) {
+    super.validateValue(value);
+    if (isInferred && isIntegral() && !value.isIntegralNumber() && isFraction(value)) {
+      throw createError(
+          ("value [%.256s] would be truncated, because this type was inferred from a whole number;"
+                  + " map the field first as [double], or change its type with [_rollover] if it"
+                  + " exists. To truncate fractions, set [coerce] to true in its mapping")
+              .formatted(value.asText()));
+    }
+  }
+
+  private static boolean isFraction(JsonNode value) {
+    try {
+      BigDecimal number = parseDecimal(value);
+      return number.scale() > 0 && number.setScale(0, RoundingMode.DOWN).compareTo(number) != 0;
+    } catch (CedarlineException _) {
+      // With [ignore_malformed], a valid document can have a value that is not a number.
+      return false;
+    }
   }
 
   @Override

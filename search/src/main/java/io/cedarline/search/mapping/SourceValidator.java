@@ -72,17 +72,7 @@ final class SourceValidator implements SourceWalker.Visitor {
 
   /** Refuses a value that the type detected from an earlier value of this source would change. */
   private void requireLosslessType(FieldType type, JsonNode value) {
-    boolean changesValue =
-        switch (type) {
-          case NumberFieldType number ->
-              number.isIntegral()
-                  && (value.isNumber()
-                      ? !value.canConvertToExactIntegral()
-                      : value.asText().contains("."));
-          case DateFieldType _ -> value.isNumber();
-          default -> false;
-        };
-    if (!changesValue) {
+    if (!(type instanceof DateFieldType && value.isNumber())) {
       return;
     }
     // A template may choose this type for any value.

@@ -156,7 +156,7 @@ class IndexSchemaTest {
 
     String extended = schema.validate(source).orElseThrow();
 
-    assertThat(parseJson(extended).get("properties"))
+    assertThat(InferredIntegers.removeMarkers(parseJson(extended)).get("properties"))
         .isEqualTo(
             parseJson(
                 """
