@@ -211,6 +211,7 @@ class RestoreIT {
       send(target, "PUT", path, "{'index':'starts','start':'" + start.getValue() + "'}")
           .checkSuccess();
       send(target, "POST", path + "/_resume", null).checkSuccess();
+      send(target, "POST", path + "/_resolve?action=replay", null).checkSuccess();
       assertThat(
               send(target, "POST", path + "/_read", "{'wait':'30s'}")
                   .requireSuccess()
@@ -582,6 +583,57 @@ class RestoreIT {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"skip", "replay"})
+  void restoredEventsThatMayRepeatWaitForTheOperator(String action) throws Exception {
+    String name = "twice-" + action;
+    String pull = name + "-pull";
+    putInSource("/" + name, "{'settings':{'number_of_shards':1}}");
+    FeedReader topic = FeedReader.createPushConsumer(source, name, "{\"index\":\"" + name + "\"}");
+    putInSource("/_feed/" + pull, "{'index':'" + name + "'}");
+    send(source, "POST", "/_feed/" + name + "/_pause", null).checkSuccess();
+    putInSource("/" + name + "/_doc/old", "{}");
+    String sourceCursor = "{'cursor':" + readFeed(source, pull, "{}").path("cursor") + "}";
+    copyIndices(name);
+    resumeConsumers(name, pull);
+    topic.awaitEvents(1);
+    // After a commit, a read without a cursor needs no decision.
+    String cursor = "{'cursor':" + readFeed(target, pull, sourceCursor).path("cursor") + "}";
+    send(target, "POST", "/_feed/" + pull + "/_commit", cursor).checkSuccess();
+    assertThat(readFeed(target, pull, "{}").path("events")).isEmpty();
+
+    for (String path : List.of("/_feed/" + name, "/_feed/" + pull, "/" + name)) {
+      send(target, "DELETE", path, null).checkSuccess();
+    }
+    runCommand(target, "restore", name);
+    resumeConsumers(name, pull);
+    send(target, "PUT", "/" + name + "/_doc/new", "{}").checkSuccess();
+    String suffix = "/_resolve?action=" + action;
+    waitUntil(
+        "the refusal",
+        () -> target.getClient().get("/_feed/" + name).getText().contains(name + suffix));
+    ApiResponse refusal = send(target, "POST", "/_feed/" + pull + "/_read", "{}");
+    assertError(refusal, 409, "unverified_cursor_exception");
+    assertThat(refusal.getText()).contains(pull + suffix);
+    assertThat(FeedReader.ofTopic(source, name).readAvailableEvents()).hasSize(1);
+
+    for (String consumer : List.of(name, pull)) {
+      send(target, "POST", "/_feed/" + consumer + suffix, null).checkSuccess();
+    }
+    List<String> expected = action.equals("skip") ? List.of("new") : List.of("old", "new");
+    assertThat(readFeed(target, pull, "{}").path("events").findValuesAsText("id"))
+        .isEqualTo(expected);
+    assertThat(topic.awaitEvents(1 + expected.size()).stream().skip(1))
+        .map(event -> event.path("id").asText())
+        .isEqualTo(expected);
+  }
+
+  private static void resumeConsumers(String... names) throws IOException {
+    for (String name : names) {
+      send(target, "POST", "/_feed/" + name + "/_resume", null).checkSuccess();
+    }
+  }
+
   @Test
   void sinkFromBeforeTheBackupIsRefusedWithoutRestoredEvents() throws Exception {
     putInSource("/drained", "{'settings':{'number_of_shards':1}}");
@@ -643,7 +695,7 @@ class RestoreIT {
 
     waitUntil(
         "the refusal",
-        () -> target.getClient().get("/_feed/edited").getText().contains("follows other events"));
+        () -> target.getClient().get("/_feed/edited").getText().contains("has no epoch or token"));
   }
 
   @Test
@@ -695,6 +747,7 @@ class RestoreIT {
     assertError(
         send(target, "POST", "/_feed/gap/_read", earlier), 410, "history_trimmed_exception");
     assertStatus(send(target, "POST", "/_feed/gap/_commit", earlier), 200);
+    send(target, "POST", "/_feed/gap/_resolve?action=replay", null).checkSuccess();
     assertThat(readFeed(target, "gap", "{}").path("events").findValuesAsText("id"))
         .containsExactly("2");
     assertThat(readFeed(target, "gap", committed).path("events").findValuesAsText("id"))

@@ -9,6 +9,8 @@ import io.cedarline.common.id.RangePositions;
 import io.cedarline.common.sink.FeedId;
 import io.cedarline.shard.consumer.ConsumerRegistration;
 import io.cedarline.shard.consumer.ConsumerStart;
+import io.cedarline.shard.consumer.CursorResolution;
+import io.cedarline.shard.consumer.CursorResolution.Action;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -17,17 +19,20 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A consumer, as the metadata group stores it. Only {@code sink}, {@code paused}, {@code
- * requestedName} and {@code missedAlias} change once its index is open. It maps to JSON.
+ * requestedName}, {@code missedAlias} and {@code resolution} change once its index is open. It maps
+ * to JSON.
  *
  * @param registration the part that every shard of the index logs
  * @param sink null for a pull consumer
  * @param cursorKey the secret that signs pull cursors; only a backup contains it
  * @param requestedName the index or alias that the creating request named; null if the consumer was
  *     stored in format version 1 of the metadata, which does not record it
- * @param missedAlias an alias of the consumer that has had another write index; null below feature
- *     level 2. Shards do not need it, so the binary form omits it.
+ * @param missedAlias an alias of the consumer that has had another write index. Shards do not need
+ *     it, so the binary form omits it.
  * @param formerFeeds the feeds whose undelivered events a restore has logged for this consumer;
- *     empty below feature level 2, and in the binary form
+ *     empty in the binary form
+ * @param resolution null until an operator sets it, which needs feature level 3. Shards need only
+ *     {@code SKIP}, so the binary form omits any other.
  */
 public record ConsumerConfig(
     ConsumerRegistration registration,
@@ -40,7 +45,10 @@ public record ConsumerConfig(
     @Nullable String requestedName,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String missedAlias,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<KeyedFeed> formerFeeds) {
+        List<KeyedFeed> formerFeeds,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable CursorResolution resolution) {
+  private static final int PAUSED_FLAG = 1;
+  private static final int SKIP_FLAG = 2;
 
   /**
    * A feed, and the secret that signs its pull cursors. The events below {@code backlogStart} were
@@ -48,6 +56,11 @@ public record ConsumerConfig(
    */
   public record KeyedFeed(
       FeedId id, UUID cursorKey, RangePositions backlogStart, List<FeedTimeline> timelines) {
+    /** Returns whether a shard had unacknowledged records at the backup. */
+    boolean hasBacklog() {
+      return timelines.stream().anyMatch(timeline -> timeline.hasRecordsFrom(backlogStart));
+    }
+
     /**
      * Returns whether a cursor of this feed at {@code positions} needs events that were not
      * restored.
@@ -62,23 +75,32 @@ public record ConsumerConfig(
   }
 
   public static ConsumerConfig read(BinaryReader input) {
+    ConsumerRegistration registration = ConsumerRegistration.read(input);
+    UUID indexUuid = input.readUuid();
+    String indexName = input.readString();
+    boolean includeBefore = input.readBoolean();
+    SinkConfig sink = input.readNullable(SinkConfig::read);
+    int flags = input.readByte();
     return new ConsumerConfig(
-        ConsumerRegistration.read(input),
-        input.readUuid(),
-        input.readString(),
-        input.readBoolean(),
-        input.readNullable(SinkConfig::read),
-        input.readBoolean(),
+        registration,
+        indexUuid,
+        indexName,
+        includeBefore,
+        sink,
+        (flags & PAUSED_FLAG) != 0,
         input.readUuid(),
         input.readNullableString(),
         null,
-        List.of());
+        List.of(),
+        (flags & SKIP_FLAG) == 0 ? null : new CursorResolution(Action.SKIP, RangePositions.EMPTY));
   }
 
   public void write(BinaryWriter output) {
     registration.write(output);
     output.writeUuid(indexUuid).writeString(indexName).writeBoolean(includeBefore);
-    output.writeNullable(sink, SinkConfig::write).writeBoolean(paused).writeUuid(cursorKey);
+    int flags =
+        (paused ? PAUSED_FLAG : 0) | (findResolutionAction() == Action.SKIP ? SKIP_FLAG : 0);
+    output.writeNullable(sink, SinkConfig::write).writeByte(flags).writeUuid(cursorKey);
     output.writeNullableString(requestedName);
   }
 
@@ -121,7 +143,8 @@ public record ConsumerConfig(
         cursorKey,
         requestedName,
         missedAlias,
-        formerFeeds);
+        formerFeeds,
+        resolution);
   }
 
   public ConsumerConfig withSink(SinkConfig newSink) {
@@ -135,7 +158,8 @@ public record ConsumerConfig(
         cursorKey,
         requestedName,
         missedAlias,
-        formerFeeds);
+        formerFeeds,
+        resolution);
   }
 
   public ConsumerConfig withStart(ConsumerStart start) {
@@ -149,7 +173,8 @@ public record ConsumerConfig(
         cursorKey,
         requestedName,
         missedAlias,
-        formerFeeds);
+        formerFeeds,
+        resolution);
   }
 
   public ConsumerConfig withRequestedName(@Nullable String newName) {
@@ -176,7 +201,27 @@ public record ConsumerConfig(
         cursorKey,
         name,
         alias,
-        feeds);
+        feeds,
+        resolution);
+  }
+
+  public ConsumerConfig withResolution(@Nullable CursorResolution newResolution) {
+    return new ConsumerConfig(
+        registration,
+        indexUuid,
+        indexName,
+        includeBefore,
+        sink,
+        paused,
+        cursorKey,
+        requestedName,
+        missedAlias,
+        formerFeeds,
+        newResolution);
+  }
+
+  public @Nullable Action findResolutionAction() {
+    return resolution == null ? null : resolution.action();
   }
 
   /** Returns the alias through which the consumer was created. */

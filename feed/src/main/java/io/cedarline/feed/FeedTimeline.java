@@ -10,14 +10,12 @@ import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.RangePositions;
-import io.cedarline.common.sink.BatchResult;
-import io.cedarline.common.sink.SinkBatch;
 import io.cedarline.shard.consumer.CursorLimit;
 import io.cedarline.shard.consumer.Epochs;
 import io.cedarline.shard.consumer.ReadStarts;
 import java.util.Base64;
-import java.util.UUID;
-import java.util.function.BiPredicate;
+import java.util.EnumSet;
+import java.util.Set;
 
 /**
  * The state by which one shard refused a consumer's cursors at a backup, so that a restore refuses
@@ -34,6 +32,16 @@ public record FeedTimeline(
     CursorLimit cursorLimit,
     ReadStarts readStarts) {
   private static final int FORMAT_VERSION = 1;
+
+  /** How the epoch of a position compares with the backup's. */
+  enum EpochMatch {
+    SAME,
+    /** The position follows events that the shard did not have. */
+    DIFFERENT,
+    /** The epoch began after the backup, by an election or by a start from older disks. */
+    LATER,
+    MISSING
+  }
 
   /** Throws a 400 unless {@code text} is the output of {@link #encode}. */
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
@@ -67,59 +75,39 @@ public record FeedTimeline(
     return Base64.getEncoder().encodeToString(output.toByteArray());
   }
 
-  /** Returns whether a pull cursor follows events that the shard did not have. */
-  public boolean refusesCursor(RangePositions positions, RangePositions epochIds) {
-    return hasMatchingPosition(
-        positions,
-        epochIds,
-        (position, epochId) ->
-            epochId != Epochs.INITIAL_ID && isOfOtherTimeline(position, epochId));
+  /** A gap in {@code positions} stands for the consumer's start. */
+  boolean hasRecordsFrom(RangePositions positions) {
+    RangePositions filled =
+        positions.restrictTo(range).fillGaps(RangePositions.of(range, startSequence));
+    return filled.findMinimum().orElseThrow() < endSequence;
   }
 
-  /** Returns whether the sink {@code sinkId} lacks events before the cursor in {@code result}. */
-  public boolean refusesSink(UUID sinkId, BatchResult result) {
-    RangePositions cursor = result.cursor().restrictTo(range);
-    // While the limit is active, no other sink was accepted, so any may be the refused one at a new
-    // address.
-    boolean wasRefused =
-        cursorLimit.refusedCursors().stream()
-            .filter(refused -> cursorLimit.isActive() || refused.sinkId().equals(sinkId))
-            .anyMatch(refused -> refused.matches(range, cursor));
-    RangePositions tokens = result.tokens();
-    if (tokens == null) {
-      return wasRefused;
+  /** Compares the epoch of each position after the consumer's start. */
+  Set<EpochMatch> compareEpochs(RangePositions positions, RangePositions epochIds) {
+    Set<EpochMatch> matches = EnumSet.noneOf(EpochMatch.class);
+    RangePositions ids =
+        epochIds.restrictTo(range).fillGaps(RangePositions.of(range, Epochs.INITIAL_ID));
+    for (RangePositions.Entry id : ids.entries()) {
+      for (RangePositions.Entry entry : positions.restrictTo(id.range()).entries()) {
+        if (entry.position() > startSequence) {
+          matches.add(compareEpoch(entry.position(), id.position()));
+        }
+      }
     }
-    return hasMatchingPosition(
-        cursor,
-        tokens.fillGaps(RangePositions.of(range, SinkBatch.NO_TOKEN)),
-        (position, token) ->
-            token == SinkBatch.NO_TOKEN
-                ? wasRefused || position > cursorLimit.maxTokenlessPosition()
-                : token != epochs.computeToken(position)
-                    && (wasRefused
-                        || isOfOtherTimeline(position, Epochs.extractId(token, position))));
+    return matches;
   }
 
-  /**
-   * Tests each position after the consumer's start, with the value of its hashes in {@code values}.
-   */
-  private boolean hasMatchingPosition(
-      RangePositions positions, RangePositions values, BiPredicate<Long, Long> predicate) {
-    return values.restrictTo(range).entries().stream()
-        .anyMatch(
-            value ->
-                positions.restrictTo(value.range()).entries().stream()
-                    .map(RangePositions.Entry::position)
-                    .anyMatch(
-                        position ->
-                            position > startSequence
-                                && predicate.test(position, value.position())));
-  }
-
-  /** An event after the backup is of the last epoch, or of a later one with a higher id. */
-  private boolean isOfOtherTimeline(long position, long epochId) {
+  /** Epoch ids rise along a log. */
+  private EpochMatch compareEpoch(long position, long epochId) {
     long expectedId = epochs.findId(position);
-    return expectedId != Epochs.INITIAL_ID
-        && (position > endSequence ? epochId < expectedId : epochId != expectedId);
+    if (epochId == Epochs.INITIAL_ID) {
+      return EpochMatch.MISSING;
+    }
+    if (epochId == expectedId) {
+      return EpochMatch.SAME;
+    }
+    return expectedId == Epochs.INITIAL_ID || (position > endSequence && epochId > expectedId)
+        ? EpochMatch.LATER
+        : EpochMatch.DIFFERENT;
   }
 }

@@ -1,7 +1,10 @@
 package io.cedarline.feed;
 
+import io.cedarline.common.id.HashRange;
 import io.cedarline.common.sink.AppendRequest;
 import io.cedarline.common.sink.BatchResult;
+import io.cedarline.common.sink.FeedId;
+import io.cedarline.common.sink.SinkBatch;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -13,4 +16,11 @@ public interface SinkClient {
    * the sink may have appended the batches, or may still do so.
    */
   CompletableFuture<List<BatchResult>> append(SinkConfig sink, AppendRequest request);
+
+  /** Reads the whole cursor of {@code feed}, with position 0 where the sink has none. */
+  default CompletableFuture<BatchResult> fetchCursor(SinkConfig sink, FeedId feed) {
+    // With [from] above [start], a sink without that cursor refuses the batch and stores none.
+    SinkBatch query = new SinkBatch(HashRange.ALL, 0, 1, 1, List.of());
+    return append(sink, new AppendRequest(feed, List.of(query))).thenApply(List::getFirst);
+  }
 }

@@ -23,6 +23,7 @@ public final class TestConsumers {
         cursorKey,
         "listings",
         null,
-        List.of());
+        List.of(),
+        null);
   }
 }

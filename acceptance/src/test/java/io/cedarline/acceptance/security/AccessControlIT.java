@@ -111,6 +111,7 @@ class AccessControlIT {
           admin | PUT    | /_feed/price-copy               | {"index":"listings"}
           admin | DELETE | /_feed/pricing                  |
           admin | POST   | /_feed/pricing/_pause           |
+          admin | POST   | /_feed/pricing/_resolve         |
           admin | PUT    | /_feed/pricing/_sink            | {}
           admin | PUT    | /other                          |
           admin | DELETE | /listings                       |

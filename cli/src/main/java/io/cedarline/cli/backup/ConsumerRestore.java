@@ -6,6 +6,7 @@ import io.cedarline.client.http.ApiClient;
 import io.cedarline.client.http.ApiException;
 import io.cedarline.common.json.Json;
 import io.cedarline.feed.FeedErrors;
+import io.cedarline.shard.consumer.CursorResolution.Action;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;
@@ -157,7 +158,10 @@ record ConsumerRestore(Transfer transfer, Manifest.Index index, List<JsonNode> c
             getName(consumer), index.countEvents(consumer));
       }
       if (index.countEvents(consumer) > 0 && !consumer.has("sink")) {
-        output.println("  Continue with its last cursor, so that it repeats none of them.");
+        output.printf(
+            "  Continue with its last cursor. Without one, send %s or %s.%n",
+            Action.SKIP.formatRequest(getName(consumer)),
+            Action.REPLAY.formatRequest(getName(consumer)));
       }
       if (hasUnfinishedSnapshot(consumer)) {
         output.println(

@@ -12,6 +12,7 @@ import io.cedarline.common.error.ErrorType;
 import io.cedarline.feed.ConsumerConfig;
 import io.cedarline.feed.FeedErrors;
 import io.cedarline.feed.SinkConfig;
+import io.cedarline.shard.consumer.CursorResolution;
 import java.util.List;
 import java.util.UUID;
 
@@ -46,6 +47,7 @@ public final class ConsumerCommands {
                 .withPaused(false)
                 .withMissedAlias(null)
                 .withFormerFeeds(List.of())
+                .withResolution(null)
                 .withRequestedName(spec.index()))) {
           throw new CedarlineException(
               FeedErrors.CONSUMER_EXISTS,
@@ -130,11 +132,39 @@ public final class ConsumerCommands {
     }
   }
 
+  /**
+   * Replaces the resolution of the consumer {@code uuid}. Only an adoption changes its positions.
+   */
+  public record ResolveCursors(String name, UUID uuid, CursorResolution resolution)
+      implements MetadataCommand {
+    @Override
+    public List<CommandTarget> listTargets(ClusterState state) {
+      return List.of(CommandTarget.ofWrite(CommandTarget.Type.CONSUMER, name));
+    }
+
+    @Override
+    public ClusterState apply(ClusterState state, long epochMillis) {
+      ConsumerConfig consumer = getConsumer(state, name);
+      if (!consumer.uuid().equals(uuid)) {
+        throw new CedarlineException(
+            FeedErrors.CONSUMER_NOT_FOUND,
+            "consumer [" + name + "] was deleted during the request");
+      }
+      CursorResolution previous = consumer.resolution();
+      CursorResolution merged =
+          previous == null || resolution.action() == CursorResolution.Action.ADOPT
+              ? resolution
+              : new CursorResolution(resolution.action(), previous.adoptedSinkPositions());
+      return state.toBuilder().putConsumer(consumer.withResolution(merged)).build();
+    }
+  }
+
   static void registerAll(MetadataClient metadata) {
     metadata.registerCommand(CreateConsumer.class);
     metadata.registerCommand(DeleteConsumer.class);
     metadata.registerCommand(SetConsumerPaused.class);
     metadata.registerCommand(SetConsumerSink.class);
+    metadata.registerCommand(ResolveCursors.class);
   }
 
   /** Returns the consumer called {@code name}, or throws a 404. */

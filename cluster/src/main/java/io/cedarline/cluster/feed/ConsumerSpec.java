@@ -38,7 +38,8 @@ public record ConsumerSpec(
         cursorKey,
         index,
         null,
-        List.of());
+        List.of(),
+        null);
   }
 
   /**

@@ -2,6 +2,7 @@ package io.cedarline.cluster.feed;
 
 import io.cedarline.cluster.feed.ConsumerCommands.CreateConsumer;
 import io.cedarline.cluster.feed.ConsumerCommands.DeleteConsumer;
+import io.cedarline.cluster.feed.ConsumerCommands.ResolveCursors;
 import io.cedarline.cluster.feed.ConsumerCommands.SetConsumerPaused;
 import io.cedarline.cluster.feed.ConsumerCommands.SetConsumerSink;
 import io.cedarline.cluster.fence.FenceWaiter;
@@ -22,9 +23,11 @@ import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.RangePositions;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.runtime.EventLoop;
+import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.runtime.Futures;
 import io.cedarline.common.runtime.NodeRuntime;
 import io.cedarline.common.runtime.WorkerPool;
+import io.cedarline.common.sink.BatchResult;
 import io.cedarline.feed.ConsumerConfig;
 import io.cedarline.feed.FeedErrors;
 import io.cedarline.feed.SinkClient;
@@ -39,6 +42,8 @@ import io.cedarline.feed.push.FeedPublisher;
 import io.cedarline.shard.LocalShards;
 import io.cedarline.shard.command.ShardCommand;
 import io.cedarline.shard.consumer.ConsumerRegistration;
+import io.cedarline.shard.consumer.CursorResolution;
+import io.cedarline.shard.consumer.CursorResolution.Action;
 import io.cedarline.shard.consumer.ReadStarts;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -56,6 +61,7 @@ public final class FeedService {
   private final Fences fences;
   private final FenceWaiter fenceWaiter;
   private final ShardRouter router;
+  private final SinkClient sinkClient;
   private final PullCoordinator pullCoordinator;
   private final ConsumerMonitor monitor;
   private final RecentEvents recentEvents;
@@ -76,6 +82,7 @@ public final class FeedService {
     this.fences = fences;
     this.fenceWaiter = fenceWaiter;
     this.router = router;
+    this.sinkClient = sinkClient;
     EventLoop loop = runtime.createEventLoop("feed");
     FeedPublisher publisher =
         new FeedPublisher(
@@ -89,7 +96,6 @@ public final class FeedService {
         new PullCoordinator(
             loop,
             new RoutedReadClient(router, reader),
-            runtime.getFeatureLevel(),
             readMemoryBytes,
             () ->
                 ReadStarts.generateId(runtime.getClock().getEpochMillis(), runtime.createRandom()));
@@ -170,6 +176,54 @@ public final class FeedService {
 
   public CompletableFuture<Boolean> setSink(String name, SinkConfig sink, Duration timeout) {
     return changeConsumer(name, new SetConsumerSink(name, sink), timeout);
+  }
+
+  /** Records the operator's decision. An adoption covers only the sink's present cursor. */
+  public CompletableFuture<Boolean> resolveCursors(String name, Action action, Duration timeout) {
+    Deadline deadline = Deadline.after(runtime.getClock(), timeout);
+    return metadata
+        .submitPrepared(
+            resolveConsumer(name).thenCompose(consumer -> prepareResolution(consumer, action)),
+            timeout)
+        .thenCompose(_ -> fenceWaiter.awaitFenced(selectChanges(name), deadline));
+  }
+
+  private CompletableFuture<MetadataCommand> prepareResolution(
+      ConsumerConfig consumer, Action action) {
+    if (metadata.getState().featureLevel() < FeatureLevel.THIRD) {
+      throw new CedarlineException(
+          ErrorType.ILLEGAL_ARGUMENT,
+          "[_resolve] needs feature level 3; upgrade every node, and send [PUT"
+              + " /_cluster/feature_level?level=3]");
+    }
+    if (action != Action.ADOPT && consumer.formerFeeds().isEmpty()) {
+      throw new CedarlineException(
+          ErrorType.ILLEGAL_ARGUMENT,
+          "consumer [" + consumer.name() + "] has no restored events to skip or replay");
+    }
+    SinkConfig sink = consumer.sink();
+    CompletableFuture<RangePositions> positions =
+        sink == null || action != Action.ADOPT
+            ? CompletableFuture.completedFuture(RangePositions.EMPTY)
+            : fetchSinkCursor(sink, consumer);
+    return positions.thenApply(
+        adopted ->
+            new ResolveCursors(
+                consumer.name(), consumer.uuid(), new CursorResolution(action, adopted)));
+  }
+
+  private CompletableFuture<RangePositions> fetchSinkCursor(
+      SinkConfig sink, ConsumerConfig consumer) {
+    return sinkClient
+        .fetchCursor(sink, consumer.toFeedId())
+        .thenApply(BatchResult::cursor)
+        .exceptionally(
+            failure -> {
+              throw new CedarlineException(
+                  FeedErrors.CONSUMER_NOT_READY,
+                  "cannot read the cursor to adopt from the sink: "
+                      + FeedErrors.describeFailure(failure));
+            });
   }
 
   /** Completes with whether the change was fenced within {@code timeout} ({@code acknowledged}). */
@@ -269,10 +323,7 @@ public final class FeedService {
         ShardCommand.Acknowledge acknowledgement =
             new ShardCommand.Acknowledge(consumer.uuid(), part);
         RangePositions epochIds = cursor.epochIds().restrictTo(shard.range());
-        ShardCommand command =
-            epochIds.entries().isEmpty()
-                ? acknowledgement
-                : new ShardCommand.CommitCursor(acknowledgement, epochIds);
+        ShardCommand command = new ShardCommand.CommitCursor(acknowledgement, epochIds);
         acknowledgements.add(
             router.executeCommand(shard.indexUuid(), shard.range(), command, timeout));
       }

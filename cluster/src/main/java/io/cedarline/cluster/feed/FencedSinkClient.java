@@ -27,9 +27,13 @@ record FencedSinkClient(SinkClient client, MetadataClient metadata, Fences fence
   @Override
   public CompletableFuture<List<BatchResult>> append(SinkConfig sink, AppendRequest request) {
     ClusterState state = metadata.getState();
+    UUID consumerUuid = request.feed().consumerUuid();
     Optional<ConsumerConfig> sender =
         state.consumers().values().stream()
-            .filter(consumer -> consumer.findCursorKey(request.feed()).isPresent())
+            .filter(
+                consumer ->
+                    consumer.listFeeds().stream()
+                        .anyMatch(feed -> feed.id().consumerUuid().equals(consumerUuid)))
             .findFirst();
     UUID indexUuid = sender.map(ConsumerConfig::indexUuid).orElse(request.feed().indexUuid());
     try {

@@ -8,7 +8,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.cluster.ClusterNode;
 import io.cedarline.cluster.backup.RestoreSpec;
 import io.cedarline.cluster.feed.ConsumerStatus.State;
-import io.cedarline.cluster.metadata.RaiseFeatureLevel;
 import io.cedarline.cluster.simulation.SimulatedCluster;
 import io.cedarline.cluster.simulation.SimulatedNode;
 import io.cedarline.cluster.simulation.TestDocuments;
@@ -17,16 +16,15 @@ import io.cedarline.cluster.state.Task;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.RangePositions;
 import io.cedarline.common.id.ShardId;
-import io.cedarline.common.runtime.LevelRange;
 import io.cedarline.feed.ShardLag;
 import io.cedarline.feed.SinkConfig;
 import io.cedarline.feed.pull.PullRequest;
 import io.cedarline.feed.pull.PullResult;
 import io.cedarline.feed.simulation.SimulatedSink;
 import io.cedarline.shard.consumer.ConsumerStart;
+import io.cedarline.shard.consumer.CursorResolution.Action;
 import io.cedarline.shard.event.Origin;
 import java.time.Duration;
-import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -326,17 +324,24 @@ class FeedServiceTest {
   }
 
   @Test
-  void cursorWithoutATokenIsAcceptedOnlyFromBeforeTheSinkStoredTokens() {
+  void cursorWithoutATokenIsAcceptedOnlyAtItsAdoptedPosition() {
     startCluster(3, "\"number_of_shards\":1");
     SimulatedSink.Topic topic = cluster.getSink().getTopic("pricing");
-    topic.setStoresTokens(false);
     createPushConsumer("pricing", Origin.CLIENT);
     writeDocuments(5);
     assertThat(awaitTopicEvents("pricing")).hasSize(5);
+    topic.setStoresTokens(false);
     cluster.getSink().getTopic("valid").copyFrom(topic);
-    topic.setStoresTokens(true);
     cluster.runFor(SETTLE_DURATION);
+    assertThat(getPricingStatus().state()).isEqualTo(State.FAILED);
+    assertThat(getPricingStatus().lastError()).contains("returns no [tokens]");
+
+    topic.setStoresTokens(true);
     writeDocuments(10);
+    assertThat(awaitTopicEvents("pricing")).hasSize(5);
+    assertThat(getPricingStatus().lastError()).contains("/_feed/pricing/_resolve?action=adopt");
+    cluster.await(getFeed().resolveCursors("pricing", Action.ADOPT, TIMEOUT));
+    createPushConsumer("pricing", Origin.CLIENT);
     assertThat(awaitTopicEvents("pricing")).hasSize(15);
     restartFirstLeader();
 
@@ -438,7 +443,7 @@ class FeedServiceTest {
 
     redirectPricing("pricing");
     assertThat(awaitTopicEvents("pricing")).hasSize(10);
-    assertThat(getPricingStatus().lastError()).contains("number 10,", "can have sent, at 0");
+    assertThat(getPricingStatus().lastError()).contains("number 10,", "lacks the token");
 
     SimulatedSink.Topic topic = cluster.getSink().getTopic("pricing");
     topic.restore(getPricingStatus().config().toFeedId(), RangePositions.EMPTY);
@@ -471,58 +476,5 @@ class FeedServiceTest {
     assertThat(awaitTopicEvents("empty")).hasSize(20);
     assertThat(getPricingStatus().lag().eventCount()).isZero();
     assertThat(getPricingStatus().snapshot()).isEqualTo(SnapshotStatus.COMPLETED);
-  }
-
-  private SimulatedNode startAtFirstFeatureLevel() {
-    cluster = new SimulatedCluster(1, SimulatedCluster.Options.createDefault(1));
-    SimulatedNode node = cluster.addNode(null);
-    node.kill();
-    node.setSupportedLevels(new LevelRange(1, 1));
-    node.start();
-    cluster.awaitStartup();
-    cluster.await(node.getProcess().bootstrap(List.of()));
-    cluster.awaitAllNodes();
-    cluster.createIndex(INDEX, "{\"settings\":{\"number_of_shards\":1,\"number_of_replicas\":0}}");
-    createPullConsumer("audit");
-    node.setSupportedLevels(LevelRange.SUPPORTED);
-    restartFirstLeader();
-    return node;
-  }
-
-  @Test
-  void cursorOfAnIdleShardIsRefusedAfterAStartFromDisksOfTheFirstFeatureLevel() {
-    SimulatedNode node = startAtFirstFeatureLevel();
-    writeDocuments(5);
-    List<SimulatedNode.Backup> backups = copyDisks();
-    writeDocuments(5);
-    cluster.await(node.getProcess().getMetadata().submit(new RaiseFeatureLevel(2), TIMEOUT));
-    String cursor = readAudit(null, 1000).cursor();
-    restartFirstLeader();
-    assertThat(readAudit(cursor, 1000).events()).isEmpty();
-
-    startFromDisks(backups);
-    writeDocuments(30);
-
-    assertCursorIsRefused(cursor);
-  }
-
-  @Test
-  void cursorOfTheFirstFeatureLevelStaysValidAndGainsEpochsWithoutAnElection() {
-    SimulatedNode node = startAtFirstFeatureLevel();
-    writeDocuments(5);
-    String firstLevelCursor = readAudit(null, 3).cursor();
-    assertThat(Base64.getUrlDecoder().decode(firstLevelCursor)).startsWith(1);
-
-    cluster.await(node.getProcess().getMetadata().submit(new RaiseFeatureLevel(2), TIMEOUT));
-    List<SimulatedNode.Backup> backups = copyDisks();
-    writeDocuments(5);
-    PullResult page = readAudit(firstLevelCursor, 1000);
-    assertThat(page.events()).hasSize(7);
-
-    startFromDisks(backups);
-    writeDocuments(30);
-    assertCursorIsRefused(page.cursor());
-    cluster.await(getFeed().commitCursor("audit", firstLevelCursor, TIMEOUT));
-    assertThat(readAudit(null, 1000).events()).hasSize(32);
   }
 }

@@ -13,6 +13,10 @@ import io.cedarline.feed.ConsumerConfig.KeyedFeed;
 import io.cedarline.feed.FeedErrors;
 import io.cedarline.feed.FeedTimeline;
 import io.cedarline.feed.FormerCursors;
+import io.cedarline.feed.RestoredBacklog;
+import io.cedarline.shard.consumer.CursorResolution;
+import io.cedarline.shard.consumer.CursorResolution.Action;
+import io.cedarline.shard.consumer.Epochs;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.Base64;
@@ -37,10 +41,10 @@ import org.jspecify.annotations.Nullable;
  *     for the consumer's start if there are {@code formerCursors}, and otherwise for the position
  *     that is committed when the shard first sees {@code firstReadId}
  * @param epochIds for each position, the {@code Epochs} id of the event before it; a gap for a
- *     position that was read below feature level 2
+ *     position that was read at feature level 1
  * @param formerCursors the cursors from before a restore that this one continues
- * @param firstReadId positive if {@code positions} has a gap, from feature level 2; otherwise
- *     {@link #NO_READ_ID}
+ * @param firstReadId positive if {@code positions} has a gap, except from feature level 1;
+ *     otherwise {@link #NO_READ_ID}
  */
 public record FeedCursor(
     HashRange scope,
@@ -58,7 +62,7 @@ public record FeedCursor(
   private record IssuedCursor(FeedId feed, FeedCursor cursor) {
     FeedCursor convertFor(ConsumerConfig consumer) {
       return feed.equals(consumer.toFeedId())
-          ? cursor
+          ? cursor.applyAdoption(consumer)
           : new FeedCursor(
               cursor.scope,
               RangePositions.EMPTY,
@@ -103,11 +107,12 @@ public record FeedCursor(
 
   /**
    * Like {@link #decode}, for only {@code slice} unless that is null. It also refuses a cursor of a
-   * former feed from which a read would miss events.
+   * former feed or of feature level 1 from which a read could miss events.
    */
   static FeedCursor decodeForRead(String text, ConsumerConfig consumer, @Nullable HashRange slice) {
     IssuedCursor issued = parseText(text, consumer);
     FeedCursor cursor = slice == null ? issued.cursor : issued.cursor.restrictTo(slice);
+    cursor.checkGaps(consumer);
     List<KeyedFeed> feeds =
         consumer.formerFeeds().stream()
             .dropWhile(former -> !former.id().equals(issued.feed))
@@ -115,7 +120,14 @@ public record FeedCursor(
     if (!feeds.isEmpty()) {
       cursor = cursor.fillGaps(feeds.getFirst());
       cursor.checkRestoredEvents(consumer.name(), feeds);
-      cursor.checkTimelines(feeds.getFirst());
+      RangePositions verified =
+          new RestoredBacklog(consumer)
+              .verifyCursor(
+                  feeds.getFirst(),
+                  cursor.positions,
+                  cursor.epochIds,
+                  consumer.findResolutionAction());
+      cursor = cursor.withPositions(verified, cursor.epochIds);
     }
     return new IssuedCursor(issued.feed, cursor).convertFor(consumer);
   }
@@ -163,13 +175,28 @@ public record FeedCursor(
         formerCursors.entries().isEmpty()
             ? positions
             : positions.fillGaps(RangePositions.of(scope, 0));
+    RangePositions filledIds = epochIds;
     for (FeedTimeline timeline : feed.timelines()) {
       RangePositions start = timeline.readStarts().findPositions(firstReadId);
       if (!start.entries().isEmpty()) {
         filled = filled.fillGaps(start.restrictTo(timeline.range()));
+        filledIds =
+            filledIds.fillGaps(timeline.epochs().findIds(start.restrictTo(timeline.range())));
       }
     }
-    return new FeedCursor(scope, filled.restrictTo(scope), epochIds, formerCursors, firstReadId);
+    return withPositions(filled, filledIds);
+  }
+
+  private FeedCursor withPositions(RangePositions newPositions, RangePositions newEpochIds) {
+    return new FeedCursor(
+        scope, newPositions.restrictTo(scope), newEpochIds, formerCursors, firstReadId);
+  }
+
+  /** A shard checks a position in a gap of the epoch ids, but not one with the initial id. */
+  private FeedCursor applyAdoption(ConsumerConfig consumer) {
+    return consumer.findResolutionAction() == Action.ADOPT
+        ? withPositions(positions, epochIds.fillGaps(RangePositions.of(scope, Epochs.INITIAL_ID)))
+        : this;
   }
 
   /**
@@ -190,15 +217,17 @@ public record FeedCursor(
     }
   }
 
-  /**
-   * Throws a 400 if this cursor of {@code feed} would skip restored events that it has not read.
-   */
-  private void checkTimelines(KeyedFeed feed) {
-    if (feed.timelines().stream()
-        .anyMatch(timeline -> timeline.refusesCursor(positions, epochIds))) {
-      throw createError(
-          "it follows other events than those of the backup, as after a start from old disks; read"
-              + " without a cursor to get all restored events");
+  /** Throws a 409 if a gap would stand for whatever position is committed at each read. */
+  private void checkGaps(ConsumerConfig consumer) {
+    if (!positions.covers(scope)
+        && firstReadId == NO_READ_ID
+        && formerCursors.entries().isEmpty()
+        && consumer.findResolutionAction() != Action.ADOPT) {
+      throw new CedarlineException(
+          CursorResolution.UNVERIFIED_CURSOR,
+          ("[cursor] was issued at feature level 1 while a shard was unavailable, and has no"
+               + " position for it. Use a later cursor. If no later cursor was committed, send %s")
+              .formatted(Action.ADOPT.formatRequest(consumer.name())));
     }
   }
 

@@ -3,7 +3,6 @@ package io.cedarline.feed.pull;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.RangePositions;
 import io.cedarline.feed.FeedEvent;
-import io.cedarline.shard.consumer.Epochs;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -93,10 +92,7 @@ final class PageMerger {
     for (PagePrefix prefix : prefixes) {
       RangePositions end = prefix.page.getPositionsAfter(prefix.eventCount);
       reached.addAll(end.entries());
-      Epochs epochs = prefix.page.epochs();
-      if (epochs != null) {
-        reachedIds.addAll(epochs.findIds(end).entries());
-      }
+      reachedIds.addAll(prefix.page.epochs().findIds(end).entries());
     }
     epochIds = new RangePositions(reachedIds).fillGaps(epochIds);
     positions = positions.mergeByMaximum(new RangePositions(reached));

@@ -5,7 +5,6 @@ import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.RangePositions;
 import io.cedarline.common.runtime.EventLoop;
-import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.feed.ConsumerConfig;
 import io.cedarline.feed.FeedErrors;
 import java.time.Duration;
@@ -27,7 +26,6 @@ public final class PullCoordinator {
 
   private final EventLoop loop;
   private final RangeReadClient client;
-  private final FeatureLevel featureLevel;
   private final ReadSlots slots;
   private final UnresponsiveRanges unresponsive;
   private final LongSupplier readIdGenerator;
@@ -37,17 +35,12 @@ public final class PullCoordinator {
 
   /** {@code readIdGenerator} returns distinct positive numbers that rise with time. */
   public PullCoordinator(
-      EventLoop loop,
-      RangeReadClient client,
-      FeatureLevel featureLevel,
-      long memoryBytes,
-      LongSupplier readIdGenerator) {
+      EventLoop loop, RangeReadClient client, long memoryBytes, LongSupplier readIdGenerator) {
     this.readIdGenerator = readIdGenerator;
     slots = new ReadSlots(Math.clamp(memoryBytes / BYTES_PER_SLOT, 2, MAX_ACTIVE_READ_COUNT));
     unresponsive = new UnresponsiveRanges(loop);
     this.loop = loop;
     this.client = client;
-    this.featureLevel = featureLevel;
   }
 
   /**
@@ -77,21 +70,9 @@ public final class PullCoordinator {
       throw new CedarlineException(
           ErrorType.REJECTED, MAX_ACTIVE_READ_COUNT + " feed reads are in progress on this node");
     }
-    // A cursor with epoch ids proves the level to a node that has not learned it yet.
-    boolean usesEpochs =
-        featureLevel.getCommitted() >= FeatureLevel.SECOND
-            || !cursor.epochIds().entries().isEmpty();
     PullOperation read =
         new PullOperation(
-            consumer,
-            cursor,
-            usesEpochs,
-            request,
-            loop,
-            client,
-            unresponsive,
-            slots,
-            readIdGenerator);
+            consumer, cursor, request, loop, client, unresponsive, slots, readIdGenerator);
     activeReads.put(read, false);
     EventLoop.Timer timer = loop.schedule(MIN_WAIT, () -> activeReads.replace(read, true));
     return read.start()

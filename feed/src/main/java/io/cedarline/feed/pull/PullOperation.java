@@ -10,6 +10,9 @@ import io.cedarline.common.runtime.Futures;
 import io.cedarline.feed.ConsumerConfig;
 import io.cedarline.feed.FeedErrors;
 import io.cedarline.feed.FormerCursors;
+import io.cedarline.feed.RestoredBacklog;
+import io.cedarline.shard.consumer.CursorResolution;
+import io.cedarline.shard.consumer.CursorResolution.Action;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -60,7 +63,7 @@ final class PullOperation {
   private final FormerCursors formerCursors;
   private final long firstReadId;
   private final LongSupplier readIdGenerator;
-  private final boolean usesEpochs;
+  private final boolean hasUnresolvedBacklog;
   private final Duration maxWait;
   private final BooleanSupplier isAbandoned;
   private final RangePositions startPositions;
@@ -100,7 +103,6 @@ final class PullOperation {
   PullOperation(
       ConsumerConfig consumer,
       FeedCursor cursor,
-      boolean usesEpochs,
       PullRequest request,
       EventLoop loop,
       RangeReadClient client,
@@ -110,7 +112,13 @@ final class PullOperation {
     this.readIdGenerator = readIdGenerator;
     this.slots = slots;
     this.consumer = consumer;
-    this.usesEpochs = usesEpochs;
+    Action action = consumer.findResolutionAction();
+    // A read of a push consumer only observes it.
+    hasUnresolvedBacklog =
+        consumer.sink() == null
+            && action != Action.REPLAY
+            && action != Action.SKIP
+            && !new RestoredBacklog(consumer).listSourceFeeds().isEmpty();
     this.loop = loop;
     this.client = client;
     this.unresponsive = unresponsive;
@@ -213,9 +221,10 @@ final class PullOperation {
             consumer,
             range,
             merger.getPositions().restrictTo(range),
-            usesEpochs ? merger.getEpochIds().restrictTo(range) : null,
+            merger.getEpochIds().restrictTo(range),
             formerCursors.restrictTo(range),
             firstReadId,
+            hasUnresolvedBacklog,
             Math.ceilDiv(merger.getRemainingEventCount(), rangeCount),
             maxByteCount,
             largeEventRanges.remove(range),
@@ -267,6 +276,7 @@ final class PullOperation {
 
   private static boolean isCursorError(CedarlineException error) {
     return error.getType().equals(FeedErrors.INVALID_CURSOR)
+        || error.getType().equals(CursorResolution.UNVERIFIED_CURSOR)
         || error.getType().equals(FeedErrors.HISTORY_TRIMMED);
   }
 
@@ -373,8 +383,6 @@ final class PullOperation {
     if (merger.getPositions().covers(scope)) {
       return FeedCursor.NO_READ_ID;
     }
-    return usesEpochs && firstReadId == FeedCursor.NO_READ_ID
-        ? readIdGenerator.getAsLong()
-        : firstReadId;
+    return firstReadId == FeedCursor.NO_READ_ID ? readIdGenerator.getAsLong() : firstReadId;
   }
 }

@@ -18,8 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param hasMore whether the shard had records from {@code nextSequence} on when the read began
  * @param snapshotPending whether the shard then had more of the consumer's snapshot to log
  * @param withheld describes the first event, if the page is empty because that event did not fit
- * @param epochs covers the positions from {@code start} on; null if the read had no {@code
- *     epochIds}
+ * @param epochs covers the positions from {@code start} on
  */
 public record RangePage(
     HashRange range,
@@ -29,7 +28,7 @@ public record RangePage(
     boolean hasMore,
     boolean snapshotPending,
     @Nullable WithheldEvent withheld,
-    @Nullable Epochs epochs) {
+    Epochs epochs) {
 
   /** An event that is larger than the share of the response that its shard was given. */
   public record WithheldEvent(long timestampMillis, int byteCount) {
@@ -52,12 +51,9 @@ public record RangePage(
     start.write(output);
     output.writeList(events, FeedEvent::write);
     output.writeVarLong(nextSequence).writeBoolean(hasMore);
-    output.writeByte(
-        (snapshotPending ? SNAPSHOT_PENDING_FLAG : 0) | (epochs == null ? 0 : EPOCHS_FLAG));
+    output.writeByte((snapshotPending ? SNAPSHOT_PENDING_FLAG : 0) | EPOCHS_FLAG);
     output.writeNullable(withheld, WithheldEvent::write);
-    if (epochs != null) {
-      epochs.write(output);
-    }
+    epochs.write(output);
   }
 
   private static RangePage read(BinaryReader input) {
@@ -75,7 +71,7 @@ public record RangePage(
         hasMore,
         (flags & SNAPSHOT_PENDING_FLAG) != 0,
         input.readNullable(WithheldEvent::read),
-        (flags & EPOCHS_FLAG) == 0 ? null : Epochs.read(input));
+        (flags & EPOCHS_FLAG) == 0 ? Epochs.EMPTY : Epochs.read(input));
   }
 
   /** Returns the position of a client that has received the first {@code eventCount} events. */

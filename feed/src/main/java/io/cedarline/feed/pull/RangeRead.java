@@ -8,14 +8,13 @@ import io.cedarline.common.id.RangePositions;
 import io.cedarline.feed.ConsumerConfig;
 import io.cedarline.feed.FormerCursors;
 import java.time.Duration;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Asks a shard for the events in its part of {@code range}.
  *
  * @param positions as in {@link FeedCursor}
- * @param epochIds as in {@link FeedCursor}; null below feature level 2, where the page has no
- *     epochs either
+ * @param epochIds as in {@link FeedCursor}
+ * @param hasUnresolvedBacklog whether a commit that a restore has lost may cover restored events
  * @param admitsLargeEvent whether the first event may exceed {@code maxByteCount}
  * @param longPoll whether the shard only reports if it has new records, after waiting up to {@link
  *     #POLL_DURATION} for one
@@ -24,9 +23,10 @@ public record RangeRead(
     ConsumerConfig consumer,
     HashRange range,
     RangePositions positions,
-    @Nullable RangePositions epochIds,
+    RangePositions epochIds,
     FormerCursors formerCursors,
     long firstReadId,
+    boolean hasUnresolvedBacklog,
     int maxEventCount,
     int maxByteCount,
     boolean admitsLargeEvent,
@@ -39,6 +39,7 @@ public record RangeRead(
   private static final int EPOCH_IDS_FLAG = 2;
   private static final int FORMER_CURSORS_FLAG = 4;
   private static final int FIRST_READ_ID_FLAG = 8;
+  private static final int UNRESOLVED_BACKLOG_FLAG = 16;
 
   public static final Codec<RangeRead> CODEC = new Codec<>(RangeRead::write, RangeRead::read);
 
@@ -50,12 +51,11 @@ public record RangeRead(
     boolean hasFormerCursors = !formerCursors.entries().isEmpty();
     output.writeByte(
         (longPoll ? LONG_POLL_FLAG : 0)
-            | (epochIds == null ? 0 : EPOCH_IDS_FLAG)
+            | EPOCH_IDS_FLAG
+            | (hasUnresolvedBacklog ? UNRESOLVED_BACKLOG_FLAG : 0)
             | (hasFormerCursors ? FORMER_CURSORS_FLAG : 0)
             | (firstReadId == FeedCursor.NO_READ_ID ? 0 : FIRST_READ_ID_FLAG));
-    if (epochIds != null) {
-      epochIds.write(output);
-    }
+    epochIds.write(output);
     if (hasFormerCursors) {
       formerCursors.write(output);
     }
@@ -76,9 +76,10 @@ public record RangeRead(
         consumer,
         range,
         positions,
-        (flags & EPOCH_IDS_FLAG) == 0 ? null : RangePositions.read(input),
+        (flags & EPOCH_IDS_FLAG) == 0 ? RangePositions.EMPTY : RangePositions.read(input),
         (flags & FORMER_CURSORS_FLAG) == 0 ? FormerCursors.EMPTY : FormerCursors.read(input),
         (flags & FIRST_READ_ID_FLAG) == 0 ? FeedCursor.NO_READ_ID : input.readLong(),
+        (flags & UNRESOLVED_BACKLOG_FLAG) != 0,
         maxEventCount,
         maxByteCount,
         admitsLargeEvent,

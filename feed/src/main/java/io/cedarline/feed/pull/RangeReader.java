@@ -12,14 +12,14 @@ import io.cedarline.feed.RenderingPage;
 import io.cedarline.shard.ShardReplica;
 import io.cedarline.shard.command.ShardCommand;
 import io.cedarline.shard.consumer.ConsumerPosition;
+import io.cedarline.shard.consumer.CursorResolution;
+import io.cedarline.shard.consumer.CursorResolution.Action;
 import io.cedarline.shard.consumer.Epochs;
 import io.cedarline.shard.consumer.FeedState;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import org.jspecify.annotations.Nullable;
 
 /** Serves a {@link RangeRead} from a local replica. Thread-safe. */
 public final class RangeReader {
@@ -40,7 +40,7 @@ public final class RangeReader {
               return read.longPoll()
                   ? waiters
                       .awaitRecord(replica, filter.getFirstSequence(), RangeRead.POLL_DURATION)
-                      .thenApply(_ -> reportNewRecords(replica, read, range, filter))
+                      .thenApply(_ -> reportNewRecords(replica, range, filter))
                   : scanRange(replica, read, range, filter);
             });
   }
@@ -58,13 +58,16 @@ public final class RangeReader {
     }
     return replica
         .awaitCommittedState()
-        .thenCompose(_ -> ensureEpoch(replica, read))
+        .thenCompose(_ -> ensureEpoch(replica))
         .thenCompose(
             _ -> {
               Optional<String> problem = findCursorProblem(replica, read);
               if (problem.isPresent()) {
                 throw new CedarlineException(FeedErrors.INVALID_CURSOR, problem.get());
               }
+              replica
+                  .getFeedState()
+                  .requireEpochs(read.consumer().name(), positions, read.epochIds());
               return fillGaps(replica, read, range);
             });
   }
@@ -83,12 +86,36 @@ public final class RangeReader {
       defaults = logged.readStarts().findPositions(read.firstReadId());
     }
     RangePositions positions = read.positions().fillGaps(defaults).restrictTo(range);
-    return positions.covers(range)
-        ? CompletableFuture.completedFuture(positions)
-        : replica
-            .execute(
-                new ShardCommand.RecordReadStart(read.consumer().uuid(), read.firstReadId(), range))
-            .thenCompose(_ -> fillGaps(replica, read, range));
+    if (!positions.covers(range)) {
+      return replica
+          .execute(
+              new ShardCommand.RecordReadStart(read.consumer().uuid(), read.firstReadId(), range))
+          .thenCompose(_ -> fillGaps(replica, read, range));
+    }
+    if (read.hasUnresolvedBacklog()
+        && read.formerCursors().entries().isEmpty()
+        && logged.startSequence() < replica.getFeedState().nextSequence()) {
+      checkRestoredStart(logged, read, positions);
+    }
+    return CompletableFuture.completedFuture(positions);
+  }
+
+  /** Throws a 409 if a gap of the cursor starts where no commit has followed the restore. */
+  private static void checkRestoredStart(
+      ConsumerPosition logged, RangeRead read, RangePositions positions) {
+    if (positions.entries().stream()
+        .anyMatch(
+            entry ->
+                entry.position() == logged.startSequence()
+                    && !read.positions().covers(entry.range()))) {
+      String name = read.consumer().name();
+      throw new CedarlineException(
+          CursorResolution.UNVERIFIED_CURSOR,
+          ("consumer [%s] was restored with events that it may have received after the backup. Read"
+                  + " from its last cursor. Without one, send %s to discard those events, or %s to"
+                  + " receive them all")
+              .formatted(name, Action.SKIP.formatRequest(name), Action.REPLAY.formatRequest(name)));
+    }
   }
 
   /**
@@ -120,31 +147,25 @@ public final class RangeReader {
   }
 
   /**
-   * A leader logs its epoch before its next entry, which an idle shard may lack since the raise of
-   * the feature level.
+   * A leader logs its epoch before its next entry, which an idle shard may lack since feature level
+   * 1.
    */
-  private static CompletableFuture<Void> ensureEpoch(ShardReplica replica, RangeRead read) {
+  private static CompletableFuture<Void> ensureEpoch(ShardReplica replica) {
     FeedState state = replica.getFeedState();
-    return (read.epochIds() != null
-            && state.nextSequence() > 0
-            && state.epochs().entries().isEmpty())
+    return (state.nextSequence() > 0 && state.epochs().entries().isEmpty())
         ? replica.execute(new ShardCommand.Refresh())
         : CompletableFuture.completedFuture(null);
   }
 
   private static Optional<String> findCursorProblem(ShardReplica replica, RangeRead read) {
-    RangePositions epochIds = Objects.requireNonNullElse(read.epochIds(), RangePositions.EMPTY);
     return replica
         .getFeedState()
-        .findCursorProblem(replica.getShardId(), read.positions(), epochIds);
+        .findCursorProblem(replica.getShardId(), read.positions(), read.epochIds());
   }
 
   /** Must follow the scan, which can reach an epoch that began after its start. */
-  private static @Nullable Epochs selectEpochs(
-      ShardReplica replica, RangeRead read, EventFilter filter) {
-    return read.epochIds() == null
-        ? null
-        : replica.getFeedState().epochs().retainFrom(filter.getFirstSequence());
+  private static Epochs selectEpochs(ShardReplica replica, EventFilter filter) {
+    return replica.getFeedState().epochs().retainFrom(filter.getFirstSequence());
   }
 
   private static CedarlineException createNotReadyError(
@@ -156,7 +177,7 @@ public final class RangeReader {
 
   /** One commit can end hundreds of long polls, so they carry no events. */
   private static RangePage reportNewRecords(
-      ShardReplica replica, RangeRead read, HashRange range, EventFilter filter) {
+      ShardReplica replica, HashRange range, EventFilter filter) {
     long firstSequence = filter.getFirstSequence();
     FeedState state = replica.getFeedState();
     return new RangePage(
@@ -167,7 +188,7 @@ public final class RangeReader {
         firstSequence < state.nextSequence(),
         state.isSnapshotPending(filter.consumer().registration()),
         null,
-        selectEpochs(replica, read, filter));
+        selectEpochs(replica, filter));
   }
 
   private CompletableFuture<RangePage> scanRange(
@@ -182,8 +203,7 @@ public final class RangeReader {
             renderer)
         .start()
         .thenApply(
-            scan ->
-                createPage(read, range, filter, scan, state, selectEpochs(replica, read, filter)))
+            scan -> createPage(read, range, filter, scan, state, selectEpochs(replica, filter)))
         .exceptionallyCompose(
             failure -> CompletableFuture.failedFuture(FeedErrors.translateFailure(failure)));
   }
@@ -195,7 +215,7 @@ public final class RangeReader {
       EventFilter filter,
       EventScan.Result scan,
       FeedState state,
-      @Nullable Epochs epochs) {
+      Epochs epochs) {
     boolean snapshotPending = state.isSnapshotPending(read.consumer().registration());
     List<FeedEvent> events = scan.events();
     long byteCount = events.stream().mapToLong(event -> event.json().length).sum();

@@ -107,10 +107,7 @@ final class ConsumerPublisher implements RequestBudget.Holder {
     closeDeliveries(delivery -> delivery.getReplica().equals(replica));
     if (replica.isLeader() && shardId.indexUuid().equals(consumer.indexUuid())) {
       closeDeliveries(delivery -> delivery.getReplica().getShardId().overlaps(shardId));
-      deliveries.put(
-          shardId,
-          new ShardDelivery(
-              replica, consumer.uuid(), sink, runtime.getFeatureLevel(), this::publishIfIdle));
+      deliveries.put(shardId, new ShardDelivery(replica, consumer.uuid(), this::publishIfIdle));
     }
   }
 
@@ -161,16 +158,14 @@ final class ConsumerPublisher implements RequestBudget.Holder {
 
   /** It holds no reservation, so a slow sink delays no other consumer. */
   private void queryFormerCursors(List<ShardDelivery> blockedDeliveries) {
-    FormerCursorQuery query = new FormerCursorQuery(consumer);
-    query
-        .fetchCursors(sinkClient)
+    FormerCursorQuery.fetchCursors(consumer, sinkClient)
         .whenCompleteAsync(
-            (results, failure) -> {
+            (query, failure) -> {
               for (ShardDelivery delivery : blockedDeliveries) {
                 if (failure != null) {
                   delivery.suspend(FeedErrors.describeFailure(failure));
                 } else {
-                  delivery.handleFormerCursors(query, results);
+                  delivery.handleFormerCursors(query);
                 }
               }
               resumeAfter(Duration.ZERO);
@@ -288,7 +283,7 @@ final class ConsumerPublisher implements RequestBudget.Holder {
   private void handleResults(List<ShardDelivery> senders, List<BatchResult> results) {
     boolean carriedEvents = senders.stream().anyMatch(ShardDelivery::isConfirmed);
     for (int i = 0; i < senders.size(); i++) {
-      senders.get(i).handleResult(results.get(i), loop);
+      senders.get(i).handleResult(results.get(i), consumer, loop);
     }
     // A sink that answers queries but refuses events, as on a full disk, has not recovered.
     if (carriedEvents || findCandidates(List.of()).isEmpty()) {

@@ -1,72 +1,97 @@
 package io.cedarline.feed.push;
 
+import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.id.HashRange;
-import io.cedarline.common.sink.AppendRequest;
+import io.cedarline.common.id.RangePositions;
 import io.cedarline.common.sink.BatchResult;
-import io.cedarline.common.sink.SinkBatch;
 import io.cedarline.feed.ConsumerConfig;
+import io.cedarline.feed.ConsumerConfig.KeyedFeed;
+import io.cedarline.feed.FeedErrors;
 import io.cedarline.feed.FormerCursors;
+import io.cedarline.feed.RestoredBacklog;
 import io.cedarline.feed.SinkClient;
 import io.cedarline.feed.SinkConfig;
 import io.cedarline.shard.consumer.ConsumerStart;
+import io.cedarline.shard.consumer.CursorResolution;
+import io.cedarline.shard.consumer.CursorResolution.Action;
+import io.cedarline.shard.consumer.Epochs;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
-/** Reads how far the sink of a restored consumer has received the feeds of earlier indices. */
-record FormerCursorQuery(ConsumerConfig consumer) {
-  /** With {@code from} above {@code start}, a sink without that cursor refuses and stores none. */
-  private static final List<SinkBatch> BATCHES =
-      List.of(new SinkBatch(HashRange.ALL, 0, 1, 1, List.of()));
-
-  /** Completes with one result for each former feed, in their order. */
-  CompletableFuture<List<BatchResult>> fetchCursors(SinkClient sinkClient) {
+/**
+ * How far the sink of a restored consumer has received the feeds of earlier indices.
+ *
+ * @param results one for each former feed, in their order
+ * @param hasOtherRestore whether another restore holds a {@link RestoreMarker} of those feeds
+ */
+record FormerCursorQuery(
+    ConsumerConfig consumer, List<BatchResult> results, boolean hasOtherRestore) {
+  /** Sends one request at a time. */
+  static CompletableFuture<FormerCursorQuery> fetchCursors(
+      ConsumerConfig consumer, SinkClient sinkClient) {
     SinkConfig sink = Objects.requireNonNull(consumer.sink());
     List<BatchResult> results = new ArrayList<>();
     CompletableFuture<Void> queries = CompletableFuture.completedFuture(null);
-    for (ConsumerConfig.KeyedFeed feed : consumer.formerFeeds()) {
+    for (KeyedFeed feed : consumer.formerFeeds()) {
       queries =
           queries
-              .thenCompose(_ -> sinkClient.append(sink, new AppendRequest(feed.id(), BATCHES)))
-              .thenAccept(results::addAll);
+              .thenCompose(_ -> sinkClient.fetchCursor(sink, feed.id()))
+              .thenAccept(results::add);
     }
-    return queries.thenApply(_ -> results);
-  }
-
-  FormerCursors extractCursors(List<BatchResult> results) {
-    FormerCursors cursors = FormerCursors.EMPTY;
-    for (int i = 0; i < results.size(); i++) {
-      cursors = cursors.withCursor(consumer.formerFeeds().get(i).id(), results.get(i).cursor());
+    List<Boolean> acquisitions = new ArrayList<>();
+    for (KeyedFeed feed : new RestoredBacklog(consumer).listSourceFeeds()) {
+      RestoreMarker marker = new RestoreMarker(consumer, feed.id(), sinkClient);
+      queries = queries.thenCompose(_ -> marker.tryAcquire()).thenAccept(acquisitions::add);
     }
-    return cursors;
+    return queries.thenApply(
+        _ -> new FormerCursorQuery(consumer, results, acquisitions.contains(false)));
   }
 
   /**
-   * Returns why the sink would miss events of {@code range}, or null. It needs no feed before the
-   * first of which it has received anything, so a new sink needs none, unless it mirrors a
-   * snapshot.
+   * Returns the cursors by which {@code range} skips restored events, or throws if the sink could
+   * miss or repeat one. It needs no feed before the first of which it has received anything, so a
+   * new sink needs none, unless it mirrors a snapshot.
+   *
+   * @param hasOwnEvents whether the sink's cursor for this consumer has moved, which shows that an
+   *     earlier leader has accepted its former cursors
    */
-  @Nullable String findProblem(List<BatchResult> results, HashRange range, UUID sinkId) {
+  FormerCursors verifyCursors(HashRange range, boolean hasOwnEvents) {
+    Action action = consumer.findResolutionAction();
+    if (action == null && hasOwnEvents) {
+      action = Action.ADOPT;
+    }
+    RestoredBacklog backlog = new RestoredBacklog(consumer);
+    FormerCursors cursors = FormerCursors.EMPTY;
     boolean hasStarted = consumer.registration().start().equals(ConsumerStart.SNAPSHOT);
     for (int i = 0; i < results.size(); i++) {
-      ConsumerConfig.KeyedFeed feed = consumer.formerFeeds().get(i);
+      KeyedFeed feed = consumer.formerFeeds().get(i);
       BatchResult result = results.get(i);
+      RangePositions positions = result.cursor().restrictTo(range);
       hasStarted |= result.cursor().findMaximum().orElse(0) > 0;
-      if (hasStarted && feed.lacksEventsFrom(result.cursor().restrictTo(range))) {
-        return "the sink lacks events that it had at the cluster's backup; restore a newer backup"
-            + " of the sink, or create the consumer again and accept the gap";
+      if (hasStarted && feed.lacksEventsFrom(positions)) {
+        throw new CedarlineException(
+            FeedErrors.HISTORY_TRIMMED,
+            "the sink lacks events that it had at the cluster's backup; restore a newer backup"
+                + " of the sink, or create the consumer again and accept the gap");
       }
-      if (feed.timelines().stream()
-          .anyMatch(
-              timeline ->
-                  timeline.range().overlaps(range) && timeline.refusesSink(sinkId, result))) {
-        return "the sink's cursor for former consumer [%s] follows other events than those of the backup, as after an edit of the sink or a start from old disks; restore a backup of the sink from before that, or set another sink"
-            .formatted(feed.id().consumerUuid());
-      }
+      RangePositions epochIds =
+          Epochs.extractIds(
+              Objects.requireNonNullElse(result.tokens(), RangePositions.EMPTY), positions);
+      cursors =
+          cursors.withCursor(feed.id(), backlog.verifyCursor(feed, positions, epochIds, action));
     }
-    return null;
+    if (hasOtherRestore && !hasOwnEvents) {
+      throw new CedarlineException(
+          CursorResolution.UNVERIFIED_CURSOR,
+          ("another restore has already delivered restored events to this sink. If the sink has"
+                  + " all of them, send %s. Otherwise send %s, which repeats those that it has,"
+                  + " with the same [event_id]")
+              .formatted(
+                  Action.SKIP.formatRequest(consumer.name()),
+                  Action.REPLAY.formatRequest(consumer.name())));
+    }
+    return cursors;
   }
 }

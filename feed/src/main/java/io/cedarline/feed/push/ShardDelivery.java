@@ -1,21 +1,19 @@
 package io.cedarline.feed.push;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.RangePositions;
-import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.sink.BatchResult;
 import io.cedarline.common.sink.SinkBatch;
 import io.cedarline.feed.ConsumerConfig;
 import io.cedarline.feed.FormerCursors;
-import io.cedarline.feed.SinkConfig;
 import io.cedarline.shard.ShardReplica;
 import io.cedarline.shard.command.ShardCommand;
 import io.cedarline.shard.consumer.ConsumerPosition;
 import io.cedarline.shard.consumer.CursorLimit;
+import io.cedarline.shard.consumer.CursorResolution;
+import io.cedarline.shard.consumer.CursorResolution.Action;
 import io.cedarline.shard.consumer.FeedState;
-import io.cedarline.shard.consumer.RefusedCursor;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -36,9 +34,7 @@ final class ShardDelivery {
 
   private final ShardReplica replica;
   private final UUID consumerUuid;
-  private final UUID sinkId;
   private final HashRange range;
-  private final FeatureLevel featureLevel;
   private final Runnable readyListener;
 
   /** The last cursor that the sink reported and that a leader can have sent, or empty. */
@@ -70,24 +66,17 @@ final class ShardDelivery {
 
   private @Nullable String error;
   private boolean hasCheckedFormerCursors;
-  private boolean usesTokens;
   private long idleTickCount;
   private boolean suspendedUntilTick;
   private boolean commandInFlight;
   private boolean closed;
 
   /** {@code readyListener} runs when delivery can continue, before the next tick. */
-  ShardDelivery(
-      ShardReplica replica,
-      UUID consumerUuid,
-      SinkConfig sink,
-      FeatureLevel featureLevel,
-      Runnable readyListener) {
-    this.featureLevel = featureLevel;
+  ShardDelivery(ShardReplica replica, UUID consumerUuid, Runnable readyListener) {
+
     this.readyListener = readyListener;
     this.replica = replica;
     this.consumerUuid = consumerUuid;
-    sinkId = UUID.nameUUIDFromBytes(sink.toAppendUri().toString().getBytes(UTF_8));
     range = replica.getShardId().range();
     maxSentPosition = replica.getFeedState().nextSequence();
   }
@@ -153,21 +142,20 @@ final class ShardDelivery {
     return formerCursors;
   }
 
-  void handleFormerCursors(FormerCursorQuery query, List<BatchResult> results) {
-    String problem = query.findProblem(results, range, sinkId);
-    if (problem == null) {
-      formerCursors = query.extractCursors(results).restrictTo(range);
-    } else {
-      suspend(problem);
+  void handleFormerCursors(FormerCursorQuery query) {
+    try {
+      formerCursors = query.verifyCursors(range, !isStart(getDeliveredPosition()));
+      formerCursorProblem = null;
+    } catch (CedarlineException e) {
+      suspend(e.getReason());
+      formerCursorProblem = e.getReason();
     }
-    formerCursorProblem = problem;
     hasCheckedFormerCursors = true;
   }
 
-  /** A query has no token, so that a sink without tokens can answer it. */
+  /** A query has no token, because it must not change the stored one. */
   SinkBatch addToken(SinkBatch batch) {
-    boolean isRequired = getLatestLimit().requiresTokens() || getCommittedLimit().requiresTokens();
-    return (isRequired && batch.to() > batch.from())
+    return batch.to() > batch.from()
         ? batch.withToken(replica.getFeedState().epochs().computeToken(batch.to()))
         : batch;
   }
@@ -177,36 +165,29 @@ final class ShardDelivery {
     maxSentPosition = Math.max(maxSentPosition, batch.to());
   }
 
-  void handleResult(BatchResult result, Executor loop) {
+  void handleResult(BatchResult result, ConsumerConfig consumer, Executor loop) {
     if (!result.accepted()) {
       formerCursors = FormerCursors.EMPTY;
     }
     RangePositions cursor = result.cursor();
     long position = cursor.findMaximum().orElseThrow();
     long maxPosition = Math.min(maxSentPosition, getLatestLimit().maxPosition());
-    RefusedCursor refused = getLatestLimit().findRefusedCursor(sinkId).orElse(null);
-    if (refused != null && refused.matches(range, cursor)) {
-      refuseUnsentPosition(position, refused.maxPosition(), loop);
-      return;
-    }
     if (position > maxPosition) {
-      refuseUnsentPosition(position, maxPosition, loop);
-      runIfStillLeader(
-          () -> logRefusal(new RefusedCursor(sinkId, cursor, maxPosition), loop), loop);
-      return;
-    }
-    RangePositions tokens = result.tokens();
-    if (tokens != null && findProblem(cursor) == null && !hasExpectedToken(position, tokens)) {
       refuseCursor(
-          "the sink is at sequence number %d, but lacks the token that shard [%s] sends with that position, as after an edit of the sink or a start from old disks"
-              .formatted(position, replica.getShardId()),
+          "the sink is at sequence number %d, beyond the end of what shard [%s] can have sent, at %d"
+              .formatted(position, replica.getShardId(), maxPosition),
           loop);
+      runIfStillLeader(() -> logLimit(maxPosition, loop), loop);
       return;
     }
-    // Every later batch needs an epoch, which a shard logs from feature level 2 on.
-    usesTokens = tokens != null && !replica.getFeedState().epochs().entries().isEmpty();
-    delivered = cursor;
     String problem = findProblem(cursor);
+    String tokenProblem =
+        problem == null ? findTokenProblem(position, result.tokens(), consumer) : null;
+    if (tokenProblem != null) {
+      refuseCursor(tokenProblem, loop);
+      return;
+    }
+    delivered = cursor;
     if (problem == null) {
       acceptCursor(loop);
     } else {
@@ -214,18 +195,45 @@ final class ShardDelivery {
     }
   }
 
-  private boolean hasExpectedToken(long position, RangePositions tokens) {
-    FeedState state = replica.getFeedState();
-    long expected = state.epochs().computeToken(position);
-    boolean isOptional =
-        position <= getLatestLimit().maxTokenlessPosition()
-            || state.findConsumer(consumerUuid).stream()
-                .allMatch(logged -> position == logged.startSequence());
-    return tokens.fillGaps(RangePositions.of(range, SinkBatch.NO_TOKEN)).entries().stream()
-        .allMatch(
-            token ->
-                token.position() == expected
-                    || (isOptional && token.position() == SinkBatch.NO_TOKEN));
+  private @Nullable String findTokenProblem(
+      long position, @Nullable RangePositions tokens, ConsumerConfig consumer) {
+    if (tokens == null) {
+      return "the sink returns no [tokens], so its cursor cannot be verified; upgrade the queue, or"
+          + " make the sink store tokens as in docs/sink-protocol.md";
+    }
+    long expected = replica.getFeedState().epochs().computeToken(position);
+    for (RangePositions.Entry token :
+        tokens.fillGaps(RangePositions.of(range, SinkBatch.NO_TOKEN)).entries()) {
+      boolean isMissing = token.position() == SinkBatch.NO_TOKEN;
+      if (token.position() == expected
+          || (isMissing && (isStart(position) || isAdopted(position, consumer)))) {
+        continue;
+      }
+      return "the sink is at sequence number %d, but lacks the token that shard [%s] sends with that position%s"
+          .formatted(
+              position,
+              replica.getShardId(),
+              isMissing
+                  ? ". If the cursor predates tokens, was not edited and follows no start from old"
+                      + " disks, send "
+                      + Action.ADOPT.formatRequest(consumer.name())
+                  : ", as after an edit of the sink or a start from old disks");
+    }
+    return null;
+  }
+
+  private boolean isStart(long position) {
+    return replica.getFeedState().findConsumer(consumerUuid).stream()
+        .allMatch(logged -> position == logged.startSequence());
+  }
+
+  private boolean isAdopted(long position, ConsumerConfig consumer) {
+    CursorResolution resolution = consumer.resolution();
+    return resolution != null
+        && resolution
+            .adoptedSinkPositions()
+            .restrictTo(range)
+            .equals(RangePositions.of(range, position));
   }
 
   private void acceptCursor(Executor loop) {
@@ -233,12 +241,7 @@ final class ShardDelivery {
     error = null;
     if (needsNewLimit()) {
       // The removal must also supersede this term's limit, which may not be logged yet.
-      proposedLimit =
-          getLatestLimit()
-              .withMaxPosition(maxSentPosition)
-              .withoutMaxPosition()
-              .withRefusedCursor(sinkId, null)
-              .withTokens(usesTokens, maxSentPosition);
+      proposedLimit = getLatestLimit().withMaxPosition(maxSentPosition).withoutMaxPosition();
       logPendingChange(loop);
     }
     // Until that commits, the next leader would refuse the position after a batch, and a trim could
@@ -252,8 +255,6 @@ final class ShardDelivery {
   private boolean needsNewLimit() {
     CursorLimit latest = getLatestLimit();
     if (latest.isActive()
-        || latest.requiresTokens() != usesTokens
-        || latest.findRefusedCursor(sinkId).isPresent()
         || proposedLimit.equals(CursorLimit.NONE)
         || proposedLimit.version() < latest.version()) {
       return true;
@@ -264,12 +265,7 @@ final class ShardDelivery {
             .findConsumer(consumerUuid)
             .map(ConsumerPosition::getLowestAcknowledged)
             .orElse(0L);
-    return hasSecondLevel()
-        && getDeliveredPosition() < Math.max(acknowledgedPosition, proposedPosition);
-  }
-
-  private boolean hasSecondLevel() {
-    return featureLevel.getCommitted() >= FeatureLevel.SECOND;
+    return getDeliveredPosition() < Math.max(acknowledgedPosition, proposedPosition);
   }
 
   private long getDeliveredPosition() {
@@ -285,13 +281,6 @@ final class ShardDelivery {
     if (logged != null && logged.snapshot().isRunning()) {
       logPendingChange(loop);
     }
-  }
-
-  private void refuseUnsentPosition(long position, long maxPosition, Executor loop) {
-    refuseCursor(
-        "the sink is at sequence number %d, beyond the end of what shard [%s] can have sent, at %d"
-            .formatted(position, replica.getShardId(), maxPosition),
-        loop);
   }
 
   private void refuseCursor(String problem, Executor loop) {
@@ -320,15 +309,12 @@ final class ShardDelivery {
             loop);
   }
 
-  private void logRefusal(RefusedCursor refused, Executor loop) {
+  private void logLimit(long maxPosition, Executor loop) {
     if (cursorProblem == null) {
       return;
     }
     if (!getLatestLimit().isActive()) {
-      proposedLimit = getLatestLimit().withMaxPosition(refused.maxPosition());
-    }
-    if (hasSecondLevel()) {
-      proposedLimit = getLatestLimit().withRefusedCursor(sinkId, refused);
+      proposedLimit = getLatestLimit().withMaxPosition(maxPosition);
     }
     logPendingChange(loop);
   }
@@ -418,7 +404,7 @@ final class ShardDelivery {
 
   /** An accepted cursor is always logged, because a higher acknowledgement may still be pending. */
   private ShardCommand createLimitCommand() {
-    if (cursorProblem != null || !hasSecondLevel()) {
+    if (cursorProblem != null) {
       return new ShardCommand.SetCursorLimit(consumerUuid, proposedLimit);
     }
     proposedPosition = getDeliveredPosition();

@@ -13,6 +13,8 @@ import io.cedarline.feed.FeedErrors;
 import io.cedarline.feed.FeedTimeline;
 import io.cedarline.feed.FormerCursors;
 import io.cedarline.shard.consumer.CursorLimit;
+import io.cedarline.shard.consumer.CursorResolution;
+import io.cedarline.shard.consumer.CursorResolution.Action;
 import io.cedarline.shard.consumer.Epochs;
 import io.cedarline.shard.consumer.ReadStarts;
 import java.util.Base64;
@@ -88,7 +90,8 @@ class FeedCursorTest {
     ReadStarts starts =
         new ReadStarts(List.of(new ReadStarts.Entry(7, RangePositions.of(QUARTERS.getFirst(), 3))));
     FeedTimeline timeline =
-        new FeedTimeline(HashRange.ALL, 0, 20, Epochs.EMPTY, CursorLimit.NONE, starts);
+        new FeedTimeline(
+            HashRange.ALL, 0, 20, Epochs.EMPTY.beginEpoch(1000, 0), CursorLimit.NONE, starts);
     return createConsumer(new UUID(9, 9), new UUID(8, 8), false)
         .withFormerFeeds(
             List.of(
@@ -102,7 +105,10 @@ class FeedCursorTest {
   @Test
   void formerCursorIsCheckedOnlyWithinTheSlice() {
     String text =
-        new FeedCursor(HashRange.ALL, RangePositions.of(HashRange.ALL, 5), RangePositions.EMPTY)
+        new FeedCursor(
+                HashRange.ALL,
+                RangePositions.of(HashRange.ALL, 5),
+                RangePositions.of(HashRange.ALL, 1000))
             .encode(CONSUMER);
     ConsumerConfig restored = createRestoredConsumer();
 
@@ -120,7 +126,7 @@ class FeedCursorTest {
             new FeedCursor(
                     HashRange.ALL,
                     RangePositions.of(QUARTERS.getLast(), 5),
-                    RangePositions.EMPTY,
+                    RangePositions.of(QUARTERS.getLast(), 1000),
                     FormerCursors.EMPTY,
                     readId)
                 .encode(CONSUMER);
@@ -130,5 +136,38 @@ class FeedCursorTest {
         .hasMessageContaining("were not restored");
     assertThat(FeedCursor.decodeForRead(encoder.apply(8), restored, null).formerCursors().entries())
         .hasSize(1);
+  }
+
+  private static FeedCursor decodeAfter(Action action, String text, ConsumerConfig consumer) {
+    return FeedCursor.decodeForRead(
+        text, consumer.withResolution(new CursorResolution(action, RangePositions.EMPTY)), null);
+  }
+
+  @Test
+  void gapWithoutAReadIdNeedsAnAdoption() {
+    assertThatThrownBy(() -> FeedCursor.decodeForRead(TEXT, CONSUMER, null))
+        .hasMessageContaining("[POST /_feed/audit/_resolve?action=adopt]");
+    assertThat(FeedCursor.decodeForRead(TEXT, CONSUMER, QUARTERS.get(2)))
+        .isEqualTo(CURSOR.restrictTo(QUARTERS.get(2)));
+    assertThat(decodeAfter(Action.ADOPT, TEXT, CONSUMER).positions()).isEqualTo(CURSOR.positions());
+  }
+
+  @Test
+  void formerCursorOfALaterOrMissingEpochSkipsEventsOnlyIfItIsAdopted() {
+    ConsumerConfig restored = createRestoredConsumer();
+    RangePositions positions = RangePositions.of(HashRange.ALL, 30);
+    for (RangePositions epochIds :
+        List.of(RangePositions.of(HashRange.ALL, 2000), RangePositions.EMPTY)) {
+      String text = new FeedCursor(HashRange.ALL, positions, epochIds).encode(CONSUMER);
+
+      assertThatThrownBy(() -> FeedCursor.decodeForRead(text, restored, null))
+          .hasMessageContainingAll("action=adopt", "action=replay");
+      assertThat(decodeAfter(Action.ADOPT, text, restored).formerCursors())
+          .isEqualTo(FormerCursors.EMPTY.withCursor(CONSUMER.toFeedId(), positions));
+      assertThat(decodeAfter(Action.REPLAY, text, restored).formerCursors())
+          .isEqualTo(
+              FormerCursors.EMPTY.withCursor(
+                  CONSUMER.toFeedId(), RangePositions.of(HashRange.ALL, 0)));
+    }
   }
 }

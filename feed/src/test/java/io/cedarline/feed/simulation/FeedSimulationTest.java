@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.ShardId;
-import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.simulation.SeedRange;
 import io.cedarline.common.simulation.SimulatedRuntime;
 import io.cedarline.feed.ConsumerConfig;
@@ -29,14 +28,12 @@ class FeedSimulationTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void everyFeedHasEachEventOnceAndInOrder(long seed) {
-    new Scenario(seed, FeatureLevel.FIRST).runAndVerify();
-    new Scenario(seed, FeatureLevel.SECOND).runAndVerify();
+    new Scenario(seed).runAndVerify();
   }
 
   @Test
   void seedReplaysTheSameExecution() {
-    assertThat(new Scenario(3, FeatureLevel.SECOND).runAndVerify())
-        .isEqualTo(new Scenario(3, FeatureLevel.SECOND).runAndVerify());
+    assertThat(new Scenario(3).runAndVerify()).isEqualTo(new Scenario(3).runAndVerify());
   }
 
   private static final class Scenario {
@@ -51,8 +48,8 @@ class FeedSimulationTest {
     private final List<Throwable> pullFailures = new ArrayList<>();
     private boolean finished;
 
-    Scenario(long seed, int featureLevel) {
-      cluster = new ModelCluster(seed, 1 + (int) (seed % 3), featureLevel);
+    Scenario(long seed) {
+      cluster = new ModelCluster(seed, 1 + (int) (seed % 3));
       random = cluster.scheduler.createRandom();
       cluster.commitWrites(random.nextInt(20));
       addPushConsumer(Origin.CLIENT);

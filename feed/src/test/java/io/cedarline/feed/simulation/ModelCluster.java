@@ -12,7 +12,6 @@ import io.cedarline.common.id.RangePositions;
 import io.cedarline.common.id.RoutingHash;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.runtime.EventLoop;
-import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.runtime.WorkerPool;
 import io.cedarline.common.simulation.SimulatedRuntime;
 import io.cedarline.common.simulation.SimulatedScheduler;
@@ -67,15 +66,9 @@ final class ModelCluster {
   private final List<Event> committedEvents = new ArrayList<>();
   private final Map<String, Integer> startIndexByConsumer = new HashMap<>();
   private long electionCount;
-  final int featureLevel;
-
-  ModelCluster(long seed, int shardCount) {
-    this(seed, shardCount, FeatureLevel.SECOND);
-  }
 
   /** All shards start with their leader on node 0. */
-  ModelCluster(long seed, int shardCount, int featureLevel) {
-    this.featureLevel = featureLevel;
+  ModelCluster(long seed, int shardCount) {
     scheduler = new SimulatedScheduler(seed);
     sink = new SimulatedSink(scheduler);
     for (int i = 0; i < NODE_COUNT; i++) {
@@ -88,7 +81,6 @@ final class ModelCluster {
 
   private Node startNode() {
     SimulatedRuntime runtime = new SimulatedRuntime(scheduler, "node");
-    runtime.getFeatureLevel().recordCommitted(featureLevel);
     EventLoop loop = runtime.createEventLoop("feed");
     FeedPublisher publisher =
         new FeedPublisher(runtime, loop, sink.createClient(runtime), 24 << 20);
@@ -105,9 +97,7 @@ final class ModelCluster {
   }
 
   private void electLeader(ModelShard shard, Node node) {
-    if (featureLevel >= FeatureLevel.SECOND) {
-      shard.beginEpoch(++electionCount);
-    }
+    shard.beginEpoch(++electionCount << 32);
     leaders.put(shard.id, new ModelReplica(shard, node));
   }
 
@@ -164,7 +154,8 @@ final class ModelCluster {
             new UUID(5, 5),
             "listings",
             null,
-            List.of());
+            List.of(),
+            null);
     startIndexByConsumer.put(name, committedEvents.size());
     updateConsumer(consumer);
     for (ModelReplica leader : leaders.values()) {

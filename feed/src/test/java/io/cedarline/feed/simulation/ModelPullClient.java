@@ -51,14 +51,9 @@ final class ModelPullClient implements RangeReadClient {
     this.slice = slice;
     random = cluster.scheduler.createRandom();
     SimulatedRuntime runtime = new SimulatedRuntime(cluster.scheduler, "coordinator");
-    runtime.getFeatureLevel().recordCommitted(cluster.featureLevel);
     coordinator =
         new PullCoordinator(
-            runtime.createEventLoop("feed"),
-            this,
-            runtime.getFeatureLevel(),
-            0,
-            cluster.scheduler::getNanoTime);
+            runtime.createEventLoop("feed"), this, 0, cluster.scheduler::getNanoTime);
   }
 
   /** Reads from the current cursor without keeping the result. */

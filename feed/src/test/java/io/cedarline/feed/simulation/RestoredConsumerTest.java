@@ -7,7 +7,13 @@ import io.cedarline.common.id.RangePositions;
 import io.cedarline.common.sink.FeedId;
 import io.cedarline.feed.ConsumerConfig;
 import io.cedarline.feed.ConsumerConfig.KeyedFeed;
+import io.cedarline.feed.FeedTimeline;
 import io.cedarline.shard.consumer.ConsumerStart;
+import io.cedarline.shard.consumer.CursorLimit;
+import io.cedarline.shard.consumer.CursorResolution;
+import io.cedarline.shard.consumer.CursorResolution.Action;
+import io.cedarline.shard.consumer.Epochs;
+import io.cedarline.shard.consumer.ReadStarts;
 import io.cedarline.shard.event.Origin;
 import java.time.Duration;
 import java.util.List;
@@ -105,5 +111,37 @@ class RestoredConsumerTest {
     cluster.updateConsumer(consumer);
 
     assertThat(listFailuresByShard(consumer)).containsExactly(true, true);
+  }
+
+  /** The backup ends in epoch 1000, and the sink is at 30. */
+  @ParameterizedTest
+  @CsvSource({"1000, 20, false", "2000, 20, true", "2000, 10, false"})
+  void sinkOfALaterEpochNeedsAResolutionIfEventsWereRestored(
+      long epochId, long endSequence, boolean isRefused) {
+    FeedTimeline timeline =
+        new FeedTimeline(
+            HashRange.ALL,
+            0,
+            endSequence,
+            Epochs.EMPTY.beginEpoch(1000, 0),
+            CursorLimit.NONE,
+            ReadStarts.EMPTY);
+    KeyedFeed feed =
+        new KeyedFeed(
+            FIRST_FEED.id(), FIRST_FEED.cursorKey(), FIRST_FEED.backlogStart(), List.of(timeline));
+    setCursor(feed, HashRange.ALL, 30);
+    long token = Epochs.EMPTY.beginEpoch(epochId, 0).computeToken(30);
+    cluster.sink.getTopic("pricing").editTokens(feed.id(), RangePositions.of(HashRange.ALL, token));
+    ConsumerConfig consumer =
+        cluster.addConsumer("pricing", true, Origin.CLIENT).withFormerFeeds(List.of(feed));
+    cluster.updateConsumer(consumer);
+    cluster.commitWrites(20);
+
+    assertThat(listFailuresByShard(consumer)).containsExactly(isRefused, isRefused);
+    assertThat(cluster.sink.getTopic("pricing").getEvents()).hasSize(isRefused ? 0 : 20);
+
+    cluster.updateConsumer(
+        consumer.withResolution(new CursorResolution(Action.ADOPT, RangePositions.EMPTY)));
+    cluster.assertDeliveredExactly(consumer);
   }
 }

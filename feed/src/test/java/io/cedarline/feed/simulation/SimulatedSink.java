@@ -83,6 +83,11 @@ public final class SimulatedSink {
       cursors.put(feed, cursor);
     }
 
+    /** Replaces the tokens, and keeps the cursor. */
+    public void editTokens(FeedId feed, RangePositions newTokens) {
+      tokens.put(feed, newTokens);
+    }
+
     /** Sets the probability of each of: a lost request, a lost response, and a late duplicate. */
     public void setFaultRate(double newFaultRate) {
       faultRate = newFaultRate;
@@ -93,10 +98,7 @@ public final class SimulatedSink {
       requestDelay = newRequestDelay;
     }
 
-    /**
-     * A sink without tokens ignores them. {@link #restore} and {@link #setCursor} model such a
-     * sink.
-     */
+    /** Removes the stored tokens. A sink without tokens ignores those that it receives. */
     public void setStoresTokens(boolean newStoresTokens) {
       storesTokens = newStoresTokens;
       tokens.clear();
@@ -111,7 +113,7 @@ public final class SimulatedSink {
 
     /** Replaces the content with no events and {@code cursor}, as a restore from backup does. */
     public void restore(FeedId feed, RangePositions cursor) {
-      setStoresTokens(false);
+      tokens.remove(feed);
       events.clear();
       cursors.put(feed, cursor);
     }
@@ -135,9 +137,8 @@ public final class SimulatedSink {
       tokens.putAll(backup.tokens);
     }
 
-    /** Replaces a part of the cursor, and keeps the events. */
+    /** Replaces a part of the cursor, and keeps the events and tokens. */
     public void setCursor(FeedId feed, RangePositions part) {
-      setStoresTokens(false);
       cursors.put(feed, part.fillGaps(cursors.getOrDefault(feed, RangePositions.EMPTY)));
     }
 

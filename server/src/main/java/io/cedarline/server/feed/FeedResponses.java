@@ -43,6 +43,9 @@ final class FeedResponses {
         .forEach(
             feed ->
                 body.withArrayProperty("former_uuids").add(feed.id().consumerUuid().toString()));
+    if (config.resolution() != null) {
+      body.put("resolution", formatConstant(config.resolution().action()));
+    }
     SinkConfig sink = config.sink();
     if (sink != null) {
       ObjectNode sinkBody =

@@ -22,8 +22,10 @@ import io.cedarline.http.RestResponse;
 import io.cedarline.http.Route;
 import io.cedarline.http.Router;
 import io.cedarline.server.security.CredentialParser;
+import io.cedarline.shard.consumer.CursorResolution.Action;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 
 /** Serves consumer administration, pull reads and commits. Thread-safe. */
@@ -57,6 +59,8 @@ public final class FeedRoutes {
     router.add(declareUpdate(DELETE, "").handledBy(this::deleteConsumer));
     router.add(declareUpdate(POST, "/_pause").handledBy(request -> setPaused(request, true)));
     router.add(declareUpdate(POST, "/_resume").handledBy(request -> setPaused(request, false)));
+    router.add(
+        declareUpdate(POST, "/_resolve").withParameters("action").handledBy(this::resolveCursors));
     router.add(
         Route.of(Role.FEED, POST)
             .at(CONSUMER_PATH + "/_commit")
@@ -135,6 +139,20 @@ public final class FeedRoutes {
   private CompletableFuture<RestResponse> setSink(RestRequest request) {
     SinkConfig sink = FeedRequestParser.parseSink(CredentialParser.parseConfidentialBody(request));
     return renderAcknowledgement(feed.setSink(getName(request), sink, getTimeout(request)));
+  }
+
+  private CompletableFuture<RestResponse> resolveCursors(RestRequest request) {
+    if (!request.getParameters().contains("action")) {
+      throw new CedarlineException(
+          ErrorType.ILLEGAL_ARGUMENT,
+          "parameter [action] is required: one of [adopt, replay, skip]");
+    }
+    String action = request.getParameters().getChoice("action", "adopt", "replay", "skip");
+    return renderAcknowledgement(
+        feed.resolveCursors(
+            getName(request),
+            Action.valueOf(action.toUpperCase(Locale.ROOT)),
+            getTimeout(request)));
   }
 
   private CompletableFuture<RestResponse> commitCursor(RestRequest request) {

@@ -172,11 +172,8 @@ public sealed interface ShardCommand {
         output.writeList(set.consumers, ConsumerRegistration::write);
       }
       case Acknowledge acknowledge -> acknowledge.writeFields(output.writeByte(3));
-      case SetCursorLimit set -> {
-        boolean hasSecondLevelFields = set.limit.hasSecondLevelFields();
-        output.writeByte(hasSecondLevelFields ? 21 : 14).writeUuid(set.consumerUuid);
-        set.limit.write(output, hasSecondLevelFields);
-      }
+      case SetCursorLimit set ->
+          set.limit.write(output.writeByte(14).writeUuid(set.consumerUuid), false);
       case RewindConsumer rewind -> {
         output.writeByte(22).writeUuid(rewind.consumerUuid).writeVarLong(rewind.position);
         rewind.limit.write(output, true);

@@ -105,7 +105,7 @@ public record ConsumerPosition(
   }
 
   public boolean hasSecondLevelFields() {
-    return cursorLimit.hasSecondLevelFields() || !readStarts.entries().isEmpty();
+    return !readStarts.entries().isEmpty();
   }
 
   public ConsumerPosition withSnapshot(SnapshotScan scan) {

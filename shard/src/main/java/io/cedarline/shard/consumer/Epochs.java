@@ -11,7 +11,8 @@ import java.util.random.RandomGenerator;
  * Divides a shard's events by the leadership that logged them. After a start from old disks, a
  * shard uses sequence numbers and Raft terms again, but no epoch id.
  *
- * @param entries in ascending order of their first sequence number; empty below feature level 2
+ * @param entries in ascending order of their first sequence number; empty until the first entry
+ *     after feature level 1
  */
 public record Epochs(List<Epoch> entries) {
   public static final Epochs EMPTY = new Epochs(List.of());
@@ -41,6 +42,16 @@ public record Epochs(List<Epoch> entries) {
   public long generateId(long epochMillis, RandomGenerator random) {
     long timeBits = (epochMillis / 1000) << RANDOM_BIT_COUNT;
     return Math.max(timeBits, findId(Long.MAX_VALUE)) + random.nextLong(1, 1L << RANDOM_BIT_COUNT);
+  }
+
+  /** Returns a random id for the events of feature level 1, below that of any leader's epoch. */
+  public static long generateFirstLevelId(RandomGenerator random) {
+    return EMPTY.generateId(0, random);
+  }
+
+  /** Returns whether feature level 1 can have issued {@code position}, and so without an epoch. */
+  boolean isFirstLevelPosition(long position) {
+    return findId(position) < (1L << RANDOM_BIT_COUNT);
   }
 
   /**
@@ -80,9 +91,17 @@ public record Epochs(List<Epoch> entries) {
     return findId(position) ^ position;
   }
 
-  /** Returns the epoch id from which {@link #computeToken} made {@code token}. */
-  public static long extractId(long token, long position) {
-    return token ^ position;
+  /**
+   * Returns the epoch ids from which {@link #computeToken} made the tokens of {@code positions}.
+   */
+  public static RangePositions extractIds(RangePositions tokens, RangePositions positions) {
+    List<RangePositions.Entry> ids = new ArrayList<>();
+    for (RangePositions.Entry token : tokens.entries()) {
+      for (RangePositions.Entry entry : positions.restrictTo(token.range()).entries()) {
+        ids.add(new RangePositions.Entry(entry.range(), token.position() ^ entry.position()));
+      }
+    }
+    return new RangePositions(ids);
   }
 
   private int countEpochsBefore(long position) {

@@ -1,5 +1,6 @@
 package io.cedarline.shard.consumer;
 
+import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.id.RangePositions;
 import io.cedarline.common.id.ShardId;
 import java.util.List;
@@ -62,5 +63,26 @@ public record FeedState(
             "invalid [cursor]: it follows events that shard [%s] has lost, as after a start from old disks; read without a cursor to continue from the committed position"
                 .formatted(shardId))
         : Optional.empty();
+  }
+
+  /**
+   * Throws a 409 if a position in a gap of {@code epochIds} is beyond the events that this shard
+   * has from feature level 1, which alone issued such positions.
+   */
+  public void requireEpochs(
+      String consumerName, RangePositions positions, RangePositions epochIds) {
+    for (RangePositions.Entry entry : positions.entries()) {
+      if (entry.position() >= floorSequence
+          && !epochIds.covers(entry.range())
+          && !epochs.isFirstLevelPosition(entry.position())) {
+        throw new CedarlineException(
+            CursorResolution.UNVERIFIED_CURSOR,
+            ("[cursor] has no epoch for range [%s], and would skip events if the cluster has"
+                 + " started from old disks. Read without a cursor to continue from the committed"
+                 + " position, or send %s to use it anyway")
+                .formatted(
+                    entry.range(), CursorResolution.Action.ADOPT.formatRequest(consumerName)));
+      }
+    }
   }
 }

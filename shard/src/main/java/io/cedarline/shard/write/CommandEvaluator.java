@@ -9,6 +9,7 @@ import io.cedarline.replication.ReplicatedGroup;
 import io.cedarline.shard.backup.ImportPhase;
 import io.cedarline.shard.backup.PageImporter;
 import io.cedarline.shard.command.ShardCommand;
+import io.cedarline.shard.consumer.FeedState;
 import io.cedarline.shard.event.Origin;
 import io.cedarline.shard.log.LogRecord;
 import io.cedarline.shard.log.ShardEntry;
@@ -163,6 +164,14 @@ public final class CommandEvaluator {
     if (problem.isPresent()) {
       throw new CedarlineException(ErrorType.ILLEGAL_ARGUMENT, problem.get());
     }
+    FeedState feed = state.toFeedState();
+    feed.findConsumer(command.acknowledgement().consumerUuid())
+        .ifPresent(
+            consumer ->
+                feed.requireEpochs(
+                    consumer.registration().name(),
+                    command.acknowledgement().positions().restrictTo(state.shardId().range()),
+                    command.epochIds()));
   }
 
   private static boolean isSuperseded(ShardCommand.AcknowledgeDelivery command, ShardState state) {

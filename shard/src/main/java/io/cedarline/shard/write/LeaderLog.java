@@ -3,11 +3,11 @@ package io.cedarline.shard.write;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.ShardId;
-import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.raft.Membership;
 import io.cedarline.shard.command.ShardCommand;
 import io.cedarline.shard.consumer.ConsumerPosition;
 import io.cedarline.shard.consumer.CursorLimit;
+import io.cedarline.shard.consumer.Epochs;
 import io.cedarline.shard.log.LogRecord;
 import io.cedarline.shard.log.ShardEntry;
 import io.cedarline.shard.mutation.ReplicaCounts;
@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Appends one term's entries, and shows the shard as it will be once they are all applied. */
@@ -52,7 +53,7 @@ public final class LeaderLog {
   private long retainedByteCount;
   private ShardState pendingState;
   private long pendingByteCount;
-  private boolean cursorsLimited;
+
   private boolean epochBegun;
   private boolean splitProposed;
   private boolean stopped;
@@ -141,25 +142,22 @@ public final class LeaderLog {
         : pendingEntries.getLast().applied;
   }
 
-  /** Logs what must precede this term's events, once. The feature level can rise during a term. */
+  /** Logs what must precede this term's events, once. */
   private void appendTermEntry() {
-    List<LogRecord> records = cursorsLimited ? new ArrayList<>() : createCursorLimits();
-    boolean beginsEpoch =
-        !epochBegun && context.runtime().getFeatureLevel().getCommitted() >= FeatureLevel.SECOND;
-    if (beginsEpoch) {
-      long epochId =
-          pendingState
-              .history()
-              .epochs()
-              .generateId(
-                  context.runtime().getClock().getEpochMillis(), context.runtime().createRandom());
-      records.add(new LogRecord.Command(new ShardCommand.BeginEpoch(epochId)));
+    if (epochBegun) {
+      return;
     }
-    if (!records.isEmpty()) {
-      appendEntry(records);
+    List<LogRecord> records = createCursorLimits();
+    Epochs epochs = pendingState.history().epochs();
+    RandomGenerator random = context.runtime().createRandom();
+    if (epochs.entries().isEmpty() && pendingState.nextSequence() > 0) {
+      records.add(
+          new LogRecord.Command(new ShardCommand.BeginEpoch(Epochs.generateFirstLevelId(random))));
     }
-    cursorsLimited = true;
-    epochBegun |= beginsEpoch;
+    long epochId = epochs.generateId(context.runtime().getClock().getEpochMillis(), random);
+    records.add(new LogRecord.Command(new ShardCommand.BeginEpoch(epochId)));
+    appendEntry(records);
+    epochBegun = true;
   }
 
   /**
