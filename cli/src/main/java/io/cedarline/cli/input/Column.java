@@ -36,30 +36,22 @@ final class Column {
   private final @Nullable ValueParser parser;
   private final String expectation;
   private final boolean needsFraction;
-  private final boolean isDate;
 
-  /** {@code ignoresZoneNames} converts dates as release 0.2.0 did. */
-  Column(ColumnTypes.Field target, ColumnProfile profile, boolean ignoresZoneNames) {
+  Column(ColumnTypes.Field target, ColumnProfile profile) {
     field = target.name();
     geoPoint = target.geoPoint();
     String type = target.type();
     needsFraction = type.equals(FRACTION_TYPE);
-    isDate = type.equals("date");
     if (INTEGER_TYPES.contains(type)) {
       parser = restrictToIntegers(profile.selectNumberSpelling());
       expectation = "a whole number, without a unit";
     } else if (DECIMAL_TYPES.contains(type)) {
       parser = profile.selectNumberSpelling();
       expectation = "a number, without a unit and with the column's decimal separator";
-    } else if (isDate) {
-      ValueParser dates =
+    } else if (type.equals("date")) {
+      parser =
           ValueParser.combine(
               List.of(profile.selectDateSpelling(), DateStyle.ISO, Column::parseEpochMillis));
-      DateStyle customStyle = profile.getCustomDateStyle();
-      parser =
-          ignoresZoneNames && customStyle != null
-              ? ValueParser.combine(List.of(customStyle::parseTimeBeforeZoneName, dates))
-              : dates;
       expectation = "a date such as 2024-01-31, or one that matches --date-format";
     } else if (type.equals("boolean")) {
       parser = ValueParser.combine(List.of(BooleanStyle.values()));
@@ -98,24 +90,10 @@ final class Column {
     return null;
   }
 
-  boolean isDate() {
-    return isDate;
-  }
-
-  boolean needsFraction() {
-    return needsFraction;
-  }
-
   void addFraction(ObjectNode document) {
     if (needsFraction && document.path(field).isIntegralNumber()) {
       document.putRawValue(field, new RawValue(document.path(field).asText() + ".0"));
     }
-  }
-
-  /** Returns null for text, a null marker and an invalid value. */
-  @Nullable JsonNode parseCell(String cell) {
-    String text = ColumnProfile.normalizeTypedValue(cell);
-    return parser == null || text == null ? null : parser.parseValue(text);
   }
 
   /** Adds the cell to {@code document} unless it is empty. Returns why it is invalid, or null. */

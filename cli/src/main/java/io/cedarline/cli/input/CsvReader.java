@@ -26,10 +26,11 @@ final class CsvReader implements Closeable {
   /** The first line with which a file tells Excel its delimiter. */
   private static final Pattern DELIMITER_LINE = Pattern.compile("(?i)\"?sep=(.)\"?");
 
-  /** The cells have no surrounding spaces, and are in Unicode's composed form (NFC). */
-  record Cells(long line, List<String> values) {}
+  /** The values have no surrounding spaces, and are in Unicode's composed form (NFC). */
+  record Cells(long line, List<String> values, CSVRecord rawRecord) {}
 
   private final char delimiter;
+  private final CSVFormat format;
   private final CSVParser parser;
   private final Iterator<CSVRecord> records;
   private final long skippedLineCount;
@@ -50,7 +51,7 @@ final class CsvReader implements Closeable {
             isDeclared
                 ? declaration.group(1).charAt(0)
                 : selectDelimiter(Objects.requireNonNullElse(firstLine, "")));
-    CSVFormat format =
+    format =
         CSVFormat.RFC4180.builder().setDelimiter(delimiter).setIgnoreSurroundingSpaces(true).get();
     parser = format.parse(options.openReader());
     records = parser.iterator();
@@ -61,7 +62,7 @@ final class CsvReader implements Closeable {
     }
   }
 
-  private static char selectDelimiter(String header) {
+  static char selectDelimiter(String header) {
     String unquoted = QUOTED_TEXT.matcher(header).replaceAll("");
     return Collections.max(
         DELIMITERS,
@@ -71,6 +72,10 @@ final class CsvReader implements Closeable {
 
   char getDelimiter() {
     return delimiter;
+  }
+
+  CSVFormat getFormat() {
+    return format;
   }
 
   /** Returns null at the end of the file. */
@@ -97,7 +102,7 @@ final class CsvReader implements Closeable {
         if (headerCellCount == 0) {
           headerCellCount = values.size();
         }
-        return new Cells(line, values);
+        return new Cells(line, values, record);
       }
     }
   }

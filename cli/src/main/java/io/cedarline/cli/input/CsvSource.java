@@ -12,9 +12,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.apache.commons.csv.CSVFormat;
 import org.jspecify.annotations.Nullable;
 
 /** A CSV file whose first record names the columns. Each further record is one document. */
@@ -33,7 +37,8 @@ final class CsvSource implements RowSource {
   private final int idColumn;
   private final List<ColumnProfile> profiles;
   private final Map<Integer, Column> columns = new LinkedHashMap<>();
-  private @Nullable LegacyConverter legacyConverter;
+  private final CSVFormat format;
+  private final SortedMap<String, Integer> columnIndices = new TreeMap<>();
   private ColumnTypes columnTypes = ColumnTypes.NONE;
   private Cells lastRecord;
 
@@ -47,6 +52,10 @@ final class CsvSource implements RowSource {
       }
       header = firstRecord;
       lastRecord = firstRecord;
+      format = reader.getFormat();
+      for (int i = 0; i < header.values().size(); i++) {
+        columnIndices.putIfAbsent(header.values().get(i), i);
+      }
       idColumn = findIdColumn(header, options.idField);
       // Where the comma separates decimals, spreadsheets use another delimiter.
       boolean defaultsToPoint = reader.getDelimiter() == ',';
@@ -132,7 +141,6 @@ final class CsvSource implements RowSource {
   public Map<String, String> resolveFields(
       FieldMappings mappings, ColumnTypes fixedTypes, Consumer<String> warnings) {
     Map<String, ColumnTypes.Field> documentFields = new LinkedHashMap<>();
-    Map<Integer, ColumnTypes.Field> fieldsByIndex = new LinkedHashMap<>();
     Map<String, String> newFields = new LinkedHashMap<>();
     for (int i = 0; i < profiles.size(); i++) {
       String name = header.values().get(i);
@@ -161,12 +169,10 @@ final class CsvSource implements RowSource {
               mappings.findGeoPoint(path));
       field = fixedTypes.fields().getOrDefault(name, field);
       documentFields.put(name, field);
-      fieldsByIndex.put(i, field);
-      columns.put(i, new Column(field, profile, false));
+      columns.put(i, new Column(field, profile));
     }
     checkDistinctFields(documentFields);
     columnTypes = new ColumnTypes(documentFields);
-    legacyConverter = new LegacyConverter(fieldsByIndex, profiles, idColumn, mappings);
     if (options.datePattern != null
         && documentFields.values().stream().noneMatch(field -> field.type().equals("date"))) {
       warnings.accept(
@@ -235,11 +241,20 @@ final class CsvSource implements RowSource {
   }
 
   @Override
-  public void readRows(Consumer<Row> consumer) throws IOException {
+  public String formatHeader() {
+    String names = new CsvRecordText(format, columnIndices, header).formatRecord();
+    char delimiter = format.getDelimiterString().charAt(0);
+    return "\n".repeat(options.skippedLineCount)
+        + (CsvReader.selectDelimiter(names) == delimiter ? "" : "sep=" + delimiter + "\n")
+        + names;
+  }
+
+  @Override
+  public void readRows(BiConsumer<Row, RecordText> consumer) throws IOException {
     try (CsvReader reader = new CsvReader(options)) {
       reader.readCells();
       for (Cells cells = reader.readCells(); cells != null; cells = reader.readCells()) {
-        consumer.accept(convertRecord(cells));
+        consumer.accept(convertRecord(cells), new CsvRecordText(format, columnIndices, cells));
       }
     }
   }
@@ -268,13 +283,7 @@ final class CsvSource implements RowSource {
     if (problem != null) {
       return new Row.Rejected(cells.line(), problem);
     }
-    return Row.Write.ofDocument(cells.line(), id, document.toString())
-        .withCsvRow(
-            new CsvRow(
-                header.values(),
-                values,
-                columns,
-                options,
-                Objects.requireNonNull(legacyConverter)));
+    columns.values().forEach(column -> column.addFraction(document));
+    return Row.Write.ofDocument(cells.line(), id, document.toString());
   }
 }

@@ -107,17 +107,6 @@ final class DateStyle implements Spelling {
         : TextNode.valueOf(ISO_OFFSET_DATE_TIME.format(date.atTime(time).atOffset(offset)));
   }
 
-  /** Returns the local time of a date with a named zone, and null for any other text. */
-  @Nullable JsonNode parseTimeBeforeZoneName(String text) {
-    TemporalAccessor parsed = (TemporalAccessor) format.parseObject(text, new ParsePosition(0));
-    return parsed != null
-            && parsed.query(TemporalQueries.zone()) != null
-            && parsed.query(TemporalQueries.offset()) == null
-            && parsed.isSupported(ChronoField.INSTANT_SECONDS)
-        ? TextNode.valueOf(ISO_LOCAL_DATE_TIME.format(parsed))
-        : null;
-  }
-
   /** A pattern such as {@code hh:mm} without {@code a} has such fields, but resolves no time. */
   private static boolean hasTimeField(TemporalAccessor parsed) {
     return Arrays.stream(ChronoField.values())

@@ -11,7 +11,6 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.zip.ZipException;
@@ -105,15 +104,34 @@ public final class InputOptions {
     return index;
   }
 
-  /** Returns text that changes whenever an option changes what is read. */
+  public Charset getEncoding() {
+    return encoding;
+  }
+
+  /**
+   * Returns whether {@code description}, from {@link #describeOptions}, differs from these options
+   * at most in how values are converted, so that both read the same records.
+   */
+  public boolean readsSameRecords(String description) {
+    return description.startsWith(describeRecordOptions());
+  }
+
+  private String describeRecordOptions() {
+    return "[%s, %s, %s, %s, %s, "
+        .formatted(idField, getFormat(), encoding, skippedLineCount, delimiter);
+  }
+
+  /** Returns text that changes whenever an option changes what is read. It is stored. */
   public String describeOptions() {
-    return Arrays.asList(
-            idField, getFormat(), encoding, skippedLineCount, delimiter, numberStyle, datePattern)
-        .toString();
+    return describeRecordOptions() + numberStyle + ", " + datePattern + "]";
   }
 
   /** Reads the whole file once, and calls {@code rowListener} for every row. */
   public RowSource scanFile(Runnable rowListener) throws IOException {
+    if (skippedLineCount < 0) {
+      throw new IllegalArgumentException(
+          "--skip-lines (" + skippedLineCount + ") must be at least 0");
+    }
     if (!isCsv() && (delimiter != null || numberStyle != null || datePattern != null)) {
       throw new IllegalArgumentException(
           "--delimiter, --decimal-separator and --date-format apply to CSV only");

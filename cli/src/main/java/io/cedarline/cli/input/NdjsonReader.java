@@ -28,6 +28,7 @@ final class NdjsonReader implements Closeable {
   }
 
   private final BufferedReader reader;
+  private final StringBuilder takenText = new StringBuilder();
   private long lineNumber;
   private @Nullable Line nextLine;
 
@@ -52,7 +53,17 @@ final class NdjsonReader implements Closeable {
   @Nullable Line takeLine() throws IOException {
     Line line = peekLine();
     nextLine = null;
+    if (line != null) {
+      takenText.append(line.text).append('\n');
+    }
     return line;
+  }
+
+  /** Returns the lines that were taken since the last call. */
+  RecordText finishRecord() {
+    String text = takenText.toString();
+    takenText.setLength(0);
+    return () -> text;
   }
 
   private Line parseLine(String text) {

@@ -8,6 +8,7 @@ import io.cedarline.cli.input.NdjsonReader.Line;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +27,7 @@ final class NdjsonSource implements RowSource {
     this.options = options;
     profile = new JsonProfile(options);
     readRows(
-        row -> {
+        (row, _) -> {
           needsIds |= row instanceof Row.Write write && write.needsId();
           rowListener.run();
         },
@@ -55,11 +56,16 @@ final class NdjsonSource implements RowSource {
   }
 
   @Override
-  public void readRows(Consumer<Row> consumer) throws IOException {
+  public String formatHeader() {
+    return "\n".repeat(options.skippedLineCount);
+  }
+
+  @Override
+  public void readRows(BiConsumer<Row, RecordText> consumer) throws IOException {
     readRows(consumer, (_, _) -> {});
   }
 
-  private void readRows(Consumer<Row> consumer, ObjLongConsumer<JsonNode> documents)
+  private void readRows(BiConsumer<Row, RecordText> consumer, ObjLongConsumer<JsonNode> documents)
       throws IOException {
     try (NdjsonReader reader = new NdjsonReader(options)) {
       Line first = reader.peekLine();
@@ -72,8 +78,8 @@ final class NdjsonSource implements RowSource {
       }
       boolean hasInvalidStart = first.object() == null;
       for (; first != null && first.object() == null; first = reader.peekLine()) {
-        consumer.accept(new Row.Rejected(first.number(), first.problem()));
         reader.takeLine();
+        consumer.accept(new Row.Rejected(first.number(), first.problem()), reader.finishRecord());
       }
       boolean hasActions = first != null && first.findAction() != null;
       for (Line line = reader.takeLine(); line != null; line = reader.takeLine()) {
@@ -84,7 +90,7 @@ final class NdjsonSource implements RowSource {
             hasActions
                 ? readAction(line, reader, documents)
                 : convertDocument(line, null, documents);
-        consumer.accept(rejectUnpairedSurrogates(row));
+        consumer.accept(rejectUnpairedSurrogates(row), reader.finishRecord());
       }
     }
   }

@@ -17,26 +17,11 @@ public sealed interface Row {
    *
    * @param metadata the value of its action line, which may lack an id
    * @param body one line of JSON, or null for a delete
-   * @param csvRow null in an NDJSON file
    */
-  record Write(
-      long line, String action, ObjectNode metadata, @Nullable String body, @Nullable CsvRow csvRow)
+  record Write(long line, String action, ObjectNode metadata, @Nullable String body)
       implements Row {
-    Write(long line, String action, ObjectNode metadata, @Nullable String body) {
-      this(line, action, metadata, body, null);
-    }
-
-    Write withCsvRow(CsvRow row) {
-      return new Write(line, action, metadata, body, row);
-    }
-
     public boolean needsId() {
       return body != null && !action.equals("update") && !metadata.has(ID);
-    }
-
-    /** Returns the body to send. Ids derive from {@link #body}, which no template affects. */
-    public @Nullable String formatRequestBody() {
-      return csvRow == null || body == null ? body : csvRow.addFractions(body);
     }
 
     static Write ofDocument(long line, @Nullable String id, String body) {

@@ -3,6 +3,7 @@ package io.cedarline.cli.input;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** A file that has been scanned once. One thread owns it. */
@@ -29,5 +30,8 @@ public interface RowSource {
   boolean needsIds();
 
   /** Passes as many rows as the scan did, in the file's order. */
-  void readRows(Consumer<Row> consumer) throws IOException;
+  void readRows(BiConsumer<Row, RecordText> consumer) throws IOException;
+
+  /** Returns what must precede some of the records, for the same options to read them. */
+  String formatHeader();
 }

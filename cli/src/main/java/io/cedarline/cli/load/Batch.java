@@ -1,6 +1,5 @@
 package io.cedarline.cli.load;
 
-import io.cedarline.cli.input.Row;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -14,7 +13,7 @@ final class Batch {
   private static final long MAX_LENGTH = 4 << 20;
 
   private final List<Item> items = new ArrayList<>();
-  private final List<Row.Rejected> rejections = new ArrayList<>();
+  private final List<Rejection> rejections = new ArrayList<>();
   private long length;
 
   void addItem(Item item) {
@@ -23,8 +22,9 @@ final class Batch {
     length += body == null ? 0 : body.length();
   }
 
-  void addRejection(Row.Rejected rejection) {
+  void addRejection(Rejection rejection) {
     rejections.add(rejection);
+    length += rejection.text().formatContent().length();
   }
 
   int getRowCount() {
@@ -35,8 +35,13 @@ final class Batch {
     return getRowCount() >= maxRowCount || length >= MAX_LENGTH;
   }
 
-  List<Row.Rejected> getRejections() {
+  List<Rejection> getRejections() {
     return rejections;
+  }
+
+  /** Returns whether the ids alone make it safe to send the items again. */
+  boolean isIdempotent() {
+    return items.stream().allMatch(Item::isCreatedOnce);
   }
 
   String describeLines() {

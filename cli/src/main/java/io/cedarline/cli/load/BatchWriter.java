@@ -1,6 +1,5 @@
 package io.cedarline.cli.load;
 
-import io.cedarline.cli.input.Row;
 import io.cedarline.cli.load.SendOptions.UncertainRows;
 import io.cedarline.cli.support.Tasks;
 import java.io.IOException;
@@ -17,7 +16,8 @@ final class BatchWriter {
   private final CheckpointStore store;
   private final BulkSender sender;
   private final SendOptions options;
-  private final Consumer<Row.Rejected> rejectionListener;
+  private final Consumer<Rejection> rejectionListener;
+  private final RejectedRowFile rejectedRows;
   private Checkpoint checkpoint;
 
   BatchWriter(
@@ -25,11 +25,13 @@ final class BatchWriter {
       Checkpoint start,
       BulkSender sender,
       SendOptions options,
-      Consumer<Row.Rejected> rejectionListener) {
+      RejectedRowFile rejectedRows,
+      Consumer<Rejection> rejectionListener) {
     this.store = store;
     this.checkpoint = start;
     this.sender = sender;
     this.options = options;
+    this.rejectedRows = rejectedRows;
     this.rejectionListener = rejectionListener;
   }
 
@@ -49,16 +51,18 @@ final class BatchWriter {
       beginBatch(batch);
     }
     List<BulkSender.Result> results = sendBulks(batch);
-    if (hasExpiredKeys(results) && isResumed && options.uncertainRows == UncertainRows.RESEND) {
+    if (hasUncertainRows(results)
+        && isResumed
+        && (batch.isIdempotent() || options.uncertainRows == UncertainRows.RESEND)) {
       beginBatch(batch);
       results = sendBulks(batch);
     }
-    if (hasExpiredKeys(results) && !(isResumed && options.uncertainRows == UncertainRows.SKIP)) {
+    if (hasUncertainRows(results) && !(isResumed && options.uncertainRows == UncertainRows.SKIP)) {
       throw new IOException(
-          ("the keys of %s are older than [index.idempotency.retention], so the server cannot tell"
-               + " which of those rows it has saved. Run again with --uncertain-rows resend (a row"
-               + " with an id may get a second feed event) or --uncertain-rows skip (rows may be"
-               + " missing).")
+          ("the keys of %s are older than [index.idempotency.retention], or an earlier release sent"
+               + " other bytes with them, so the server cannot tell which of those rows it has"
+               + " saved. Run again with --uncertain-rows resend (a row with an id may get a second"
+               + " feed event) or --uncertain-rows skip (rows may be missing).")
               .formatted(batch.describeLines()));
     }
     sender.checkIndex();
@@ -70,22 +74,29 @@ final class BatchWriter {
     store.writeCheckpoint(checkpoint);
   }
 
-  private void finishBatch(Batch batch, List<BulkSender.Result> results) {
-    List<Row.Rejected> rejections = new ArrayList<>(batch.getRejections());
+  private void finishBatch(Batch batch, List<BulkSender.Result> results) throws IOException {
+    List<Rejection> rejections = new ArrayList<>(batch.getRejections());
     results.forEach(result -> rejections.addAll(result.rejections()));
-    rejections.sort(Comparator.comparingLong(Row.Rejected::line));
+    rejections.sort(Comparator.comparingLong(Rejection::rowNumber));
     rejections.forEach(rejectionListener);
+    if (checkpoint.getRecord().replacesRows() && !rejections.isEmpty()) {
+      // A corrected row would otherwise be appended beside the document of the replaced load.
+      DerivedIds ids = new DerivedIds(checkpoint.getRecord().sha256());
+      sender.deleteDocuments(
+          rejections.stream().map(row -> ids.deriveId(row.rowNumber(), row.text())).toList());
+    }
     long writtenCount = results.stream().mapToLong(BulkSender.Result::writtenCount).sum();
     long unchangedCount = results.stream().mapToLong(BulkSender.Result::unchangedCount).sum();
-    long skippedCount = results.stream().mapToLong(BulkSender.Result::expiredCount).sum();
+    long skippedCount = results.stream().mapToLong(BulkSender.Result::uncertainCount).sum();
     checkpoint =
         checkpoint.finishBatch(
-            new RowCounts(writtenCount, unchangedCount, rejections.size(), skippedCount));
+            new RowCounts(writtenCount, unchangedCount, rejections.size(), skippedCount),
+            rejectedRows.appendRows(checkpoint.rejectedBytes(), rejections));
     store.writeCheckpoint(checkpoint);
   }
 
-  private static boolean hasExpiredKeys(List<BulkSender.Result> results) {
-    return results.stream().anyMatch(result -> result.expiredCount() > 0);
+  private static boolean hasUncertainRows(List<BulkSender.Result> results) {
+    return results.stream().anyMatch(result -> result.uncertainCount() > 0);
   }
 
   private List<BulkSender.Result> sendBulks(Batch batch) {

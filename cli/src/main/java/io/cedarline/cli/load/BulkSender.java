@@ -1,10 +1,11 @@
 package io.cedarline.cli.load;
 
-import io.cedarline.cli.input.CsvRow;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.cli.input.Row;
 import io.cedarline.client.CedarlineClient;
 import io.cedarline.client.Write;
 import io.cedarline.client.WriteResult;
+import io.cedarline.common.json.Json;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class BulkSender {
   /** The answers to the items of a bulk. */
   record Result(
-      int writtenCount, int unchangedCount, int expiredCount, List<Row.Rejected> rejections) {}
+      int writtenCount, int unchangedCount, int uncertainCount, List<Rejection> rejections) {}
 
   private static final String VERSION_CONFLICT = "version_conflict_engine_exception";
   private static final int CONTENT_TOO_LONG = 413;
@@ -28,8 +29,14 @@ final class BulkSender {
   private final CedarlineClient client;
   private final TargetIndex index;
   private final TargetIndex.Description description;
+  private final LoadMappings mappings;
 
-  BulkSender(CedarlineClient client, TargetIndex index, TargetIndex.Description description) {
+  BulkSender(
+      CedarlineClient client,
+      TargetIndex index,
+      TargetIndex.Description description,
+      LoadMappings mappings) {
+    this.mappings = mappings;
     this.client = client;
     this.index = index;
     this.description = description;
@@ -37,7 +44,7 @@ final class BulkSender {
 
   /** Throws unless all bulks so far went to the index that the checkpoint belongs to. */
   void checkIndex() throws IOException {
-    index.checkIdentity(description);
+    mappings.checkIndex();
   }
 
   @Nullable String getAlias() {
@@ -45,27 +52,29 @@ final class BulkSender {
   }
 
   Result sendItems(List<Item> items, Checkpoint batch) throws IOException {
-    List<WriteResult> results = new ArrayList<>(settleItems(items, batch));
-    findLegacyOutcomes(items, batch, results);
+    List<WriteResult> results = settleItems(items, batch);
     int writtenCount = 0;
     int unchangedCount = 0;
-    int expiredCount = 0;
-    List<Row.Rejected> rejections = new ArrayList<>();
+    int uncertainCount = 0;
+    List<Rejection> rejections = new ArrayList<>();
     for (int i = 0; i < items.size(); i++) {
       Item item = items.get(i);
       switch (results.get(i)) {
         case WriteResult.Saved _ -> writtenCount++;
         case WriteResult.Unchanged _ -> unchangedCount++;
         case WriteResult.Rejected(_, var error)
-            when item.hasDerivedId() && VERSION_CONFLICT.equals(error.type()) ->
+            when item.isCreatedOnce() && VERSION_CONFLICT.equals(error.type()) ->
             unchangedCount++;
-        case WriteResult.Failure failure when hasExpiredKey(failure) && !item.hasOwnKey() ->
-            expiredCount++;
+        case WriteResult.Failure failure
+            when (hasExpiredKey(failure)
+                    || hasErrorType(failure, "idempotency_key_reused_exception"))
+                && !item.hasOwnKey() ->
+            uncertainCount++;
         case WriteResult.Failure failure
             when isRowError(failure)
                 || hasExpiredKey(failure)
                 || lacksAlias(item, batch, failure) ->
-            rejections.add(new Row.Rejected(item.write().line(), failure.error().reason()));
+            rejections.add(item.toRejection(failure.error().reason()));
         case WriteResult.Failure failure -> {
           if (hasErrorType(failure, "index_not_found_exception")) {
             checkIndex();
@@ -76,7 +85,7 @@ final class BulkSender {
         }
       }
     }
-    return new Result(writtenCount, unchangedCount, expiredCount, rejections);
+    return new Result(writtenCount, unchangedCount, uncertainCount, rejections);
   }
 
   /**
@@ -114,29 +123,23 @@ final class BulkSender {
   }
 
   private List<Write> createWrites(List<Item> items, Checkpoint batch) {
-    return items.stream()
-        .map(item -> item.toWrite(description, batch, item.write().formatRequestBody()))
-        .toList();
+    return items.stream().map(item -> item.toWrite(description, batch)).toList();
   }
 
-  /** Release 0.2.0 may have sent a resumed row with other bytes, and only those get its outcome. */
-  private void findLegacyOutcomes(List<Item> items, Checkpoint batch, List<WriteResult> results)
-      throws IOException {
-    for (int bodyIndex = 0; ; bodyIndex++) {
-      Map<Integer, Write> writes = new TreeMap<>();
-      for (int i = 0; i < items.size(); i++) {
-        CsvRow row = items.get(i).write().csvRow();
-        if (row != null && hasErrorType(results.get(i), "idempotency_key_reused_exception")) {
-          List<String> bodies = row.formatLegacyBodies(true);
-          if (bodyIndex < bodies.size()) {
-            writes.put(i, items.get(i).toWrite(description, batch, bodies.get(bodyIndex)));
-          }
-        }
+  /** Deletes those documents with {@code ids} that exist. */
+  void deleteDocuments(List<String> ids) throws IOException {
+    List<Write> deletes = new ArrayList<>();
+    for (String id : ids) {
+      ObjectNode metadata = Json.MAPPER.createObjectNode().put("_index", description.name());
+      metadata.put("index_uuid", description.uuid().toString()).put(Row.ID, id);
+      deletes.add(Write.ofBulkItem("delete", metadata, null));
+    }
+    for (WriteResult result : client.writeBulk(deletes)) {
+      if (result instanceof WriteResult.Failure failure) {
+        throw new IOException(
+            "cannot delete the earlier document of a rejected row: %s. Run the same command again to resume."
+                .formatted(failure.error().reason()));
       }
-      if (writes.isEmpty()) {
-        return;
-      }
-      resendWrites(writes, results);
     }
   }
 

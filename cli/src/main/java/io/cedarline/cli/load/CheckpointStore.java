@@ -1,7 +1,10 @@
 package io.cedarline.cli.load;
 
-import io.cedarline.cli.input.RowSource;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.cluster.state.LoadRecord;
 import io.cedarline.common.codec.Codec;
+import io.cedarline.common.json.Json;
 import io.cedarline.storage.disk.AtomicFile;
 import io.cedarline.storage.disk.Disk;
 import io.cedarline.storage.disk.FileSystemDisk;
@@ -10,132 +13,90 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.function.Consumer;
-import java.util.stream.Stream;
-import org.apache.commons.codec.digest.DigestUtils;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.UUID;
 
 /**
  * The directory with the checkpoints of one index. Each is an {@link AtomicFile} that holds a
- * {@link Checkpoint} as JSON, and is named {@code CONTENT_SHA256.checkpoint}, or {@code
- * CONTENT_SHA256-PATH_SHA256.checkpoint} for a further file with that content. {@code
- * PATH_SHA256.ids} is a file's {@link IdLog}. An instance locks one content against other
- * processes, and one thread at a time uses it.
+ * {@link Checkpoint} as JSON, and is named {@code CONTENT_SHA256.checkpoint}. An instance locks one
+ * content against other processes, and one thread at a time uses it.
  */
 final class CheckpointStore implements AutoCloseable {
   private static final int OLDEST_FORMAT_VERSION = 1;
-  private static final int FORMAT_VERSION = 2;
-  private static final int MAX_OTHER_LOG_COUNT = 3;
+  private static final int FORMAT_VERSION = 3;
+  private static final int HASH_LENGTH = 64;
   private static final String SUFFIX = ".checkpoint";
 
   private final Disk disk = new FileSystemDisk();
   private final Path directory;
-  private final String contentHash;
   private final List<Disk.Lock> locks = new ArrayList<>();
 
   CheckpointStore(Path indexDirectory, String contentHash) {
-    this.contentHash = contentHash;
     directory = indexDirectory.toAbsolutePath();
     disk.createDirectories(directory);
-    locks.add(disk.lock(directory.resolve(contentHash + ".lock")));
+    acquireLock(contentHash);
   }
 
-  private AtomicFile<Checkpoint> createFile(Path path) {
-    return new AtomicFile<>(
-        disk, path, OLDEST_FORMAT_VERSION, FORMAT_VERSION, Codec.ofJson(Checkpoint.class));
-  }
-
-  /** Format version 1 has no sequence number, so the files' times order those loads. */
-  LoadHistory readHistory() throws IOException {
-    return readHistory(directory);
-  }
-
-  private LoadHistory readHistory(Path indexDirectory) throws IOException {
-    List<Path> paths = new ArrayList<>();
-    try (DirectoryStream<Path> files = Files.newDirectoryStream(indexDirectory, "*" + SUFFIX)) {
-      files.forEach(paths::add);
-    }
-    return new LoadHistory(
-        paths.stream()
-            .map(this::readLoad)
-            .sorted(Comparator.comparingLong(load -> load.getState().sequence()))
-            .toList());
-  }
-
-  private LoadHistory.Load readLoad(Path path) {
-    Checkpoint checkpoint = createFile(path).read();
-    if (checkpoint.state() == null) {
-      long sequence = path.toFile().lastModified() - Long.MAX_VALUE;
-      checkpoint =
-          checkpoint.withState(
-              LoadState.createLegacy(
-                  sequence, checkpoint.path(), checkpoint.resolveState().legacyRowCount()));
-    }
-    return new LoadHistory.Load(checkpoint, path.toFile().getName().startsWith(contentHash));
-  }
-
-  /** Returns the path of a file's {@link IdLog}, which stays locked until this store closes. */
-  Path lockIdLog(String idPath) {
-    String name = formatIdLogName(idPath);
+  /** Throws if another process holds the lock. It is released when this store closes. */
+  void acquireLock(String name) {
     locks.add(disk.lock(directory.resolve(name + ".lock")));
-    return directory.resolve(name);
   }
 
-  /** Returns the file's latest {@link IdLog}s for other indices. A restore changes the UUID. */
-  List<IdLog> readOtherIdLogs(String idPath, RowSource source) throws IOException {
-    List<IdLog> logs = new ArrayList<>();
-    for (Path other : listOtherDirectories()) {
-      Path path = other.resolve(formatIdLogName(idPath));
-      if (logs.size() < MAX_OTHER_LOG_COUNT && Files.exists(path)) {
-        logs.add(new IdLog(path, idPath, source));
+  Path getPath(LoadRecord record) {
+    return directory.resolve(record.sha256() + SUFFIX);
+  }
+
+  private <T> AtomicFile<T> createFile(Path path, Class<T> type) {
+    return new AtomicFile<>(disk, path, OLDEST_FORMAT_VERSION, FORMAT_VERSION, Codec.ofJson(type));
+  }
+
+  LoadHistory readHistory() throws IOException {
+    List<Checkpoint> checkpoints = new ArrayList<>();
+    try (DirectoryStream<Path> paths = Files.newDirectoryStream(directory, "*" + SUFFIX)) {
+      for (Path path : paths) {
+        ObjectNode json = createFile(path, ObjectNode.class).read();
+        if (json.has("path")) {
+          json.set("state", Json.MAPPER.valueToTree(convertLegacyState(path, json)));
+          json.put("rejectedBytes", 0).remove(List.of("path", "options"));
+        }
+        checkpoints.add(Json.MAPPER.treeToValue(json, Checkpoint.class));
       }
     }
-    return logs;
+    return new LoadHistory(checkpoints);
   }
 
-  List<LoadHistory> readOtherHistories(Consumer<String> warnings) throws IOException {
-    List<LoadHistory> histories = new ArrayList<>();
-    for (Path other : listOtherDirectories()) {
-      try {
-        histories.add(readHistory(other));
-      } catch (IOException | RuntimeException e) {
-        warnings.accept("cannot read the checkpoints of another index in [" + other + "]: " + e);
-      }
-    }
-    return histories;
+  /**
+   * Converts format version 1 or 2. The former has no state, so the files' times order its loads.
+   * The result is never complete, so that the next run repeats the final refresh.
+   */
+  private static LoadState convertLegacyState(Path path, JsonNode json) throws IOException {
+    JsonNode state = json.path("state");
+    String firstPath = json.path("path").asText();
+    Set<String> paths = new TreeSet<>();
+    state.path("paths").fieldNames().forEachRemaining(paths::add);
+    LoadRecord record =
+        new LoadRecord(
+            UUID.randomUUID(),
+            path.toFile().getName().substring(0, HASH_LENGTH),
+            firstPath,
+            json.path("options").asText(),
+            "",
+            false,
+            false,
+            0);
+    return new LoadState(
+        record,
+        LoadState.Kind.LEGACY,
+        state.path("sequence").asLong(Files.getLastModifiedTime(path).toMillis() - Long.MAX_VALUE),
+        paths.isEmpty() ? Set.of(firstPath) : paths,
+        state.path("isRestart").asBoolean());
   }
 
-  /** Returns the directories of other indices, the last modified first. */
-  private List<Path> listOtherDirectories() throws IOException {
-    try (Stream<Path> directories = Files.list(Objects.requireNonNull(directory.getParent()))) {
-      return directories
-          .filter(other -> !other.equals(directory) && Files.isDirectory(other))
-          .map(other -> Map.entry(other, -other.toFile().lastModified()))
-          .sorted(Map.Entry.comparingByValue())
-          .map(Map.Entry::getKey)
-          .toList();
-    }
-  }
-
-  private static String formatIdLogName(String idPath) {
-    return DigestUtils.sha256Hex(idPath) + ".ids";
-  }
-
-  /** Replaces the checkpoint of the same file and content. It is durable when this returns. */
+  /** Replaces the checkpoint of the same content. It is durable when this returns. */
   void writeCheckpoint(Checkpoint checkpoint) {
-    selectFile(checkpoint.path()).write(checkpoint);
-  }
-
-  private AtomicFile<Checkpoint> selectFile(String idPath) {
-    AtomicFile<Checkpoint> pathFile =
-        createFile(directory.resolve(contentHash + "-" + DigestUtils.sha256Hex(idPath) + SUFFIX));
-    AtomicFile<Checkpoint> contentFile = createFile(directory.resolve(contentHash + SUFFIX));
-    return pathFile.exists() || (contentFile.exists() && !contentFile.read().path().equals(idPath))
-        ? pathFile
-        : contentFile;
+    createFile(getPath(checkpoint.getRecord()), Checkpoint.class).write(checkpoint);
   }
 
   @Override

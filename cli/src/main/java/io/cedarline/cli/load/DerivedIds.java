@@ -1,36 +1,57 @@
 package io.cedarline.cli.load;
 
-import com.carrotsearch.hppc.LongIntHashMap;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.cedarline.cli.input.RecordText;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.Base64;
-import org.apache.commons.codec.digest.DigestUtils;
+import java.util.HexFormat;
+import java.util.OptionalLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.commons.codec.digest.MurmurHash3;
 
 /**
- * Gives a row without an id one that follows from the file's path, the row's content and the number
- * of identical rows before it. Inserting or correcting other rows does not change it. It keeps 12
- * to 32 bytes for each distinct row. One thread owns it.
+ * The ids of a file's rows that have none: {@code FILE_HASH.RECORD_NUMBER.RECORD_HASH}. The first
+ * two parts make an id unique. The last lets {@link RepeatedRowCheck} recognise the record's text
+ * under any column types. Immutable.
  */
 final class DerivedIds {
-  private static final int HASH_BYTES = 15;
+  private static final int FILE_HASH_BYTES = 12;
+  private static final Base64.Encoder ENCODER = Base64.getUrlEncoder().withoutPadding();
+  private static final Pattern ID = Pattern.compile("[\\w-]{16}\\.\\d+\\.([\\w-]{11})");
 
-  private final String path;
-  private final LongIntHashMap occurrenceCounts = new LongIntHashMap();
+  private final String prefix;
 
-  DerivedIds(String path) {
-    this.path = path;
+  DerivedIds(String contentHash) {
+    prefix =
+        ENCODER.encodeToString(HexFormat.of().parseHex(contentHash, 0, 2 * FILE_HASH_BYTES)) + ".";
   }
 
-  String deriveId(String content) {
-    byte[] hash = DigestUtils.sha256(path + "\n" + content);
-    int occurrence = occurrenceCounts.addTo(ByteBuffer.wrap(hash).getLong(), 1);
-    return Base64.getUrlEncoder().encodeToString(Arrays.copyOf(hash, HASH_BYTES))
-        + "-"
-        + occurrence;
+  /** {@code rowNumber} counts from 0, and the number in the id from 1. */
+  String deriveId(long rowNumber, RecordText text) {
+    byte[] recordHash = ByteBuffer.allocate(Long.BYTES).putLong(hashRecord(text)).array();
+    return prefix + (rowNumber + 1) + "." + ENCODER.encodeToString(recordHash);
   }
 
-  /** Returns {@code id} without its occurrence number. */
-  static String getPrefix(String id) {
-    return id.substring(0, id.lastIndexOf('-') + 1);
+  boolean containsId(String id) {
+    return id.startsWith(prefix);
+  }
+
+  static long hashRecord(RecordText text) {
+    return hashText(text.formatContent());
+  }
+
+  static long hashText(String text) {
+    return MurmurHash3.hash128x64(text.getBytes(UTF_8))[0];
+  }
+
+  /** Returns the {@link #hashRecord} in {@code id}, if it is a derived id of any file. */
+  static OptionalLong parseRecordHash(String id) {
+    Matcher matcher = ID.matcher(id);
+    return matcher.matches()
+        ? OptionalLong.of(
+            ByteBuffer.wrap(Base64.getUrlDecoder().decode(matcher.group(1))).getLong())
+        : OptionalLong.empty();
   }
 }

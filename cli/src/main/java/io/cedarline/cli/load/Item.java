@@ -1,17 +1,21 @@
 package io.cedarline.cli.load;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.cli.input.RecordText;
 import io.cedarline.cli.input.Row;
 import io.cedarline.client.Write;
 import io.cedarline.common.json.Json;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A row that is ready to send.
  *
- * @param hasDerivedId if so, it is a {@code create}, and a conflict means that it was loaded before
+ * @param isCreatedOnce if so, it has a derived id, and a conflict means that it was loaded before
  */
-record Item(long rowNumber, Row.Write write, boolean hasDerivedId) {
+record Item(long rowNumber, RecordText text, Row.Write write, boolean isCreatedOnce) {
+  Rejection toRejection(String reason) {
+    return new Rejection(rowNumber, text, write.line(), reason);
+  }
+
   String getDocumentId() {
     return write.metadata().path(Row.ID).asText();
   }
@@ -28,7 +32,7 @@ record Item(long rowNumber, Row.Write write, boolean hasDerivedId) {
    * A key from the file takes precedence over the batch's. Its write goes to the batch's alias, so
    * that the server also looks for the key in the alias's former write indices.
    */
-  Write toWrite(TargetIndex.Description index, Checkpoint batch, @Nullable String body) {
+  Write toWrite(TargetIndex.Description index, Checkpoint batch) {
     ObjectNode metadata = Json.MAPPER.createObjectNode();
     metadata.put("_index", index.name()).put("idempotency_key", batch.createKey(rowNumber));
     metadata.setAll(write.metadata());
@@ -42,6 +46,6 @@ record Item(long rowNumber, Row.Write write, boolean hasDerivedId) {
         metadata.put("index_uuid", index.uuid().toString());
       }
     }
-    return Write.ofBulkItem(hasDerivedId ? "create" : write.action(), metadata, body);
+    return Write.ofBulkItem(write.action(), metadata, write.body());
   }
 }

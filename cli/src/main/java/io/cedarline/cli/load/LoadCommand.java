@@ -1,29 +1,19 @@
 package io.cedarline.cli.load;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.cedarline.cli.input.FieldMappings;
 import io.cedarline.cli.input.InputOptions;
-import io.cedarline.cli.input.Row;
 import io.cedarline.cli.input.RowSource;
 import io.cedarline.cli.support.ConnectionOptions;
 import io.cedarline.cli.support.ProgressBar;
 import io.cedarline.client.CedarlineClient;
 import io.cedarline.client.http.ApiClient;
-import io.cedarline.client.http.ApiResponse;
 import io.cedarline.client.http.RetryPolicy;
-import io.cedarline.common.json.Json;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Locale;
-import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.function.Function;
-import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -62,19 +52,17 @@ public final class LoadCommand implements Callable<Integer> {
 
   @Mixin private SendOptions sendOptions;
 
-  @Option(
-      names = "--restart",
-      description = "Loads the whole file again, although it or an earlier version was loaded.")
-  private boolean restarts;
+  @Mixin private RepeatOptions repeatOptions;
 
   @Option(
       names = "--state-directory",
       paramLabel = "DIR",
       defaultValue = "${env:XDG_STATE_HOME:-${sys:user.home}/.local/state}/cedarline/load",
-      description = "Holds the checkpoints.")
+      description = "Holds the checkpoints and the rejected rows.")
   private Path stateDirectory;
 
   private long rowCount;
+  private @Nullable LoadMappings mappings;
 
   @Override
   public Integer call() throws IOException {
@@ -89,63 +77,59 @@ public final class LoadCommand implements Callable<Integer> {
     TargetIndex index = new TargetIndex(client, input.getIndex(), retryPolicy);
     TargetIndex.Description description = index.prepareIndex(definition, this::printWarning);
     Path indexDirectory = stateDirectory.resolve(description.uuid().toString());
-    RowCounts counts;
+    LoadRequest request =
+        new LoadRequest(
+            file,
+            input.describeOptions(),
+            rowCount,
+            repeatOptions,
+            () -> resolveMappings(index, description, source));
     try (CheckpointStore store = new CheckpointStore(indexDirectory, file.contentHash())) {
-      LoadHistory.Request request =
-          new LoadHistory.Request(
-              file,
-              input.describeOptions(),
-              rowCount,
-              source.needsIds(),
-              restarts,
-              sendOptions.uncertainRows);
-      Function<List<String>, Set<String>> existingIdFinder =
-          ids ->
-              ids.stream()
-                  .gather(Gatherers.windowFixed(LegacyIdLookup.IDS_PER_REQUEST))
-                  .flatMap(window -> index.findExistingIds(description, window).stream())
-                  .collect(Collectors.toSet());
-      Checkpoint checkpoint =
-          store
-              .readHistory()
-              .findStart(
-                  request,
-                  new IdPathLookup(
-                      store,
-                      source,
-                      description,
-                      existingIdFinder,
-                      () -> index.isEmpty(description),
-                      this::printWarning));
-      if (checkpoint.firstRow() > 0 && checkpoint.firstRow() == rowCount) {
+      Checkpoint checkpoint = store.readHistory().findStart(request);
+      RejectedRowFile rejectedRows =
+          new RejectedRowFile(
+              indexDirectory, checkpoint.getRecord().loadId(), input.isCsv() ? "csv" : "ndjson");
+      boolean isComplete = checkpoint.getRecord().complete();
+      if (isComplete || (rowCount > 0 && checkpoint.firstRow() == rowCount)) {
         printResult("This file was loaded before, so nothing is sent; --restart loads it again.");
       } else {
-        LoadState state = checkpoint.resolveState();
-        Map<String, String> newFields =
-            source.resolveFields(description.mappings(), state.columnTypes(), this::printWarning);
-        IdLog idLog =
-            input.isCsv() && source.needsIds()
-                ? new IdLog(store.lockIdLog(checkpoint.path()), checkpoint.path(), source)
-                : null;
-        if (idLog != null && !description.isNew() && state.needsLegacyLookup()) {
-          assignLegacyIds(source, store, checkpoint, idLog, existingIdFinder);
-        }
-        FieldMappings mappings = description.mappings();
-        if (!tryMapNewFields(index, newFields, mappings)) {
-          mappings = mappings.withoutNewFields();
-          source.resolveFields(mappings, state.columnTypes(), _ -> {});
-        }
-        mapDecimalFields(index, source.defineDecimalFields(mappings));
-        checkpoint = checkpoint.withState(state.beginWriting(source.getColumnTypes()));
+        request.mappings().get().addNewFields(this::printResult);
         BulkSender sender =
-            new BulkSender(new CedarlineClient(client, retryPolicy), index, description);
+            new BulkSender(
+                new CedarlineClient(client, retryPolicy),
+                index,
+                description,
+                request.mappings().get());
         BatchWriter writer =
-            new BatchWriter(store, checkpoint, sender, sendOptions, this::printRejection);
-        checkpoint = loadRows(source, file, checkpoint, idLog, writer);
+            new BatchWriter(
+                store, checkpoint, sender, sendOptions, rejectedRows, this::printRejection);
+        checkpoint = loadRows(source, file, checkpoint, writer);
       }
       index.refreshIndex();
-      store.writeCheckpoint(checkpoint.withState(checkpoint.resolveState().finishRefresh()));
-      counts = checkpoint.counts();
+      if (!isComplete) {
+        rejectedRows.finishFile(
+            checkpoint.rejectedBytes(), source.formatHeader(), input.getEncoding());
+        checkpoint = checkpoint.markComplete();
+      }
+      store.writeCheckpoint(checkpoint);
+      return reportOutcome(checkpoint.counts(), rejectedRows.getPath());
+    }
+  }
+
+  private LoadMappings resolveMappings(
+      TargetIndex index, TargetIndex.Description description, RowSource source) {
+    if (mappings == null) {
+      mappings = new LoadMappings(index, description, source, this::printWarning);
+    }
+    return mappings;
+  }
+
+  /** Returns the exit code. */
+  private int reportOutcome(RowCounts counts, Path rejectedRowPath) {
+    if (Files.exists(rejectedRowPath)) {
+      printResult(
+          "The rejected rows are in [%s]. Correct that file, and load it with the same options and --append."
+              .formatted(rejectedRowPath));
     }
     printResult(
         String.format(
@@ -169,76 +153,21 @@ public final class LoadCommand implements Callable<Integer> {
     }
   }
 
-  private void assignLegacyIds(
-      RowSource source,
-      CheckpointStore store,
-      Checkpoint start,
-      IdLog idLog,
-      Function<List<String>, Set<String>> existingIdFinder)
-      throws IOException {
-    List<IdLog> otherLogs = store.readOtherIdLogs(start.path(), source);
-    try (ProgressBar progress = new ProgressBar(getErrorOutput(), "Looking up rows", rowCount)) {
-      Set<Integer> retypedColumnIndices =
-          new RetypedColumnProbe(start.path(), rowCount)
-              .findColumnIndices(source, existingIdFinder);
-      new LegacyIdLookup(start, idLog, otherLogs, retypedColumnIndices, existingIdFinder)
-          .assignIds(source, sendOptions.uncertainRows, () -> progress.advance(1));
-    }
-  }
-
-  /** Returns false if the credential may not map fields, and the index has templates. */
-  private boolean tryMapNewFields(
-      TargetIndex index, Map<String, String> newFields, FieldMappings mappings) throws IOException {
-    if (newFields.isEmpty()) {
-      return true;
-    }
-    ApiResponse response = index.addFields(newFields);
-    if (response.status() == 403 && mappings.hasTemplates()) {
-      printWarning(
-          "the fields %s are left to dynamic mapping. %s".formatted(newFields.keySet(), response));
-      return false;
-    }
-    response.checkSuccess();
-    printResult("Mapped new fields: " + newFields);
-    return true;
-  }
-
-  /** A refusal does not stop the load, because dynamic mapping needs no admin role. */
-  private void mapDecimalFields(TargetIndex index, Map<String, JsonNode> definitions)
-      throws IOException {
-    if (definitions.isEmpty()) {
-      return;
-    }
-    ApiResponse response = index.putProperties(Json.MAPPER.valueToTree(definitions));
-    if (response.status() == 400 || response.status() == 403) {
-      printWarning(
-          "cannot map the fields %s, so a whole first value makes them integers, which truncates later values; map them before the load. %s"
-              .formatted(definitions.keySet(), response));
-    } else {
-      response.checkSuccess();
-      printResult("Mapped new fields for fractions: " + definitions);
-    }
-  }
-
   private Checkpoint loadRows(
-      RowSource source,
-      FileSnapshot file,
-      Checkpoint start,
-      @Nullable IdLog idLog,
-      BatchWriter writer)
+      RowSource source, FileSnapshot file, Checkpoint start, BatchWriter writer)
       throws IOException {
     if (start.endRow() > 0) {
       printResult(String.format(Locale.ROOT, "Resuming after %,d rows.", start.firstRow()));
     }
     try (ProgressBar progress = new ProgressBar(getErrorOutput(), "Loading", rowCount)) {
       int batchRowCount = sendOptions.bulkSize * sendOptions.concurrency;
-      new RowPipeline(start, idLog, writer, batchRowCount, file::checkUnchanged, progress)
+      new RowPipeline(start, writer, batchRowCount, file::checkUnchanged, progress)
           .loadRows(source);
     }
     return writer.getCheckpoint();
   }
 
-  private void printRejection(Row.Rejected rejection) {
+  private void printRejection(Rejection rejection) {
     printDiagnostic("Rejected line " + rejection.line() + ": " + rejection.reason());
   }
 

@@ -1,68 +1,37 @@
 package io.cedarline.cli.load;
 
-import io.cedarline.cli.input.ColumnTypes;
-import java.util.Map;
+import io.cedarline.cluster.state.LoadRecord;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
- * The part of a {@link Checkpoint} that batches do not change. Format version 1 lacks it.
+ * The part of a {@link Checkpoint} that batches do not change.
  *
  * @param sequence orders the loads into one index; negative if the load began with format version 1
- * @param paths each path under which the file was named, as given and with links resolved, and the
- *     sequence of the last command that did so
- * @param inodes the same for each {@link FileSnapshot#inode}
- * @param isRestart whether it follows another load of the file
- * @param needsRefresh true until the final refresh has succeeded
- * @param needsLegacyLookup false once {@link LegacyIdLookup} has run for this load
- * @param legacyRowCount the rows that release 0.2.0 has loaded, until that lookup has checked them
+ * @param paths each path under which the file was named, as given and with links resolved
+ * @param isRestart whether another load of the file, or a run with another checkpoint, preceded it
  */
 record LoadState(
-    long sequence,
-    Map<String, Long> paths,
-    Map<String, Long> inodes,
-    ColumnTypes columnTypes,
-    boolean isRestart,
-    boolean needsRefresh,
-    boolean needsLegacyLookup,
-    long legacyRowCount) {
-  LoadState addFile(FileSnapshot file, long commandSequence) {
-    Map<String, Long> allPaths = new TreeMap<>(paths);
-    file.getPaths().forEach(path -> allPaths.put(path, commandSequence));
-    Map<String, Long> allInodes = new TreeMap<>(inodes);
-    allInodes.put(file.inode(), commandSequence);
-    // A path that is replaced before each command would otherwise add an inode each time.
-    allInodes.values().retainAll(Set.copyOf(allPaths.values()));
-    return new LoadState(
-        sequence,
-        allPaths,
-        allInodes,
-        columnTypes,
-        isRestart,
-        needsRefresh,
-        needsLegacyLookup,
-        legacyRowCount);
+    LoadRecord record, Kind kind, long sequence, Set<String> paths, boolean isRestart) {
+  /** Where the ids come from, and what has the record. */
+  enum Kind {
+    /** Every row has its own id, and only the checkpoint has the record. */
+    OWN_IDS,
+    /** Some ids are derived, and the index has the record. */
+    RECORDED,
+    /** Some ids are derived, but the feature level was too low for the index to take the record. */
+    UNRECORDED,
+    /** Begun by release 0.3.0 or earlier, which derived other ids. */
+    LEGACY
   }
 
-  /** Returns the state of a checkpoint of format version 1. */
-  static LoadState createLegacy(long sequence, String path, long loadedRowCount) {
-    return new LoadState(
-        sequence,
-        Map.of(path, sequence),
-        Map.of(),
-        ColumnTypes.NONE,
-        false,
-        false,
-        true,
-        loadedRowCount);
+  LoadState addPaths(Set<String> newPaths) {
+    Set<String> allPaths = new TreeSet<>(paths);
+    allPaths.addAll(newPaths);
+    return new LoadState(record, kind, sequence, allPaths, isRestart);
   }
 
-  LoadState beginWriting(ColumnTypes types) {
-    return new LoadState(sequence, paths, inodes, types, isRestart, true, false, 0);
-  }
-
-  LoadState finishRefresh() {
-    return new LoadState(
-        sequence, paths, inodes, columnTypes, isRestart, false, needsLegacyLookup, legacyRowCount);
+  LoadState withRecord(LoadRecord newRecord, Kind newKind) {
+    return new LoadState(newRecord, newKind, sequence, paths, isRestart);
   }
 }

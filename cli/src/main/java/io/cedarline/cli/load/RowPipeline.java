@@ -1,17 +1,16 @@
 package io.cedarline.cli.load;
 
+import io.cedarline.cli.input.RecordText;
 import io.cedarline.cli.input.Row;
 import io.cedarline.cli.input.RowSource;
 import io.cedarline.cli.support.ProgressBar;
 import io.cedarline.cli.support.Tasks;
 import io.cedarline.common.index.Limits;
 import java.io.IOException;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Gathers rows into batches from a checkpoint on, and reads the next batch while one is written.
@@ -24,8 +23,6 @@ final class RowPipeline {
   private final Runnable fileCheck;
   private final ProgressBar progress;
   private final DerivedIds derivedIds;
-  private final RowIdentity.Factory identities;
-  private final @Nullable IdLog idLog;
   private final ExecutorService executor = Executors.newSingleThreadExecutor();
   private Future<?> previousBatch = CompletableFuture.completedFuture(null);
   private Batch batch = new Batch();
@@ -34,19 +31,16 @@ final class RowPipeline {
   /** {@code fileCheck} throws if the file has changed, and runs before each batch is written. */
   RowPipeline(
       Checkpoint start,
-      @Nullable IdLog idLog,
       BatchWriter writer,
       int maxRowCount,
       Runnable fileCheck,
       ProgressBar progress) {
     this.start = start;
-    this.idLog = idLog;
     this.writer = writer;
     this.maxRowCount = maxRowCount;
     this.fileCheck = fileCheck;
     this.progress = progress;
-    derivedIds = new DerivedIds(start.path());
-    identities = new RowIdentity.Factory(start.path());
+    derivedIds = new DerivedIds(start.getRecord().sha256());
   }
 
   void loadRows(RowSource source) throws IOException {
@@ -62,38 +56,41 @@ final class RowPipeline {
     }
   }
 
-  private void addRow(Row row) {
+  private void addRow(Row row, RecordText text) {
     long rowNumber = rowCount++;
-    // Rows before the checkpoint count as occurrences too.
-    Item item = row instanceof Row.Write write ? createItem(rowNumber, write) : null;
     if (rowNumber < start.firstRow()) {
       progress.advance(1);
       return;
     }
-    if (row instanceof Row.Rejected rejection) {
-      batch.addRejection(rejection);
-    } else if (item != null && !isTooLarge(item.write())) {
-      batch.addItem(item);
-    } else {
-      batch.addRejection(
-          new Row.Rejected(
-              row.line(), "the document has more than " + Limits.MAX_DOCUMENT_BYTES + " bytes"));
+    switch (row) {
+      case Row.Rejected(long line, String reason) ->
+          batch.addRejection(new Rejection(rowNumber, text, line, reason));
+      case Row.Write write when isTooLarge(write) ->
+          batch.addRejection(
+              new Rejection(
+                  rowNumber,
+                  text,
+                  row.line(),
+                  "the document has more than " + Limits.MAX_DOCUMENT_BYTES + " bytes"));
+      case Row.Write write -> batch.addItem(createItem(rowNumber, text, write));
     }
     if (rowCount <= start.endRow() ? rowCount == start.endRow() : batch.isFull(maxRowCount)) {
       submitBatch();
     }
   }
 
-  private Item createItem(long rowNumber, Row.Write write) {
-    boolean needsId = write.needsId();
-    if (needsId) {
-      String id =
-          idLog == null
-              ? derivedIds.deriveId(Objects.requireNonNull(write.body()))
-              : idLog.resolveDocumentId(identities.identifyRow(write));
-      write.metadata().put(Row.ID, id);
+  private Item createItem(long rowNumber, RecordText text, Row.Write write) {
+    if (!write.needsId()) {
+      return new Item(rowNumber, text, write, false);
     }
-    return new Item(rowNumber, write, needsId);
+    write.metadata().put(Row.ID, derivedIds.deriveId(rowNumber, text));
+    boolean isCreatedOnce = !start.getRecord().replacesRows();
+    String action = isCreatedOnce ? "create" : "index";
+    return new Item(
+        rowNumber,
+        text,
+        new Row.Write(write.line(), action, write.metadata(), write.body()),
+        isCreatedOnce);
   }
 
   /** A longer document could make the server refuse the whole bulk, rather than the one item. */
@@ -105,9 +102,6 @@ final class RowPipeline {
     Batch fullBatch = batch;
     batch = new Batch();
     fileCheck.run();
-    if (idLog != null) {
-      idLog.flushEntries();
-    }
     Tasks.awaitResult(previousBatch);
     previousBatch =
         executor.submit(

@@ -54,11 +54,11 @@ class InputTest {
         source.defineDecimalFields(new FieldMappings(Json.MAPPER.readTree(mappings)));
     List<String> rows = new ArrayList<>();
     source.readRows(
-        row ->
+        (row, _) ->
             rows.add(
                 switch (row) {
                   case Row.Write write ->
-                      (write.action() + " " + write.metadata() + " " + write.formatRequestBody())
+                      (write.action() + " " + write.metadata() + " " + write.body())
                           .replace('"', '\'');
                   case Row.Rejected rejection ->
                       "line " + rejection.line() + ": " + rejection.reason();

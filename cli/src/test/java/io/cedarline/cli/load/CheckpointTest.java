@@ -2,17 +2,21 @@ package io.cedarline.cli.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cedarline.cluster.state.LoadRecord;
+import java.util.Set;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 class CheckpointTest {
   @Test
   void skippedRowsMayHaveBeenWrittenUnlikeRejectedRows() {
+    LoadRecord record = new LoadRecord(new UUID(0, 1), "", "a.csv", "", "", false, false, 0);
     Checkpoint batch =
-        Checkpoint.createInitial("/a.csv", "", LoadState.createLegacy(0, "/a.csv", 0))
+        Checkpoint.createInitial(new LoadState(record, LoadState.Kind.OWN_IDS, 1, Set.of(), false))
             .beginBatch(1);
     RowCounts rejectedRow = new RowCounts(0, 0, 1, 0);
     RowCounts skippedRow = new RowCounts(0, 0, 0, 1);
-    assertThat(batch.finishBatch(rejectedRow).mayHaveWritten()).isFalse();
-    assertThat(batch.finishBatch(skippedRow).mayHaveWritten()).isTrue();
+    assertThat(batch.finishBatch(rejectedRow, 0).mayHaveWritten()).isFalse();
+    assertThat(batch.finishBatch(skippedRow, 0).mayHaveWritten()).isTrue();
   }
 }

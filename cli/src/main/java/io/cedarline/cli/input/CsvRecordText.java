@@ -1,0 +1,26 @@
+package io.cedarline.cli.input;
+
+import io.cedarline.cli.input.CsvReader.Cells;
+import java.util.SortedMap;
+import org.apache.commons.csv.CSVFormat;
+
+/** The text of a CSV record. {@code columnIndices} has the index of each column by its name. */
+record CsvRecordText(CSVFormat format, SortedMap<String, Integer> columnIndices, Cells cells)
+    implements RecordText {
+  @Override
+  public String formatRecord() {
+    return format.format(cells.rawRecord().stream().toArray()) + "\n";
+  }
+
+  @Override
+  public String formatContent() {
+    StringBuilder content = new StringBuilder();
+    columnIndices.forEach(
+        (name, index) -> {
+          if (index < cells.values().size() && !cells.values().get(index).isEmpty()) {
+            content.append(name).append('\0').append(cells.values().get(index)).append('\0');
+          }
+        });
+    return content.toString();
+  }
+}
