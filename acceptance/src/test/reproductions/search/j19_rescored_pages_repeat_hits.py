@@ -1,11 +1,12 @@
-"""J19 (S9): consecutive pages of a search with `rescore` repeat some hits and skip others.
+"""J19 (S9): a later page beyond the window of a `rescore` that lowers scores could repeat hits, so
+it must be refused.
 
 --control uses a window that covers both pages.
 """
 
 from search_support import create_index, index_documents, list_ids, run_search
 
-from cluster import CONTROL, Cluster, run_reproduction
+from cluster import CONTROL, Cluster, run_reproduction, send_request
 
 
 def create_query(field):
@@ -27,6 +28,13 @@ def main(page_bounds=((0, 5), (5, 5))):
             },
         }
         body = {"query": create_query("rank"), "rescore": rescore}
+        if not CONTROL:
+            start, size = page_bounds[1]
+            later_page = {**body, "from": start, "size": size}
+            status, response = send_request(url, "POST", "/listings/_search", later_page)
+            if status != 400 or "[window_size]" not in response["error"]["reason"]:
+                return f"the page beyond the window has status {status}: {response}"
+            rescore["window_size"] = 10
         pages = [
             list_ids(run_search(url, "listings", {**body, "from": start, "size": size}))
             for start, size in page_bounds

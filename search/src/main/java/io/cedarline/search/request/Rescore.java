@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * Queries that change the scores of a node's best hits, one after another.
  *
  * @param hitCount how many hits the node ranks: the largest window, or the end of the page
- * @param sortedHitCount how many of them a stage reorders: the largest window, or the page size. It
- *     does not depend on {@code from}, so all pages are parts of one order.
+ * @param sortedHitCount how many of them a stage reorders: the largest window, or the whole first
+ *     page if hits from beyond that window can overtake those in it
  */
 public record Rescore(List<Stage> stages, int hitCount, int sortedHitCount) {
   private static final int DEFAULT_WINDOW_SIZE = 10;
@@ -29,6 +29,10 @@ public record Rescore(List<Stage> stages, int hitCount, int sortedHitCount) {
     AVG,
     MAX,
     MIN;
+
+    boolean canLowerScore() {
+      return this != TOTAL && this != MAX;
+    }
 
     float combine(float first, float second) {
       return switch (this) {
@@ -60,8 +64,21 @@ public record Rescore(List<Stage> stages, int hitCount, int sortedHitCount) {
     }
     QueryLimits.checkLimit("the number of [rescore] stages", bodies.size(), MAX_STAGE_COUNT);
     List<Stage> stages = bodies.stream().map(Rescore::parseStage).toList();
-    int sortedHitCount = stages.stream().mapToInt(Stage::windowSize).reduce(size, Math::max);
-    return new Rescore(stages, Math.max(sortedHitCount, from + size), sortedHitCount);
+    int windowSize = stages.stream().mapToInt(Stage::windowSize).max().orElseThrow();
+    int hitCount = Math.max(windowSize, from + size);
+    if (stages.stream().noneMatch(stage -> stage.mode().canLowerScore())) {
+      return new Rescore(stages, hitCount, windowSize);
+    }
+    // Beyond the window, the order depends on the size of the first page, which is unknown here.
+    if (from > 0 && size > 0 && hitCount > windowSize) {
+      throw new CedarlineException(
+          ErrorType.ILLEGAL_ARGUMENT,
+          ("[from] + [size] is %d, but the [window_size] of [rescore] is %d, and its [score_mode]"
+                  + " can lower scores, so pages could repeat or skip hits; use one [window_size]"
+                  + " that covers all pages, or the [score_mode] [total] or [max]")
+              .formatted(hitCount, windowSize));
+    }
+    return new Rescore(stages, hitCount, hitCount);
   }
 
   private static Stage parseStage(JsonNode body) {

@@ -181,23 +181,42 @@ class RankingTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"5, 5", "3, 5", "7, 4", "1, 1"})
-  void pagesOfARescoreThatLowersScoresHaveEachHitOnce(int windowSize, int size) {
-    List<String> ids = new ArrayList<>();
-    for (int from = 0; from < 20; from += size) {
-      QueryResult result =
-          shards.search(
-              """
-              {'from': %d, 'size': %d,
-               'query': {'function_score': {'field_value_factor': {'field': 'price'}}},
-               'rescore': {'window_size': %d, 'query': {'rescore_query': {'match_all': {}},
-                 'rescore_query_weight': 0.1, 'score_mode': 'multiply'}}}
-              """
-                  .formatted(from, size, windowSize));
-      result.hits().stream().skip(from).map(Hit::id).forEach(ids::add);
-    }
+  @CsvSource({"multiply, 20", "avg, 20", "min, 20", "total, 5", "total, 1", "max, 7", "max, 3"})
+  void rescoredPagesOfAnySizesHaveEachHitOnce(String mode, int windowSize) {
+    for (List<Integer> sizes : List.of(List.of(5, 5, 5, 5), List.of(2, 8, 10), List.of(12, 1, 7))) {
+      List<String> ids = new ArrayList<>();
+      sizes.forEach(size -> ids.addAll(readRescoredPage(mode, windowSize, ids.size(), size)));
 
-    assertThat(ids).hasSize(20).doesNotHaveDuplicates();
+      assertThat(ids).hasSize(20).isEqualTo(readRescoredPage(mode, windowSize, 0, 20));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "multiply, 5, 5, 5",
+    "multiply, 5, 2, 8",
+    "avg, 3, 5, 5",
+    "min, 7, 4, 4",
+    "min, 1, 1, 1"
+  })
+  void laterPageBeyondWindowOfLoweringRescoreIsRefused(
+      String mode, int windowSize, int from, int size) {
+    assertThat(readRescoredPage(mode, windowSize, 0, from + size)).hasSize(from + size);
+    assertThatThrownBy(() -> readRescoredPage(mode, windowSize, from, size))
+        .hasMessageContaining("[window_size] of [rescore] is " + windowSize);
+  }
+
+  private List<String> readRescoredPage(String mode, int windowSize, int from, int size) {
+    QueryResult result =
+        shards.search(
+            """
+            {'from': %d, 'size': %d,
+             'query': {'function_score': {'field_value_factor': {'field': 'price'}}},
+             'rescore': {'window_size': %d, 'query': {'rescore_query': {'match_all': {}},
+               'rescore_query_weight': 0.1, 'score_mode': '%s'}}}
+            """
+                .formatted(from, size, windowSize, mode));
+    return result.hits().stream().skip(from).map(Hit::id).toList();
   }
 
   @ParameterizedTest
