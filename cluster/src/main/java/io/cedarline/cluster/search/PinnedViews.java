@@ -116,6 +116,14 @@ final class PinnedViews {
       }
       Map<UUID, IndexSchema> schemas = findLatestSchemas(pins);
       List<IndexDefinition> definitions = viewSchemas.findDefinitions(id);
+      int indexCount = id.getIndexUuids().size();
+      // The types of all indices decide whether search_after is rounded, so none may be unknown.
+      if (!id.scroll() && indexCount > 1 && definitions.size() < indexCount) {
+        throw new CedarlineException(
+            SearchErrors.UNAVAILABLE,
+            "the cluster state of node [%s] lacks an index or generation of the point in time"
+                .formatted(localNode));
+      }
       Set<PinnedMemory.Item> items =
           PinnedMemory.listItems(
               pins.stream().map(Pin::view).toList(), schemas.values(), definitions);

@@ -46,7 +46,7 @@ public final class PointInTimeService {
               output.writeString(reference.id()).writeVarLong(reference.keepAlive().toNanos()),
           input ->
               new PointInTimeReference(input.readString(), Duration.ofNanos(input.readVarLong())));
-  private static final Rpc<PointInTimeReference, Empty> OPEN =
+  static final Rpc<PointInTimeReference, Empty> OPEN =
       new Rpc<>("search.point_in_time.open", Lane.SEARCH, REFERENCE_CODEC, Empty.CODEC);
   private static final Rpc<Empty, List<PointInTimeReference>> LIST =
       new Rpc<>(

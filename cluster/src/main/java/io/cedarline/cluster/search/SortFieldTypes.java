@@ -30,17 +30,12 @@ final class SortFieldTypes {
                     && countTypes(field, search.searchAfter().get(i), schemas) > 1);
   }
 
-  /**
-   * An index that {@code definitions} lacks may have any type. A scroll passes only exact sort
-   * values, so it never needs rounding.
-   */
+  /** A scroll passes only exact sort values, so it never needs rounding. */
   static boolean mayRoundDifferently(
       SearchRequest search, PointInTimeId pointInTime, List<IndexDefinition> definitions) {
-    int indexCount = pointInTime.getIndexUuids().size();
-    return indexCount > 1
-        && (pointInTime.scroll()
-            || definitions.size() < indexCount
-            || haveDifferentRounding(search, definitions));
+    return pointInTime.scroll()
+        ? pointInTime.getIndexUuids().size() > 1
+        : haveDifferentRounding(search, definitions);
   }
 
   /** An index without the field counts only if {@code after} can be the value of its hits. */

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.id.HashRange;
+import io.cedarline.common.id.NodeId;
 import io.cedarline.common.runtime.Futures;
 import io.cedarline.common.runtime.MemoryAccount;
 import io.cedarline.common.runtime.MemoryPool;
@@ -15,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -83,6 +86,30 @@ class PointInTimeTest {
   private CedarlineException awaitError(CompletableFuture<?> future) {
     cluster.scheduler.runUntil(future::isDone);
     return (CedarlineException) Futures.unwrap(future.exceptionNow());
+  }
+
+  /** The second index exists only in the coordinator's result, and its views on another node. */
+  @Test
+  void nodeThatLacksOneOfTheIndicesRefusesToOpen() {
+    PointInTimeId.Part known = open().parts().getFirst();
+    PointInTimeId.Part unknown =
+        new PointInTimeId.Part(new UUID(7, 7), 1, new NodeId("other"), List.of(HashRange.ALL));
+    PointInTimeId id = new PointInTimeId(1, 0, false, "", List.of(known, unknown));
+
+    CedarlineException error =
+        awaitError(
+            cluster
+                .nodes
+                .getFirst()
+                .transport
+                .request(
+                    known.node(),
+                    PointInTimeService.OPEN,
+                    new PointInTimeReference(id.encode(), KEEP_ALIVE),
+                    KEEP_ALIVE));
+
+    assertThat(error.getType()).isEqualTo(SearchErrors.UNAVAILABLE);
+    assertThat(error.getReason()).contains("lacks an index");
   }
 
   @Test
