@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.cluster.metadata.Resolved;
 import io.cedarline.cluster.state.Alias;
 import io.cedarline.cluster.state.ClusterState;
 import io.cedarline.cluster.state.IndexMetadata;
@@ -18,6 +19,7 @@ import io.cedarline.http.RestResponse;
 import io.cedarline.http.Route;
 import io.cedarline.http.Router;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -47,7 +49,7 @@ public final class IndexInfoRoutes {
         Route.of(Role.READ, GET)
             .at("/_mapping", "/{index}/_mapping")
             .withParameters(IndexSelection.METADATA_READ_PARAMETERS)
-            .handledBy(request -> describeEach(request, (_, index) -> renderMappings(index))));
+            .handledBy(this::getMappings));
     router.add(
         Route.of(Role.READ, GET)
             .at(
@@ -68,6 +70,7 @@ public final class IndexInfoRoutes {
     boolean flat = request.getParameters().getBoolean("flat_settings", false);
     return describeEach(
         request,
+        metadata.resolveMappings(request),
         (state, index) -> {
           ObjectNode description = renderAliases(state, index);
           description.setAll(renderMappings(index));
@@ -75,25 +78,33 @@ public final class IndexInfoRoutes {
         });
   }
 
+  private CompletableFuture<RestResponse> getMappings(RestRequest request) {
+    return describeEach(
+        request, metadata.resolveMappings(request), (_, index) -> renderMappings(index));
+  }
+
   private CompletableFuture<RestResponse> getSettings(RestRequest request) {
     boolean flat = request.getParameters().getBoolean("flat_settings", false);
     String patterns = Objects.requireNonNullElse(request.findPathParameter("name"), "*");
-    return describeEach(request, (_, index) -> renderSettings(index, patterns, flat));
+    return describeEach(
+        request,
+        metadata.resolveIndices(request),
+        (_, index) -> renderSettings(index, patterns, flat));
   }
 
-  private CompletableFuture<RestResponse> describeEach(
-      RestRequest request, BiFunction<ClusterState, IndexMetadata, JsonNode> renderer) {
-    return metadata
-        .resolveIndices(request)
-        .thenApplyAsync(
-            resolved -> {
-              ObjectNode body = Json.MAPPER.createObjectNode();
-              for (IndexMetadata index : resolved.value()) {
-                body.set(index.name(), renderer.apply(resolved.state(), index));
-              }
-              return RestResponse.ofJson(200, body);
-            },
-            request.getExecutor());
+  private static CompletableFuture<RestResponse> describeEach(
+      RestRequest request,
+      CompletableFuture<Resolved<List<IndexMetadata>>> resolution,
+      BiFunction<ClusterState, IndexMetadata, JsonNode> renderer) {
+    return resolution.thenApplyAsync(
+        resolved -> {
+          ObjectNode body = Json.MAPPER.createObjectNode();
+          for (IndexMetadata index : resolved.value()) {
+            body.set(index.name(), renderer.apply(resolved.state(), index));
+          }
+          return RestResponse.ofJson(200, body);
+        },
+        request.getExecutor());
   }
 
   public static ObjectNode renderAliases(ClusterState state, IndexMetadata index) {

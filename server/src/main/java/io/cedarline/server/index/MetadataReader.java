@@ -4,6 +4,7 @@ import io.cedarline.cluster.fence.Fences;
 import io.cedarline.cluster.metadata.MetadataClient;
 import io.cedarline.cluster.metadata.Resolved;
 import io.cedarline.cluster.state.IndexMetadata;
+import io.cedarline.common.error.CedarlineException;
 import io.cedarline.http.RestRequest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -16,5 +17,27 @@ public record MetadataReader(MetadataClient metadata, Fences fences) {
     return request.getParameters().getBoolean("local", false)
         ? metadata.resolveWithState(selection::resolve)
         : fences.resolveForRead(selection.createLookup(), IndexMetadata::getUuids);
+  }
+
+  /**
+   * As {@link #resolveIndices}, for a response with mappings. A dynamic field raises no fence, so
+   * only the metadata leader can confirm that they are complete.
+   */
+  CompletableFuture<Resolved<List<IndexMetadata>>> resolveMappings(RestRequest request) {
+    if (request.getParameters().getBoolean("local", false) || metadata.isStateCurrent()) {
+      return resolveIndices(request);
+    }
+    IndexSelection selection = IndexSelection.parseMetadataRead(request);
+    return metadata
+        .readLatestState(MetadataClient.RESOLVE_TIMEOUT)
+        .exceptionally(
+            failure -> {
+              throw new CedarlineException(
+                  MetadataClient.NO_LEADER,
+                  "this node cannot confirm its mappings with the metadata leader; repeat the"
+                      + " request, or add [local=true] to read mappings that may lack new fields",
+                  failure);
+            })
+        .thenApply(state -> Resolved.of(state, selection::resolve));
   }
 }
