@@ -1033,7 +1033,14 @@ class Checker:
             )
         for error in self.records["page_error"]:
             self.totals[f"page_errors.{error['status']}"] += 1
-            if is_conclusive(error["status"]) and "opening" in error:
+            if error.get("error") == "scroll_id_reused_exception":
+                self.expect(
+                    "S11",
+                    error["resent_first_scroll_id"],
+                    "a scroll id is refused as reused, but is not a first id that was sent twice",
+                    error,
+                )
+            elif is_conclusive(error["status"]) and "opening" in error:
                 self.expect(
                     "S11",
                     error["status"] == 404

@@ -456,14 +456,22 @@ class Load:
                 for group in range(4):
                     self.send_search(rng, MAIN, group)
 
-    def fetch_page(self, rng, path, body, opening):
+    def fetch_page(self, rng, path, body, opening, has_first_scroll_id=False):
+        is_resent = False
         for _ in range(25):
             result, response = self.call(rng, "POST", path, body, timeout=3)
             if is_conclusive(result["status"]):
                 break
+            is_resent |= result["status"] != NOT_SENT
             time.sleep(0.2)
         if result["status"] != 200:
-            self.record("page_error", path=path, opening=opening, **result)
+            self.record(
+                "page_error",
+                path=path,
+                opening=opening,
+                resent_first_scroll_id=has_first_scroll_id and is_resent,
+                **result,
+            )
         time.sleep(rng.choice([0, 0.1, 0.6]))
         return response if result["status"] == 200 else None
 
@@ -503,7 +511,7 @@ class Load:
                 break
             hits += convert_hits(page)
             body = {"scroll_id": page["_scroll_id"], "scroll": "1m"}
-            page = self.fetch_page(rng, "/_search/scroll", body, result)
+            page = self.fetch_page(rng, "/_search/scroll", body, result, page_number == 2)
             if (
                 page
                 and page_number > 2

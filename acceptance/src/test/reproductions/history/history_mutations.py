@@ -129,6 +129,17 @@ def drop_scroll_hit(records):
     ][0].pop()
 
 
+def refuse_unused_scroll_id(records):
+    records.append(
+        {
+            "type": "page_error",
+            "status": 400,
+            "error": "scroll_id_reused_exception",
+            "resent_first_scroll_id": False,
+        }
+    )
+
+
 def skip_sink_event(records):
     """Removes a sink's first event of a write that started after its consumer was created."""
     start_times = {
@@ -204,6 +215,7 @@ MUTATIONS = {
     delay_search: "S2",
     insert_refreshes: "S3",
     drop_scroll_hit: "S12",
+    refuse_unused_scroll_id: "S11",
     skip_sink_event: "B5",
     repeat_pull_event: "B2",
     leak_reshard_copy: "H1",

@@ -1,10 +1,11 @@
 """Checks scrolls and a point in time of the previous release, on old and upgraded coordinators."""
 
+import itertools
 import os
 
 from operations_support import CURRENT_EXECUTABLE, Deployment, call_checked, wait_for_green
 
-from cluster import run_reproduction
+from cluster import run_reproduction, send_request
 
 
 def main():
@@ -34,18 +35,22 @@ def main():
             ]
 
         def check_scrolls(scroll_ids):
-            for follows_latest, scroll_id in enumerate(scroll_ids):
+            for urls, first_id in zip(
+                itertools.permutations([released.url, upgraded.url]), scroll_ids, strict=True
+            ):
+                scroll_id = first_id
                 for number in range(1, 9):
                     page = call_checked(
-                        [released, upgraded][number % 2].url,
-                        "POST",
-                        "/_search/scroll",
-                        {"scroll_id": scroll_id},
+                        urls[number % 2], "POST", "/_search/scroll", {"scroll_id": scroll_id}
                     )
                     assert [hit["_id"] for hit in page["hits"]["hits"]] == [str(number)] * (
                         number < 8
                     ), page
-                    scroll_id = page["_scroll_id"] if follows_latest else scroll_id
+                    scroll_id = page["_scroll_id"]
+                _, reuse = send_request(
+                    upgraded.url, "POST", "/_search/scroll", {"scroll_id": first_id}
+                )
+                assert reuse["error"]["type"] == "scroll_id_reused_exception", reuse
 
         scroll_ids = open_scrolls()
         pit_id = call_checked(url, "POST", "/a/_search/point_in_time?keep_alive=5m")["pit_id"]

@@ -1,5 +1,5 @@
-"""The documented loop that sends the first scroll id for every page ends in a 400 (S4, S12). 0.2.0
-passes.
+"""search-10 (S12): a loop that sends the first scroll id for every page is refused after the second
+page, whatever its connections and the number of pages.
 
 The client rotates over three nodes with keep-alive connections, and loses no response. --control
 uses one node.
@@ -26,10 +26,14 @@ def main():
                 ),
             )
             body = {"scroll_id": page["_scroll_id"], "scroll": "1m"}
+            hit_count = 0
             while status == 200 and list_ids(page):
+                hit_count += len(list_ids(page))
                 status, page = send_request(next(urls), "POST", "/_search/scroll", body)
-            if status != 200:
-                failures.append(f"size {page_size}: status {status}: {page['error']['reason']}")
+            outcome = (hit_count, status, page.get("error", {}).get("type"))
+            refusal = (2 * page_size, 400, "scroll_id_reused_exception")
+            if outcome != (expected := (30, 200, None) if page_size == 30 else refusal):
+                failures.append(f"size {page_size}: expected {expected}, got {outcome}")
     return join_failures(failures)
 
 

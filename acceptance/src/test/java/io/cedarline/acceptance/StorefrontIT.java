@@ -2,7 +2,6 @@ package io.cedarline.acceptance;
 
 import static io.cedarline.acceptance.fixture.ApiAssertions.assertError;
 import static io.cedarline.acceptance.fixture.ApiAssertions.assertFields;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -11,8 +10,6 @@ import io.cedarline.acceptance.fixture.TestCluster;
 import io.cedarline.cli.launcher.ManagedProcess;
 import io.cedarline.client.http.ApiResponse;
 import java.io.IOException;
-import java.net.Socket;
-import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -202,74 +199,40 @@ class StorefrontIT {
     assertError(readPage(id, -1), 404, "search_context_missing_exception");
   }
 
+  /** The sizes give two pages, where an empty page would end an export early, and many pages. */
   @Test
-  void firstScrollIdAdvancesAndCannotSilentlyLosePage() throws Exception {
+  void secondUseOfFirstScrollIdIsRefusedOnEveryConnection() throws Exception {
     loadProducts("reused", 2);
-    String first =
-        "{'scroll_id':'%s'}"
-            .formatted(
-                post("/reused/_search?scroll=1m", "{'size':2,'sort':'number'}")
-                    .get("_scroll_id")
-                    .asText());
+    for (int size : List.of(PRODUCT_COUNT - 1, 2)) {
+      String first = startScroll("reused", size);
 
-    assertThat(listNumbers(post("/_search/scroll", first))).containsExactly(2, 3);
-    JsonNode third = post("/_search/scroll", first);
-    assertThat(listNumbers(third)).containsExactly(4, 5);
-    assertError(
-        send(
-            "POST",
-            "/_search/scroll",
-            "{'scroll_id':'%s'}".formatted(third.get("_scroll_id").asText())),
-        400,
-        "illegal_argument_exception");
+      assertThat(listNumbers(post("/_search/scroll", first))).startsWith(size);
+      assertError(send("POST", "/_search/scroll", first), 400, "scroll_id_reused_exception");
+      for (int node = 0; node < 3; node++) {
+        assertError(
+            cluster.getNode(node).getClient().send("POST", "/_search/scroll", first),
+            400,
+            "scroll_id_reused_exception");
+      }
+      send("DELETE", "/_search/scroll", first).requireSuccess();
+      assertError(send("POST", "/_search/scroll", first), 404, "search_context_missing_exception");
+    }
+  }
+
+  @Test
+  void emptySecondPageOfScrollCanBeRetried() throws Exception {
+    loadProducts("retried", 2);
+    String first = startScroll("retried", PRODUCT_COUNT);
+
+    assertThat(listNumbers(post("/_search/scroll", first))).isEmpty();
+    assertThat(listNumbers(post("/_search/scroll", first))).isEmpty();
     send("DELETE", "/_search/scroll", first).requireSuccess();
   }
 
-  @Test
-  void scrollEndsOnlyIfItsLastPageWasDelivered() throws Exception {
-    loadProducts("retried", 2);
-    String lost = startScrollOfTwoPages();
-    readPageOnNewConnection(lost);
-    for (int node = 0; node < 3; node++) {
-      assertError(
-          cluster.getNode(node).getClient().send("POST", "/_search/scroll", lost),
-          400,
-          "illegal_argument_exception");
-    }
-    send("DELETE", "/_search/scroll", lost).requireSuccess();
-
-    String reused = startScrollOfTwoPages();
-    assertThat(listNumbers(post("/_search/scroll", reused))).hasSize(1);
-    assertThat(listNumbers(post("/_search/scroll", reused))).isEmpty();
-    send("DELETE", "/_search/scroll", reused).requireSuccess();
-
-    String retried = startScrollOfTwoPages();
-    assertThat(listNumbers(post("/_search/scroll", retried))).hasSize(1);
-    String latest =
-        "{'scroll_id':%s}".formatted(post("/_search/scroll", retried).get("_scroll_id"));
-    assertError(send("DELETE", "/_search/scroll", latest), 400, "illegal_argument_exception");
-    assertError(send("POST", "/_search/scroll", retried), 404, "search_context_missing_exception");
-  }
-
-  /** Closes the connection after one request, as {@code curl} does. */
-  private static void readPageOnNewConnection(String body) throws IOException {
-    URI url = cluster.getNode(1).getUrl();
-    try (Socket socket = new Socket(url.getHost(), url.getPort())) {
-      socket
-          .getOutputStream()
-          .write(
-              "POST /_search/scroll HTTP/1.1\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s"
-                  .formatted(body.length(), body)
-                  .getBytes(UTF_8));
-      socket.shutdownOutput();
-      assertThat(socket.getInputStream().readAllBytes()).asString(UTF_8).startsWith("HTTP/1.1 200");
-    }
-  }
-
-  private static String startScrollOfTwoPages() throws IOException {
+  private static String startScroll(String index, int size) throws IOException {
     return "{\"scroll_id\":%s}"
         .formatted(
-            post("/retried/_search?scroll=1m", "{'size':%d}".formatted(PRODUCT_COUNT - 1))
+            post("/" + index + "/_search?scroll=1m", "{'size':%d,'sort':'number'}".formatted(size))
                 .get("_scroll_id"));
   }
 

@@ -345,7 +345,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         head.checkBodyAllowed();
       }
       RestRequest complete =
-          new RestRequest(head, body, executor, request.memory(), requestAbandonment, channel.id());
+          new RestRequest(head, body, executor, request.memory(), requestAbandonment);
       Authenticator authenticator = services.authenticator();
       result =
           authenticator != null && head.authentication().isRevocable()

@@ -11,7 +11,6 @@ import io.cedarline.common.json.JsonMemory;
 import io.cedarline.common.security.Principal;
 import io.cedarline.common.security.Role;
 import io.cedarline.common.text.Utf8;
-import io.netty.channel.ChannelId;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -28,16 +27,13 @@ public final class RestRequest {
   private final Executor executor;
   private final RequestMemory memory;
   private final CompletableFuture<Void> abandonment;
-  private final ChannelId connectionId;
 
   RestRequest(
       RequestHead head,
       byte[] body,
       Executor executor,
       RequestMemory memory,
-      CompletableFuture<Void> abandonment,
-      ChannelId connectionId) {
-    this.connectionId = connectionId;
+      CompletableFuture<Void> abandonment) {
     this.abandonment = abandonment;
     this.memory = memory;
     this.head = head;
@@ -123,11 +119,6 @@ public final class RestRequest {
                     ErrorType.ILLEGAL_ARGUMENT,
                     "the client closed its side of the connection before the response")));
     return pendingResult;
-  }
-
-  /** Returns an id that only the requests of this connection share, among all nodes. */
-  public String getConnectionId() {
-    return connectionId.asLongText();
   }
 
   public boolean hasBody() {

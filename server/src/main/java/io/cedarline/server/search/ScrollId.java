@@ -32,21 +32,12 @@ record ScrollId(
   /** What sending the id does. */
   enum Kind {
     /**
-     * Returned with the first page. OpenSearch's ids do not change, so some clients send this one
-     * for every page. It therefore continues from a position that a node stores.
+     * Returned with the first page, and refused once it has returned hits. OpenSearch's ids do not
+     * change, so a second use is either a retry or a request for the third page.
      */
     FIRST,
-    /** Continues from its own position. */
-    LATER,
-    /**
-     * Returned when the first id was sent again. A client that sends this one follows the latest
-     * id, so it sent the first again as a retry, and has lost a page.
-     */
-    AFTER_REUSE
-  }
-
-  ScrollId moveTo(JsonNode newAfter) {
-    return new ScrollId(pointInTimeId, search, nowMillis, newAfter, matchCount, kind);
+    /** May be sent any number of times, because its client evidently follows the latest id. */
+    LATER
   }
 
   /** Parses the output of {@link #encode}; other text raises a 400. */

@@ -26,11 +26,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /** Starts, continues and clears scrolls. */
 final class ScrollRoutes {
   private static final String[] PATHS = {"/_search/scroll", "/_search/scroll/{scroll_id}"};
+  private static final ErrorType FIRST_ID_REUSED = new ErrorType(400, "scroll_id_reused_exception");
 
   private record Page(RestResponse response, ScrollId next, boolean isEmpty) {}
 
@@ -105,65 +105,42 @@ final class ScrollRoutes {
     ScrollId scrollId = ScrollId.decode(id, request::reserveForBody);
     PointInTimeId.decode(scrollId.pointInTimeId()).checkAccess(request.getPrincipal());
     return switch (scrollId.kind()) {
-      case FIRST -> readStoredPage(request, scrollId, keepAlive);
+      case FIRST -> readSecondPage(request, scrollId, keepAlive);
       case LATER ->
           readPage(request, scrollId, keepAlive, ScrollId.Kind.LATER).thenApply(Page::response);
-      case AFTER_REUSE -> throw createLostPageError();
     };
   }
 
-  private static CedarlineException createLostPageError() {
-    return new CedarlineException(
-        ErrorType.ILLEGAL_ARGUMENT,
-        "the first [scroll_id] of this scroll was sent twice, so its second page may have"
-            + " been lost; start the scroll again, and send the [_scroll_id] of the latest page");
-  }
-
-  private CompletableFuture<RestResponse> readStoredPage(
+  /** Concurrent uses of {@code firstId} can only be retries, so each may get the page. */
+  private CompletableFuture<RestResponse> readSecondPage(
       RestRequest request, ScrollId firstId, String keepAlive) {
     return pointsInTime
         .updateScrollPosition(firstId.pointInTimeId(), null)
         .thenComposeAsync(
-            stored ->
-                stored.isEmpty()
-                    ? readSecondPage(request, firstId, keepAlive)
-                    : readLaterPage(
-                        request, firstId, keepAlive, ScrollPosition.decode(stored.get())),
-            request.getExecutor());
-  }
-
-  private CompletableFuture<RestResponse> readSecondPage(
-      RestRequest request, ScrollId firstId, String keepAlive) {
-    return readPage(request, firstId, keepAlive, ScrollId.Kind.LATER)
-        .thenCompose(
-            page -> storePosition(page, page.isEmpty() ? null : request.getConnectionId()));
+            position -> {
+              if (position.isPresent()) {
+                throw new CedarlineException(
+                    FIRST_ID_REUSED,
+                    "the first [scroll_id] of this scroll was sent twice, which may be a retry or a"
+                        + " request for the next page; start the scroll again, and always send the"
+                        + " [_scroll_id] of the latest page");
+              }
+              return readPage(request, firstId, keepAlive, ScrollId.Kind.LATER);
+            },
+            request.getExecutor())
+        // An empty second page is the right answer to both meanings of a second use.
+        .thenCompose(page -> page.isEmpty() ? page.response().toFuture() : storePosition(page));
   }
 
   /**
-   * The request is either a retry of the second page or a step of a loop that reuses the first id.
-   * A page with hits tells them apart by its id, but no client sends the id of an empty page. That
-   * one is returned only on the connection of the second page, whose client has read that page.
+   * Only the presence of the position matters here. A coordinator of release 0.3.0 reads its
+   * fields, and refuses an empty page because no connection has the stored id.
    */
-  private CompletableFuture<RestResponse> readLaterPage(
-      RestRequest request, ScrollId firstId, String keepAlive, ScrollPosition position) {
-    return readPage(request, firstId.moveTo(position.after()), keepAlive, ScrollId.Kind.AFTER_REUSE)
-        .thenCompose(
-            page -> {
-              String connectionId = position.secondPageConnectionId();
-              if (page.isEmpty()
-                  && connectionId != null
-                  && !connectionId.equals(request.getConnectionId())) {
-                throw createLostPageError();
-              }
-              return storePosition(page, null);
-            });
-  }
-
-  private CompletableFuture<RestResponse> storePosition(
-      Page page, @Nullable String secondPageConnectionId) {
-    ScrollPosition position = new ScrollPosition(page.next().after(), secondPageConnectionId);
+  private CompletableFuture<RestResponse> storePosition(Page page) {
+    ObjectNode position = Json.MAPPER.createObjectNode().put("connection", "");
+    position.set("after", page.next().after());
     return pointsInTime
-        .updateScrollPosition(page.next().pointInTimeId(), position.encode())
+        .updateScrollPosition(page.next().pointInTimeId(), position.toString())
         .thenApply(_ -> page.response());
   }
 
@@ -212,17 +189,12 @@ final class ScrollRoutes {
           .thenCompose(
               open -> clear(request, open.stream().map(PointInTimeReference::id).toList(), 200));
     }
-    List<ScrollId> scrollIds =
-        ids.stream().map(id -> ScrollId.decode(id, request::reserveForBody)).toList();
-    return clear(request, scrollIds.stream().map(ScrollId::pointInTimeId).toList(), 404)
-        .thenApply(
-            response -> {
-              // If the lost page was the last, this is the only request that follows the retry.
-              if (scrollIds.stream().anyMatch(id -> id.kind() == ScrollId.Kind.AFTER_REUSE)) {
-                throw createLostPageError();
-              }
-              return response;
-            });
+    return clear(
+        request,
+        ids.stream()
+            .map(id -> ScrollId.decode(id, request::reserveForBody).pointInTimeId())
+            .toList(),
+        404);
   }
 
   private CompletableFuture<RestResponse> clear(
