@@ -9,7 +9,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Derives the result of one write from the answers to its attempts. One thread owns it. */
 final class PendingWrite {
-  private static final String KEY_EXPIRED = "idempotency_key_expired_exception";
+  /** These say that an earlier call or process may have saved the write, or has. */
+  private static final Set<String> EARLIER_USE_ERROR_TYPES =
+      Set.of(
+          "idempotency_key_expired_exception",
+          "idempotency_key_ambiguous_exception",
+          "idempotency_key_shared_exception");
 
   /**
    * A shard reports these after it has looked up the key, so they hold for every attempt. Other
@@ -58,12 +63,13 @@ final class PendingWrite {
     int status = item.path("status").asInt();
     String type = error.path("type").asText();
     ErrorDetails details = new ErrorDetails(status, type, describeError(error));
-    // An expired key may have been used by an earlier call or process.
     recordFailure(
-        details, RetryPolicy.isRetryable(status), mayCommit(details) || type.equals(KEY_EXPIRED));
-    if (!retryable
-        && ((!maybeApplied && INVALID_WRITE_STATUSES.contains(status))
-            || CONCLUSIVE_ERROR_TYPES.contains(type))) {
+        details,
+        RetryPolicy.isRetryable(status),
+        mayCommit(details) || EARLIER_USE_ERROR_TYPES.contains(type));
+    boolean isInvalid =
+        INVALID_WRITE_STATUSES.contains(status) && !item.path("key_unchecked").asBoolean();
+    if (!retryable && ((!maybeApplied && isInvalid) || CONCLUSIVE_ERROR_TYPES.contains(type))) {
       result = new WriteResult.Rejected(write, details);
     }
   }

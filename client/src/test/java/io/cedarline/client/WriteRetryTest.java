@@ -32,7 +32,9 @@ class WriteRetryTest {
             .collect(Collectors.joining(",", "{\"items\":[", "]}")));
   }
 
-  /** Parses {@code disconnect}, {@code proxy STATUS}, or {@code item|request STATUS TYPE}. */
+  /**
+   * Parses {@code disconnect}, {@code proxy STATUS}, or {@code item|unchecked|request STATUS TYPE}.
+   */
   private static Response parseStep(String step) {
     String[] words = step.split(" ", -1);
     if (words[0].equals("disconnect")) {
@@ -41,6 +43,8 @@ class WriteRetryTest {
     int status = Integer.parseInt(words[1]);
     return switch (words[0]) {
       case "proxy" -> new Response(status, "<html>");
+      case "unchecked" ->
+          createBulkResponse(formatError(status, words[2]) + ",\"key_unchecked\":true");
       case "item" -> createBulkResponse(formatError(status, words[2]));
       default -> new Response(status, "{" + formatError(status, words[2]) + "}");
     };
@@ -59,6 +63,9 @@ class WriteRetryTest {
     "disconnect, item 400 illegal_argument_exception, Unknown",
     "disconnect, item 400 strict_dynamic_mapping_exception, Rejected",
     "item 503 no_quorum_exception, item 400 illegal_argument_exception, Rejected",
+    "item 503 no_quorum_exception, unchecked 400 illegal_argument_exception, NotApplied",
+    "item 503 no_quorum_exception, item 422 idempotency_key_ambiguous_exception, Unknown",
+    "item 503 no_quorum_exception, item 422 idempotency_key_shared_exception, Unknown",
     "disconnect, request 401 security_exception, Unknown",
     "proxy 503, request 401 security_exception, Unknown",
     "request 429 rejected_execution_exception, item 422 idempotency_key_expired_exception, Unknown",

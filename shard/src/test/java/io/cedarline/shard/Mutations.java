@@ -71,6 +71,7 @@ final class Mutations {
       case WriteOutcome.Noop noop -> "NOOP v" + noop.version() + " #" + noop.sequence();
       case WriteOutcome.NotFound _ -> "NOT_FOUND";
       case WriteOutcome.Failed failed -> failed.type().status() + " " + failed.type().name();
+      case WriteOutcome.Repeated repeated -> throw new AssertionError(repeated);
       case WriteOutcome.Deferred deferred -> throw new AssertionError(deferred);
       case WriteOutcome.Refused refused ->
           "refused " + refused.type().status() + " " + refused.type().name();

@@ -73,16 +73,10 @@ public record RestoreReferences(
     current.formerIndices().forEach(former -> formerIndices.put(former.uuid(), former));
     for (WriteHistory.FormerIndex former : restored.formerIndices()) {
       for (UUID uuid : listOutcomeHolders(state, former)) {
-        formerIndices.merge(
+        formerIndices.putIfAbsent(
             uuid,
             new WriteHistory.FormerIndex(
-                uuid,
-                former.name(),
-                former.switchMillis(),
-                former.fencedMillis(),
-                0,
-                state.version() + 1),
-            (existing, added) -> existing.withLaterSwitch(added.switchMillis()));
+                uuid, former.name(), former.fencedMillis(), 0, state.version() + 1));
       }
     }
     return new WriteHistory(

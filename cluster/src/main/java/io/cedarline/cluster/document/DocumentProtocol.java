@@ -48,7 +48,6 @@ final class DocumentProtocol {
           (outcome, output) -> output.writeNullable(outcome.orElse(null), WriteOutcome::write),
           input -> Optional.ofNullable(input.readNullable(WriteOutcome::read)));
 
-  /** Needs feature level 2. */
   static final ReturnedSources.Rpc<ClientMutation, WriteOutcome> WRITE_WITH_ALLOWANCE =
       ReturnedSources.Rpc.create(
           "document.write_with_allowance",
@@ -73,7 +72,6 @@ final class DocumentProtocol {
             return new FencedQuery(OutcomeQuery.CODEC.decoder().apply(input), fenceVersion);
           });
 
-  /** Needs feature level 2. */
   static final ReturnedSources.Rpc<FencedQuery, Optional<WriteOutcome>> FIND_OUTCOMES =
       ReturnedSources.Rpc.create(
           "document.find_outcomes_with_allowance",
@@ -82,23 +80,10 @@ final class DocumentProtocol {
           outcome -> outcome,
           Optional::of);
 
-  private static final Codec<FencedQuery> UNFENCED_QUERY_CODEC =
-      new Codec<>(
-          (fenced, output) -> OutcomeQuery.CODEC.encoder().accept(fenced.query(), output),
-          input -> new FencedQuery(OutcomeQuery.CODEC.decoder().apply(input), 0));
-
-  static final ShardRpc<List<FencedQuery>, List<Optional<WriteOutcome>>> FIND_OUTCOMES_AT_LEVEL_1 =
-      new ShardRpc<>(
-          "document.find_outcomes",
-          Lane.WRITE,
-          UNFENCED_QUERY_CODEC.toListCodec(),
-          OPTIONAL_OUTCOME_CODEC.toListCodec());
-
   static final ShardRpc<List<Get>, List<DocumentRead>> GET =
       new ShardRpc<>(
           "document.get", Lane.WRITE, GET_CODEC.toListCodec(), DocumentRead.CODEC.toListCodec());
 
-  /** Needs feature level 2. */
   static final ShardRpc<Empty, Long> READ_KEY_WATERMARK =
       new ShardRpc<>(
           "document.read_key_watermark", Lane.WRITE, Empty.CODEC, Codec.ofJson(Long.class));
@@ -115,9 +100,6 @@ final class DocumentProtocol {
         FIND_OUTCOMES.shardRpc(),
         (replica, queries) ->
             findOutcomes(replica, Allowance.listRequests(queries), Allowance.sumBytes(queries)));
-    router.register(
-        FIND_OUTCOMES_AT_LEVEL_1,
-        (replica, queries) -> findOutcomes(replica, queries, Long.MAX_VALUE));
     router.register(
         READ_KEY_WATERMARK,
         (replica, _) -> CompletableFuture.completedFuture(replica.getGeneratedKeyWatermark()));

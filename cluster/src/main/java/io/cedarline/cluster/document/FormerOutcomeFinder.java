@@ -16,7 +16,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Answers the retries among a request's writes from the former write indices of their names, and
@@ -47,6 +46,9 @@ record FormerOutcomeFinder(LeaderDirectory directory, ShardBudget budget) {
           && refused.type().equals(StoredOutcomes.KEY_EXPIRED)) {
         // Another location may still hold the outcome.
         write.raiseKeyTimeFloor(location.keyTimeBound());
+      } else if (response.orElse(null) instanceof WriteOutcome.Refused refused
+          && refused.type().equals(StoredOutcomes.KEY_AMBIGUOUS)) {
+        write.recordAmbiguity(refused);
       } else {
         response.ifPresent(
             outcome -> write.completeFromFormerIndex(outcome, location.indexName(), mutation));
@@ -70,21 +72,15 @@ record FormerOutcomeFinder(LeaderDirectory directory, ShardBudget budget) {
     }
   }
 
-  /**
-   * Leaves those of the prepared {@code writes} unanswered that must still be sent. {@code sources}
-   * is null below feature level 2.
-   */
+  /** Leaves those of the prepared {@code writes} unanswered that must still be sent. */
   CompletableFuture<Void> answerRetries(
-      List<PendingWrite> writes, Deadline deadline, @Nullable ReturnedSources sources) {
+      List<PendingWrite> writes, Deadline deadline, ReturnedSources sources) {
     return queryFormerIndices(writes, 0, deadline, sources);
   }
 
   /** Queries one former index per write at a time, which bounds the memory of a request. */
   private CompletableFuture<Void> queryFormerIndices(
-      List<PendingWrite> writes,
-      int position,
-      Deadline deadline,
-      @Nullable ReturnedSources sources) {
+      List<PendingWrite> writes, int position, Deadline deadline, ReturnedSources sources) {
     List<Lookup> lookups = new ArrayList<>();
     for (PendingWrite write : writes) {
       List<OutcomeLocation> locations = write.listFormerLocations();
@@ -99,17 +95,13 @@ record FormerOutcomeFinder(LeaderDirectory directory, ShardBudget budget) {
     // An unavailable shard must leave time for the writes that do not depend on it.
     Deadline lookupDeadline =
         Deadline.after(deadline.clock(), deadline.getRemaining().dividedBy(2));
-    var batches =
-        new ShardBatches<>(directory, DocumentProtocol.FIND_OUTCOMES_AT_LEVEL_1, lookupDeadline);
-    return batches
+    return new ShardBatches<>(directory, DocumentProtocol.FIND_OUTCOMES.shardRpc(), lookupDeadline)
         .admitAll(
             lookups,
             budget,
             lookup -> lookup.write.getRequest().estimateByteCount(),
             (shard, parts) ->
-                sources == null
-                    ? batches.sendBatch(shard, parts, false)
-                    : sources.sendBatch(DocumentProtocol.FIND_OUTCOMES, parts, lookupDeadline))
+                sources.sendBatch(DocumentProtocol.FIND_OUTCOMES, parts, lookupDeadline))
         .thenCompose(
             _ -> queryFormerIndices(selectUnanswered(writes), position + 1, deadline, sources));
   }

@@ -2,7 +2,7 @@ package io.cedarline.cluster.document;
 
 /** How a write with its own key and no id gets one. */
 enum IdDerivation {
-  /** As the feature level of the attempt prescribes: from level 2 on, by the key alone. */
+  /** By the key alone. */
   CURRENT,
 
   /** As in a bulk at level 1: by the key, the content and the number of earlier identical items. */

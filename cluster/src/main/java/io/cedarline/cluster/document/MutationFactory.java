@@ -51,9 +51,13 @@ final class MutationFactory {
   /** The numbered items with a client key, if the request has several index names. */
   private final IdentityHashMap<WriteItem, Subject> subjects = new IdentityHashMap<>();
 
+  /** Filled only for a bulk with a header key, whose digest needs them first. */
+  private final IdentityHashMap<WriteItem, Fingerprint> fingerprints = new IdentityHashMap<>();
+
   private final @Nullable String requestKeyText;
 
   private @Nullable IdempotencyKey requestKey;
+  private long bulkDigest;
 
   MutationFactory(
       boolean bulk, @Nullable String requestKeyText, Supplier<IdempotencyKey> keyGenerator) {
@@ -121,18 +125,33 @@ final class MutationFactory {
 
   /** Receives all items of the request, before any template is created. */
   void addItems(List<WriteItem> items) {
+    if (requestKeyText != null) {
+      items.forEach(this::addToBulkDigest);
+    }
     if (items.stream().allMatch(item -> item.index().equals(items.getFirst().index()))) {
       return;
     }
     for (WriteItem item : items) {
       IdempotencyKey key = getKey(item);
-      Subject subject =
-          key.generated() ? null : findSubject(item, key, () -> computeFingerprint(item));
+      Subject subject = key.generated() ? null : findSubject(item, key, () -> getFingerprint(item));
       if (subject != null) {
         subjects.put(item, subject);
         occurrences.addItem(subject, item.index());
       }
     }
+  }
+
+  private void addToBulkDigest(WriteItem item) {
+    BinaryWriter output = new BinaryWriter().writeLong(bulkDigest).writeString(item.index());
+    output.writeString(Objects.toString(item.documentId(), ""));
+    output.writeString(Objects.toString(item.idempotencyKey(), ""));
+    fingerprints.computeIfAbsent(item, MutationFactory::computeFingerprint).write(output);
+    bulkDigest = MurmurHash3.hash128x64(output.toByteArray())[0];
+  }
+
+  private Fingerprint getFingerprint(WriteItem item) {
+    Fingerprint fingerprint = fingerprints.get(item);
+    return fingerprint != null ? fingerprint : computeFingerprint(item);
   }
 
   /** Receives the target of each item of an attempt, before any of its mutations is created. */
@@ -176,7 +195,7 @@ final class MutationFactory {
     private Template(WriteItem item, String indexName) {
       this.item = item;
       key = getKey(item);
-      Fingerprint computed = key.generated() ? Fingerprint.NONE : computeFingerprint(item);
+      Fingerprint computed = key.generated() ? Fingerprint.NONE : getFingerprint(item);
       fingerprint = computed;
       subject = findSubject(item, key, () -> computed);
       seedRank = subject instanceof IdSeed ? assignRank(subject, indexName) : 0;
@@ -208,22 +227,21 @@ final class MutationFactory {
       return item.documentId() == null && item.idempotencyKey() != null;
     }
 
-    private boolean derivesIdFromKeyAlone(WriteTarget target) {
-      return hasOwnKeyWithoutId() && target.featureLevel() >= FeatureLevel.SECOND;
-    }
-
-    private String computeId(WriteTarget target, String indexName, IdDerivation derivation) {
+    private String computeId(String indexName, IdDerivation derivation) {
       if (derivation == IdDerivation.LEGACY_FIRST_OCCURRENCE) {
         return deriveId(new IdSeed(key.text(), fingerprint), 0);
       }
-      if (derivation == IdDerivation.CURRENT && derivesIdFromKeyAlone(target)) {
+      if (derivation == IdDerivation.CURRENT && hasOwnKeyWithoutId()) {
         return deriveId(new IdSeed(key.text(), Fingerprint.NONE), 0);
       }
       return indexName.equals(firstIndexName) ? firstId : computeNumberedId(indexName);
     }
 
-    /** Returns where an earlier request can have left an outcome that the write would not meet. */
-    List<OutcomeLocation> listFormerLocations(WriteTarget target) {
+    /**
+     * Returns where an earlier request can have left an outcome. The write's own location is last,
+     * and is omitted unless {@code includesOwn}.
+     */
+    List<OutcomeLocation> listLocations(WriteTarget target, boolean includesOwn) {
       List<OutcomeLocation> locations = new ArrayList<>();
       if (target.refusal() == null) {
         addLegacyLocations(
@@ -234,6 +252,15 @@ final class MutationFactory {
         addLegacyLocations(locations, target, index.uuid(), index.name(), keyTimeBound);
         locations.add(
             new OutcomeLocation(index.uuid(), index.name(), IdDerivation.CURRENT, keyTimeBound, 0));
+      }
+      if (includesOwn && target.refusal() == null) {
+        locations.add(
+            new OutcomeLocation(
+                target.index().uuid(),
+                target.index().name(),
+                IdDerivation.CURRENT,
+                Long.MAX_VALUE,
+                0));
       }
       return locations;
     }
@@ -264,15 +291,26 @@ final class MutationFactory {
 
     /** Throws if an earlier request may have given the item another number. */
     void requireStableNumber(WriteTarget target) {
-      if (subject != null && !derivesIdFromKeyAlone(target)) {
+      if (subject != null && !hasOwnKeyWithoutId()) {
         occurrences.requireStableNumber(subject, item.index(), target);
       }
     }
 
+    ClientMutation createMutation(WriteTarget target, NameResolution resolution) {
+      Fingerprint recorded =
+          target.recordsName() && !key.generated()
+              ? createNamedFingerprint(target, false)
+              : fingerprint;
+      return createMutation(target.index().name(), IdDerivation.CURRENT, recorded, resolution);
+    }
+
     /** Returns the mutation with the id and the key that the item has in {@code indexName}. */
-    ClientMutation createMutation(
-        WriteTarget target, String indexName, IdDerivation derivation, NameResolution resolution) {
-      String id = computeId(target, indexName, derivation);
+    private ClientMutation createMutation(
+        String indexName,
+        IdDerivation derivation,
+        Fingerprint recorded,
+        NameResolution resolution) {
+      String id = computeId(indexName, derivation);
       return new ClientMutation(
           id,
           item.operation(),
@@ -281,8 +319,23 @@ final class MutationFactory {
               ? getKey(item)
                   .withOccurrence(computeOccurrence(new DocumentId(id), idRank, indexName))
               : getKey(item),
-          fingerprint,
+          recorded,
           resolution);
+    }
+
+    /** Returns what an earlier request sent for this item, if it went to {@code location}. */
+    ClientMutation createLookup(
+        WriteTarget target, OutcomeLocation location, NameResolution resolution) {
+      Fingerprint compared = createNamedFingerprint(target, true);
+      return createMutation(location.indexName(), location.derivation(), compared, resolution);
+    }
+
+    private Fingerprint createNamedFingerprint(WriteTarget target, boolean isLookup) {
+      if (target.featureLevel() < FeatureLevel.THIRD) {
+        return fingerprint.withShortName(item.index(), isLookup);
+      }
+      Fingerprint named = fingerprint.withName(item.index());
+      return usesBulkKey(item) ? named.withBulkDigest(bulkDigest) : named;
     }
   }
 

@@ -1,7 +1,7 @@
 package io.cedarline.cluster.document;
 
 import io.cedarline.common.error.CedarlineException;
-import io.cedarline.common.error.ErrorType;
+import io.cedarline.shard.write.StoredOutcomes;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -12,8 +12,6 @@ import java.util.Map;
  * thread at a time owns an instance.
  */
 final class OccurrenceCounter<T> {
-  private static final ErrorType KEY_AMBIGUOUS =
-      new ErrorType(422, "idempotency_key_ambiguous_exception");
 
   private record Scope<T>(T subject, String indexName, boolean isAliased) {}
 
@@ -55,7 +53,7 @@ final class OccurrenceCounter<T> {
       AliasUse use = aliasUses.get(new Scope<>(subject, indexName, true));
       if (use != null && use.hasMoved && !use.firstAlias.equals(use.otherAlias)) {
         throw new CedarlineException(
-            KEY_AMBIGUOUS,
+            StoredOutcomes.KEY_AMBIGUOUS,
             "the bulk writes one document with one key through aliases [%s] and [%s], which shared index [%s] before or after a switch, so a retry cannot be recognized; give each item its own [idempotency_key]"
                 .formatted(use.firstAlias, use.otherAlias, indexName));
       }

@@ -2,10 +2,10 @@ package io.cedarline.cluster.document;
 
 import io.cedarline.cluster.fence.Fences;
 import io.cedarline.cluster.state.IndexMetadata;
+import io.cedarline.cluster.state.IndexNames;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.RoutingHash;
-import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.shard.mutation.ClientMutation;
 import io.cedarline.shard.mutation.NameResolution;
 import io.cedarline.shard.mutation.Operation;
@@ -31,6 +31,10 @@ final class PendingWrite implements ShardBatches.Part<ClientMutation, WriteOutco
   private @Nullable ClientMutation mutation;
   private @Nullable WriteOutcome outcome;
   private long hash;
+  private boolean keyUnchecked;
+
+  /** The answer of this attempt, unless a remaining lookup finds an outcome. */
+  private WriteOutcome.@Nullable Refused ambiguity;
 
   PendingWrite(WriteItem item) {
     this.item = item;
@@ -86,11 +90,12 @@ final class PendingWrite implements ShardBatches.Part<ClientMutation, WriteOutco
     return item.operation() instanceof Operation.Update update && update.returnsSource();
   }
 
-  /** Starts an attempt. All attempts in one index at one feature level have the same id and key. */
+  /** Starts an attempt. All attempts in one index have the same id and key. */
   void prepare(WriteTarget resolved, long stateVersion, MutationFactory factory) {
     target = resolved;
     indexName = resolved.index().name();
     outcome = null;
+    ambiguity = null;
     if (resolved.keyRequired() && resolved.refusal() == null) {
       factory.requireClientKey(item);
     }
@@ -99,37 +104,29 @@ final class PendingWrite implements ShardBatches.Part<ClientMutation, WriteOutco
       template = factory.createTemplate(item, resolved);
     }
     template.requireStableNumber(resolved);
-    mutation = template.createMutation(resolved, indexName, IdDerivation.CURRENT, resolution);
-    if (!mutation.key().generated() && resolved.latestSwitchMillis().isPresent()) {
-      mutation =
-          mutation.withFingerprint(
-              mutation
-                  .fingerprint()
-                  .withLatestSwitch(item.index(), resolved.latestSwitchMillis().getAsLong()));
-    }
+    mutation = template.createMutation(resolved, resolution);
     hash = RoutingHash.compute(mutation.documentId());
   }
 
-  /** Returns the other indices and ids with which an earlier request may have used this key. */
+  /**
+   * Returns the indices and ids with which an earlier request may have used this key. An ambiguous
+   * write is never sent, so its own location is then among them.
+   */
   List<OutcomeLocation> listFormerLocations() {
-    return getRequest().key().generated()
-        ? List.of()
-        : Objects.requireNonNull(template).listFormerLocations(Objects.requireNonNull(target));
+    if (getRequest().key().generated()) {
+      return List.of();
+    }
+    WriteTarget resolved = Objects.requireNonNull(target);
+    return Objects.requireNonNull(template).listLocations(resolved, ambiguity != null);
   }
 
-  /** Returns what an earlier request sent for this item, if it went to {@code location}. */
   ClientMutation createFormerMutation(OutcomeLocation location) {
-    WriteTarget resolved = Objects.requireNonNull(target);
-    ClientMutation former =
-        Objects.requireNonNull(template)
-            .createMutation(
-                resolved, location.indexName(), location.derivation(), getRequest().resolution());
-    return resolved.featureLevel() >= FeatureLevel.SECOND
-        ? former.withFingerprint(
-            former
-                .fingerprint()
-                .withLookupAlias(item.index(), resolved.getSwitchMillis(location.indexUuid())))
-        : former;
+    return Objects.requireNonNull(template)
+        .createLookup(Objects.requireNonNull(target), location, getRequest().resolution());
+  }
+
+  void recordAmbiguity(WriteOutcome.Refused refusal) {
+    ambiguity = refusal;
   }
 
   void completeFromFormerIndex(
@@ -143,15 +140,21 @@ final class PendingWrite implements ShardBatches.Part<ClientMutation, WriteOutco
   /** Returns whether this write has no stored outcome, and its index is yet to be created. */
   boolean isAwaitingCreation() {
     WriteTarget.Refusal refusal = Objects.requireNonNull(target).refusal();
-    return !isAnswered() && refusal != null && refusal.isCreationDeferred();
+    return !isAnswered() && ambiguity == null && refusal != null && refusal.isCreationDeferred();
   }
 
-  /** Fails this write, which has no stored outcome, if its name has no write index. */
-  void applyTargetRefusal() {
+  /**
+   * Fails this write, which has no stored outcome, if its key is ambiguous or its name has no write
+   * index.
+   */
+  void applyRefusal() {
     WriteTarget.Refusal refusal = Objects.requireNonNull(target).refusal();
-    if (refusal != null) {
+    if (ambiguity != null) {
+      outcome = ambiguity;
+    } else if (refusal != null) {
       CedarlineException error = refusal.error();
-      if (refusal.isFencePending() && !getRequest().key().generated()) {
+      boolean isKeyless = getRequest().key().generated();
+      if (refusal.isFencePending() && !isKeyless) {
         error =
             new CedarlineException(
                 ErrorType.NO_QUORUM,
@@ -160,8 +163,14 @@ final class PendingWrite implements ShardBatches.Part<ClientMutation, WriteOutco
       target = null;
       mutation = null;
       indexName = item.index();
-      fail(error, false);
+      failResolution(error, isKeyless);
     }
+  }
+
+  /** Fails this write because its name has no write index. An invalid name never had one. */
+  void failResolution(CedarlineException error, boolean isKeyless) {
+    keyUnchecked = !isKeyless && !error.getType().equals(IndexNames.INVALID_INDEX_NAME);
+    fail(error, false);
   }
 
   void raiseKeyTimeFloor(long keyTimeFloor) {
@@ -236,7 +245,9 @@ final class PendingWrite implements ShardBatches.Part<ClientMutation, WriteOutco
       answer = new WriteOutcome.Refused(toClientErrorType(refused.type()), refused.reason());
     }
     ReplicaCounts counts =
-        switch (answer) {
+        switch (answer instanceof WriteOutcome.Repeated repeated
+            ? repeated.earlierOutcome()
+            : answer) {
           case WriteOutcome.Saved saved -> saved.replicaCounts();
           case WriteOutcome.NotFound notFound -> notFound.replicaCounts();
           default -> null;
@@ -250,6 +261,7 @@ final class PendingWrite implements ShardBatches.Part<ClientMutation, WriteOutco
         answer,
         counts.copyCount(),
         counts.quorumSize(),
-        refreshed);
+        refreshed,
+        keyUnchecked);
   }
 }

@@ -43,7 +43,7 @@ record ShardBatches<Q, R>(
   }
 
   /** Groups {@code parts} by shard, and fails those whose index no longer exists. */
-  <P extends Part<Q, R>> Map<ShardId, List<P>> groupByShard(List<P> parts, boolean uncertain) {
+  <P extends Part<?, ?>> Map<ShardId, List<P>> groupByShard(List<P> parts, boolean uncertain) {
     Map<ShardId, List<P>> batches = new LinkedHashMap<>();
 
     LeaderDirectory.ShardLookup lookup = directory.createLookup();
@@ -66,7 +66,7 @@ record ShardBatches<Q, R>(
   }
 
   /** Passes each shard's parts to {@code sender}, or fails them if {@code budget} has no room. */
-  <P extends Part<Q, R>> CompletableFuture<Void> admitAll(
+  <P extends Part<?, ?>> CompletableFuture<Void> admitAll(
       List<P> parts,
       ShardBudget budget,
       ToLongFunction<P> byteCounter,
@@ -86,7 +86,7 @@ record ShardBatches<Q, R>(
 
   /** A batch that was sent reports its errors through its parts. */
   private CompletableFuture<Void> handleRejection(
-      List<? extends Part<Q, R>> parts, Throwable failure) {
+      List<? extends Part<?, ?>> parts, Throwable failure) {
     if (failure instanceof CedarlineException rejection) {
       parts.forEach(part -> part.fail(rejection, false));
       return completedFuture(null);

@@ -15,7 +15,6 @@ import io.cedarline.common.codec.Empty;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.ShardId;
-import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.runtime.Futures;
 import io.cedarline.common.runtime.MemoryReservation;
 import io.cedarline.shard.ShardBudget;
@@ -141,10 +140,9 @@ final class WriteCoordinator {
             .min()
             .orElse(0);
     List<PendingWrite> prepared = prepareWrites(writes, targets, stateVersion, request);
-    // The local state is at least as recent as those of the targets.
-    boolean hasAllowances = metadata.getState().featureLevel() >= FeatureLevel.SECOND;
+
     return formerOutcomes
-        .answerRetries(prepared, request.deadline, hasAllowances ? request.sources : null)
+        .answerRetries(prepared, request.deadline, request.sources)
         .thenCompose(
             _ -> {
               Map<Boolean, List<PendingWrite>> byAwaitsCreation =
@@ -153,7 +151,7 @@ final class WriteCoordinator {
               List<PendingWrite> creating = Objects.requireNonNull(byAwaitsCreation.get(true));
               List<PendingWrite> resolved = Objects.requireNonNull(byAwaitsCreation.get(false));
               return CompletableFuture.allOf(
-                      sendWrites(resolved, hasAllowances, request),
+                      sendWrites(resolved, request),
                       creating.isEmpty()
                           ? completedFuture(null)
                           : resolveAndSend(creating, false, request))
@@ -178,7 +176,9 @@ final class WriteCoordinator {
       CompletableFuture<WriteTarget> target =
           Objects.requireNonNull(targets.get(TargetName.of(write.getItem())));
       if (target.isCompletedExceptionally()) {
-        write.fail(Failures.toCedarlineException(target.exceptionNow()), false);
+        write.failResolution(
+            Failures.toCedarlineException(target.exceptionNow()),
+            request.factory.isKeyless(write.getItem()));
       } else {
         resolvedWrites.add(new Resolved(write, target.resultNow()));
         request.factory.addResolution(write.getItem(), target.resultNow());
@@ -203,7 +203,7 @@ final class WriteCoordinator {
    */
   private CompletableFuture<Void> repeatWithLaterKey(List<PendingWrite> writes, Request request) {
     List<PendingWrite> refused = writes.stream().filter(PendingWrite::needsLaterKey).toList();
-    if (refused.isEmpty() || metadata.getState().featureLevel() < FeatureLevel.SECOND) {
+    if (refused.isEmpty()) {
       return completedFuture(null);
     }
     LeaderDirectory.ShardLookup lookup = directory.createLookup();
@@ -248,10 +248,8 @@ final class WriteCoordinator {
             caughtUp -> caughtUp ? resolveAndSend(fenced, true, request) : completedFuture(null));
   }
 
-  private CompletableFuture<Void> sendWrites(
-      List<PendingWrite> writes, boolean hasAllowances, Request request) {
-    writes.stream().filter(write -> !write.isAnswered()).forEach(PendingWrite::applyTargetRefusal);
-    boolean reservesSources = hasAllowances && request.reservesSources;
+  private CompletableFuture<Void> sendWrites(List<PendingWrite> writes, Request request) {
+    writes.stream().filter(write -> !write.isAnswered()).forEach(PendingWrite::applyRefusal);
     var batches = new ShardBatches<>(directory, DocumentProtocol.WRITE, request.deadline);
     return batches.admitAll(
         writes.stream().filter(write -> !write.isAnswered()).toList(),
@@ -263,7 +261,7 @@ final class WriteCoordinator {
                 parts,
                 request.deadline,
                 () ->
-                    reservesSources && parts.stream().anyMatch(PendingWrite::returnsSource)
+                    request.reservesSources && parts.stream().anyMatch(PendingWrite::returnsSource)
                         ? request.sources.sendBatch(
                             DocumentProtocol.WRITE_WITH_ALLOWANCE, parts, request.deadline)
                         : batches.sendBatch(shard, parts, false)));

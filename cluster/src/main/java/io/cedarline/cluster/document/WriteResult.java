@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  *     _shards.total}
  * @param quorumSize the replicas that must log a write, for {@code _shards.successful}
  * @param refreshed whether the requested refresh was confirmed
+ * @param keyUnchecked whether the state of the index or alias refused a write with a client key, so
+ *     that an earlier request may have saved it
  */
 public record WriteResult(
     String indexName,
@@ -21,4 +23,10 @@ public record WriteResult(
     WriteOutcome outcome,
     int copyCount,
     int quorumSize,
-    boolean refreshed) {}
+    boolean refreshed,
+    boolean keyUnchecked) {
+  public WriteResult withOutcome(WriteOutcome newOutcome) {
+    return new WriteResult(
+        indexName, documentId, newOutcome, copyCount, quorumSize, refreshed, keyUnchecked);
+  }
+}

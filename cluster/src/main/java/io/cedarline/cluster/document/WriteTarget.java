@@ -5,7 +5,6 @@ import io.cedarline.cluster.state.WriteHistory;
 import io.cedarline.common.error.CedarlineException;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param stateVersion the version of the cluster state that resolved the name
  * @param legacyFenceVersions the fence of each current or former write index with legacy ids
- * @param latestSwitchMillis when an alias last left {@code index}; empty below feature level 2
+ * @param recordsName whether outcomes record the addressed name; below feature level 3, only those
+ *     in a former write index do
  * @param refusal if not null, the name has no write index: {@code index} is the latest former one,
  *     and a write without a stored outcome gets this error
  */
@@ -25,7 +25,7 @@ record WriteTarget(
     int featureLevel,
     WriteHistory history,
     Map<UUID, Long> legacyFenceVersions,
-    OptionalLong latestSwitchMillis,
+    boolean recordsName,
     boolean keyRequired,
     int copyCount,
     @Nullable Refusal refusal) {
@@ -34,19 +34,6 @@ record WriteTarget(
    * {@code isCreationDeferred}, a write without a stored outcome creates the index instead.
    */
   record Refusal(CedarlineException error, boolean isFencePending, boolean isCreationDeferred) {}
-
-  /** Returns when the name left the index with {@code indexUuid}, or the maximum if it has not. */
-  long getSwitchMillis(UUID indexUuid) {
-    return findLatestSwitch(history.formerIndices().stream(), indexUuid).orElse(Long.MAX_VALUE);
-  }
-
-  static OptionalLong findLatestSwitch(
-      Stream<WriteHistory.FormerIndex> formerIndices, UUID indexUuid) {
-    return formerIndices
-        .filter(former -> former.uuid().equals(indexUuid))
-        .mapToLong(WriteHistory.FormerIndex::switchMillis)
-        .max();
-  }
 
   /** Returns the names of the current write index and of the former ones. */
   List<String> listIndexNames() {

@@ -18,7 +18,6 @@ import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.shard.write.StoredOutcomes;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
@@ -173,10 +172,10 @@ final class WriteTargetResolver {
               if (creation.needsLookup && !history.formerIndices().isEmpty()) {
                 return CompletableFuture.completedFuture(state);
               }
-              if (history.removedAlias() && creation.newestKeyMillis < history.keyTimeFloor()) {
+              if (!state.containsName(name) && creation.newestKeyMillis < history.keyTimeFloor()) {
                 throw new CedarlineException(
                     StoredOutcomes.KEY_EXPIRED,
-                    "the idempotency key dates from a former write index of alias [%s], whose outcomes are deleted"
+                    "the idempotency key dates from a former index of [%s], whose outcomes are deleted; a new write needs a new key"
                         .formatted(name));
               }
               if (history.hadConsumers() && !state.containsName(name)) {
@@ -217,9 +216,9 @@ final class WriteTargetResolver {
         state.featureLevel(),
         state.getWriteHistory(name),
         collectLegacyFenceVersions(state, name, index),
-        state.featureLevel() < FeatureLevel.SECOND
-            ? OptionalLong.empty()
-            : WriteTarget.findLatestSwitch(state.streamFormerIndices(), index.uuid()),
+        state.featureLevel() >= FeatureLevel.THIRD
+            || state.writeHistories().values().stream()
+                .anyMatch(history -> history.hasFormerIndex(index.uuid())),
         settings.isIdempotencyRequired(),
         settings.getReplicaCount() + 1,
         refusal);

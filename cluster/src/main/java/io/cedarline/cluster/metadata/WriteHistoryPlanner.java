@@ -7,7 +7,6 @@ import io.cedarline.cluster.state.IndexMetadata;
 import io.cedarline.cluster.state.PendingFence;
 import io.cedarline.cluster.state.WriteHistory;
 import io.cedarline.cluster.state.WriteHistory.FormerIndex;
-import io.cedarline.common.runtime.FeatureLevel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -45,9 +44,8 @@ record WriteHistoryPlanner(ClusterState before, ClusterState after, long epochMi
             .collect(Collectors.toMap(IndexMetadata::uuid, index -> index));
     ClusterStateBuilder builder = after.toBuilder();
     Map<String, Long> floorsByUnusedName = new TreeMap<>();
-    long switchMillis = before.computeNextSwitchMillis(epochMillis);
     for (String name : names) {
-      WriteHistory history = deriveHistory(name, indicesByUuid, switchMillis);
+      WriteHistory history = deriveHistory(name, indicesByUuid);
       builder.putWriteHistory(name, history);
       if (!after.containsName(name) && history.formerIndices().isEmpty()) {
         floorsByUnusedName.put(name, history.keyTimeFloor());
@@ -60,23 +58,12 @@ record WriteHistoryPlanner(ClusterState before, ClusterState after, long epochMi
     return builder.build();
   }
 
-  private WriteHistory deriveHistory(
-      String name, Map<UUID, IndexMetadata> indicesByUuid, long switchMillis) {
+  private WriteHistory deriveHistory(String name, Map<UUID, IndexMetadata> indicesByUuid) {
     long version = before.version() + 1;
     WriteHistory history = after.getWriteHistory(name);
     List<FormerIndex> candidates = new ArrayList<>();
     findWriteIndex(before, name)
-        .map(
-            index ->
-                new FormerIndex(
-                    index.uuid(),
-                    index.name(),
-                    index.restoring() && before.featureLevel() >= FeatureLevel.SECOND
-                        ? FormerIndex.UNDATED
-                        : switchMillis,
-                    epochMillis,
-                    0,
-                    version))
+        .map(index -> new FormerIndex(index.uuid(), index.name(), epochMillis, 0, version))
         .ifPresent(candidates::add);
     for (FormerIndex former : history.formerIndices()) {
       candidates.add(
@@ -90,9 +77,7 @@ record WriteHistoryPlanner(ClusterState before, ClusterState after, long epochMi
     for (FormerIndex former : candidates) {
       IndexMetadata index = indicesByUuid.get(former.uuid());
       if (index != null && index.retainsOutcomes(former.ageMillis())) {
-        boolean needsSwitchTime =
-            former.switchMillis() == FormerIndex.UNDATED && !index.restoring();
-        retained.add(needsSwitchTime ? former.withLaterSwitch(switchMillis) : former);
+        retained.add(former);
       } else if (index != null || !wasRestoring(former)) {
         // Soon after a switch, the midpoint tolerates fast and slow client clocks equally.
         long midpoint = (former.fencedMillis() + epochMillis) / 2;
@@ -100,15 +85,11 @@ record WriteHistoryPlanner(ClusterState before, ClusterState after, long epochMi
       }
     }
     boolean isRemovedAlias =
-        after.featureLevel() >= FeatureLevel.SECOND
-            && keyTimeFloor > 0
+        keyTimeFloor > 0
             && !after.containsName(name)
             && wasAlias(name, history)
             && !before.indices().containsKey(name);
-    // An unused name keeps its floor, because an alias can take it in a later request.
-    return retained.isEmpty()
-            && after.indices().containsKey(name)
-            && !keepsFloorOfAlias(name, history)
+    return retained.isEmpty() && beginsRestore(name) && !wasAlias(name, history)
         ? new WriteHistory(List.of(), 0, false, hadConsumers(name))
         : new WriteHistory(retained, keyTimeFloor, isRemovedAlias, hadConsumers(name));
   }
@@ -119,16 +100,19 @@ record WriteHistoryPlanner(ClusterState before, ClusterState after, long epochMi
         || before.aliases().containsKey(name);
   }
 
-  /** A re-created index starts without a floor, so that of an existing index is from an alias. */
-  private boolean keepsFloorOfAlias(String name, WriteHistory history) {
-    return after.featureLevel() >= FeatureLevel.SECOND
-        && (wasAlias(name, history) || before.indices().containsKey(name));
+  /**
+   * A restore ends the floor of a deleted index, so that a write that its backup lacks can be
+   * retried.
+   */
+  private boolean beginsRestore(String name) {
+    IndexMetadata current = after.indices().get(name);
+    return current != null && current.restoring() && !before.indices().containsKey(name);
   }
 
   /** The mark lasts until an open index has the name. */
   private boolean hadConsumers(String name) {
     IndexMetadata current = after.indices().get(name);
-    if (after.featureLevel() < FeatureLevel.SECOND || (current != null && !current.restoring())) {
+    if (current != null && !current.restoring()) {
       return false;
     }
     Alias alias = before.aliases().get(name);

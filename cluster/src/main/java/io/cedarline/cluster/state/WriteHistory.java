@@ -1,5 +1,6 @@
 package io.cedarline.cluster.state;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Duration;
 import java.util.List;
@@ -11,10 +12,9 @@ import java.util.UUID;
  * @param formerIndices the most recent first; each exists, and none is the current write index
  * @param keyTimeFloor a key that is dated below these epoch milliseconds may have been used in an
  *     index that is no longer listed
- * @param removedAlias whether the name has a floor, is unused, and was last that of an alias; false
- *     below feature level 2
+ * @param removedAlias whether the name has a floor, is unused, and was last that of an alias
  * @param hadConsumers whether the name belonged to a deleted index that once had a consumer, so
- *     that a write must not create an index without one; false below feature level 2
+ *     that a write must not create an index without one
  */
 public record WriteHistory(
     List<FormerIndex> formerIndices,
@@ -29,38 +29,21 @@ public record WriteHistory(
   /**
    * A former write index.
    *
-   * @param switchMillis when the name left it, from {@link ClusterState#computeNextSwitchMillis}
    * @param fencedMillis the wall-clock time until which it may have accepted writes to the name
    * @param ageMillis the monotonic time that has certainly passed since then
    * @param stateVersion the version that last set {@code ageMillis}
    */
+  @JsonIgnoreProperties("switchMillis") // Stored by 0.3.0.
   public record FormerIndex(
-      UUID uuid,
-      String name,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long switchMillis,
-      long fencedMillis,
-      long ageMillis,
-      long stateVersion) {
-    /** The switch time of a restoring index, until a backup or its opening supplies one. */
-    public static final long UNDATED = -1;
+      UUID uuid, String name, long fencedMillis, long ageMillis, long stateVersion) {
 
     /** Returns a time above that of every dated key that the index got through the name. */
     public long getKeyTimeBound() {
       return fencedMillis + MAX_CLOCK_SKEW.toMillis();
     }
 
-    public FormerIndex withLaterSwitch(long otherSwitchMillis) {
-      return new FormerIndex(
-          uuid,
-          name,
-          Math.max(switchMillis, otherSwitchMillis),
-          fencedMillis,
-          ageMillis,
-          stateVersion);
-    }
-
     public FormerIndex withFence(long fencedMillis, long ageMillis, long stateVersion) {
-      return new FormerIndex(uuid, name, switchMillis, fencedMillis, ageMillis, stateVersion);
+      return new FormerIndex(uuid, name, fencedMillis, ageMillis, stateVersion);
     }
   }
 
@@ -70,5 +53,9 @@ public record WriteHistory(
 
   public WriteHistory(List<FormerIndex> formerIndices, long keyTimeFloor) {
     this(formerIndices, keyTimeFloor, false, false);
+  }
+
+  public boolean hasFormerIndex(UUID indexUuid) {
+    return formerIndices.stream().anyMatch(former -> former.uuid().equals(indexUuid));
   }
 }

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cedarline.cluster.ClusterNode;
+import io.cedarline.cluster.document.WriteItem;
 import io.cedarline.cluster.feed.ConsumerSpec;
 import io.cedarline.cluster.index.AliasAction;
 import io.cedarline.cluster.index.CreateIndex;
 import io.cedarline.cluster.metadata.Resolved;
 import io.cedarline.cluster.simulation.SimulatedCluster;
+import io.cedarline.cluster.simulation.TestDocuments;
 import io.cedarline.cluster.state.WriteHistory;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.RoutingHash;
@@ -21,10 +23,12 @@ import io.cedarline.shard.event.Event;
 import io.cedarline.shard.event.EventId;
 import io.cedarline.shard.event.EventType;
 import io.cedarline.shard.event.Origin;
+import io.cedarline.shard.mutation.IdempotencyKey;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -67,49 +71,40 @@ class RestoreTest {
     assertThat(cluster.getState().writeHistories()).isEmpty();
   }
 
-  private long restoreSwitchTime(UUID indexUuid, long switchMillis) {
-    WriteHistory history =
-        new WriteHistory(
-            List.of(
-                new WriteHistory.FormerIndex(new UUID(1, 1), "listings", switchMillis, 0, 0, 0)),
-            0);
-    cluster.await(
-        node.getBackups()
-            .restoreReferences(
-                new RestoreReferences(indexUuid, Map.of("live", history), List.of())));
-    return getSwitchTime();
-  }
-
-  private long getSwitchTime() {
-    return node.getMetadata()
-        .getState()
-        .getWriteHistory("live")
-        .formerIndices()
-        .getFirst()
-        .switchMillis();
-  }
-
   @Test
-  void aliasThatMovesDuringARestoreKeepsTheLatestSwitchTimeOfTheBackups() {
+  void aliasThatMovesDuringARestoreListsItsFormerIndexOnce() {
     UUID former = beginRestore("first");
     UUID current = restoreNewWriteIndex();
+    WriteHistory history =
+        new WriteHistory(
+            List.of(new WriteHistory.FormerIndex(new UUID(1, 1), "listings", 0, 0, 0)), 0);
 
-    assertThat(restoreSwitchTime(former, 5)).isEqualTo(5);
-    assertThat(restoreSwitchTime(current, 7)).isEqualTo(7);
-    assertThat(restoreSwitchTime(former, 5)).isEqualTo(7);
+    for (UUID indexUuid : List.of(former, current, former)) {
+      cluster.await(
+          node.getBackups()
+              .restoreReferences(
+                  new RestoreReferences(indexUuid, Map.of("live", history), List.of())));
+    }
     cluster.await(node.getBackups().finishRestore(former));
-    assertThat(getSwitchTime()).isEqualTo(7);
+
+    assertThat(node.getMetadata().getState().getWriteHistory("live").formerIndices())
+        .map(WriteHistory.FormerIndex::uuid)
+        .containsExactly(former);
   }
 
   @Test
-  void switchThatNoBackupDatesGetsTheTimeOfTheOpening() {
-    UUID former = beginRestore("first");
-    restoreNewWriteIndex();
-    long earlierMillis = cluster.getNode(0).getRuntime().getClock().getEpochMillis();
+  void restoreOfADeletedIndexAcceptsKeysFromBeforeTheDeletion() {
+    cluster.createIndex("listings", 1);
+    long nowMillis = cluster.getNode(0).getRuntime().getClock().getEpochMillis();
+    String key = IdempotencyKey.generate(nowMillis, new SplittableRandom(1)).text();
     cluster.runFor(Duration.ofSeconds(1));
-    cluster.await(node.getBackups().finishRestore(former));
+    cluster.await(node.getIndices().deleteIndices("listings", false, SimulatedCluster.TIMEOUT));
+    cluster.await(node.getBackups().finishRestore(beginRestore("first")));
 
-    assertThat(getSwitchTime()).isGreaterThan(earlierMillis);
+    WriteItem item = TestDocuments.createIndexItem("listings", "a", "{}", key);
+
+    assertThat(TestDocuments.getStatus(cluster.await(TestDocuments.write(node, item))))
+        .isEqualTo(200);
   }
 
   private UUID restoreNewWriteIndex() {

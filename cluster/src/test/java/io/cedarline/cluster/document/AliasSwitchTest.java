@@ -15,11 +15,14 @@ import io.cedarline.cluster.simulation.SimulatedCluster;
 import io.cedarline.cluster.simulation.SimulatedNode;
 import io.cedarline.cluster.simulation.TestDocuments;
 import io.cedarline.cluster.state.ClusterState;
-import io.cedarline.common.simulation.KnownIssue;
+import io.cedarline.common.id.RoutingHash;
 import io.cedarline.shard.mutation.IdempotencyKey;
 import io.cedarline.shard.mutation.Operation;
+import io.cedarline.shard.mutation.WriteOutcome;
+import io.cedarline.shard.write.StoredOutcomes;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -85,6 +88,22 @@ class AliasSwitchTest {
     return writeCount;
   }
 
+  /**
+   * Returns what a different bulk with the same header key gets for the items of {@code originals}.
+   */
+  private static List<WriteResult> toRepetitions(List<WriteResult> originals) {
+    return originals.stream()
+        .map(each -> each.withOutcome(new WriteOutcome.Repeated(each.outcome())))
+        .toList();
+  }
+
+  private static void assertAmbiguous(WriteResult result) {
+    assertThat(result.outcome())
+        .isInstanceOfSatisfying(
+            WriteOutcome.Refused.class,
+            refused -> assertThat(refused.type()).isEqualTo(StoredOutcomes.KEY_AMBIGUOUS));
+  }
+
   private SimulatedNode findFollowerOfFirstIndex() {
     ClusterState state = cluster.getState();
     SimulatedNode leader =
@@ -122,16 +141,20 @@ class AliasSwitchTest {
     cluster.await(
         node.getIndices()
             .updateAliases(List.of(new AliasAction(type, index, ALIAS, null, false)), TIMEOUT));
+    assertThat(cluster.await(writeBulk(node, items, "key"))).isEqualTo(originals);
     items.add(new WriteItem(ALIAS, "b", operation, null, null, true, null));
 
     CompletableFuture<List<WriteResult>> pending = writeBulk(node, items, "key");
     cluster.runFor(Duration.ofSeconds(1));
 
     assertThat(pending).isDone();
-    assertThat(pending.join().subList(0, 3)).isEqualTo(originals);
+    assertThat(pending.join().subList(0, 3)).isEqualTo(toRepetitions(originals));
     assertThat(pending.join())
         .map(TestDocuments::getStatus)
-        .containsExactly(200, 200, 200, refusalStatus);
+        .containsExactly(422, 422, 422, refusalStatus);
+    assertThat(pending.join())
+        .map(WriteResult::keyUnchecked)
+        .containsExactly(false, false, false, true);
     assertThat(pending.join().getLast().indexName()).isEqualTo(ALIAS);
     assertThat(cluster.await(writeBulk(node, items, null)))
         .map(TestDocuments::getStatus)
@@ -152,13 +175,15 @@ class AliasSwitchTest {
     awaitWrite("b", "used");
     switchAlias("second");
     awaitWrite("absent", null);
+    assertThat(cluster.await(writeBulk(node, items, "key"))).isEqualTo(originals);
+    assertThat(originals).map(TestDocuments::getStatus).containsExactly(200, 404, 200);
     items.add(createIndexItem(ALIAS, "b", "{ }", "used"));
     items.add(createIndexItem(ALIAS, "a", "{}", null));
 
     List<WriteResult> retries = cluster.await(writeBulk(node, items, "key"));
 
-    assertThat(retries.subList(0, 3)).isEqualTo(originals);
-    assertThat(retries).map(TestDocuments::getStatus).containsExactly(200, 404, 200, 422, 200);
+    assertThat(retries.subList(0, 3)).isEqualTo(toRepetitions(originals));
+    assertThat(retries).map(TestDocuments::getStatus).containsExactly(422, 422, 422, 422, 200);
     assertThat(retries.getLast().indexName()).isEqualTo("second");
   }
 
@@ -204,7 +229,7 @@ class AliasSwitchTest {
 
     WriteResult result = cluster.await(pending);
 
-    assertThat(result.indexName()).isEqualTo("second");
+    assertAmbiguous(result);
     assertThat(awaitWrite("a", "key")).isEqualTo(result);
   }
 
@@ -317,7 +342,8 @@ class AliasSwitchTest {
     WriteItem later = createIndexItem(name, "a", "{}", "later");
     WriteResult laterResult = cluster.await(write(node, later));
 
-    assertThat(awaitWrite("a", "later").indexName()).isEqualTo("second");
+    assertAmbiguous(awaitWrite("a", "later"));
+    assertThat(awaitWrite("a", "own").indexName()).isEqualTo("second");
 
     for (String index : List.of("first", "third")) {
       updateAlias(AliasAction.Type.REMOVE, "*", "previous");
@@ -331,45 +357,45 @@ class AliasSwitchTest {
   }
 
   @Test
-  void retryKeepsItsOutcomeIfAnotherAliasLeftTheIndexFirst() {
+  void retryUnderAnotherNameIsRefusedIfAnotherAliasLeftTheIndexFirst() {
     updateAlias(AliasAction.Type.ADD, "first", "reader");
     updateAlias(AliasAction.Type.REMOVE, "first", "reader");
     WriteResult original = cluster.await(write(node, createIndexItem("first", "a", "{}", "key")));
     assertThat(awaitWrite("a", "key")).isEqualTo(original);
     switchAlias("second");
 
-    assertThat(awaitWrite("a", "key")).isEqualTo(original);
+    assertAmbiguous(awaitWrite("a", "key"));
     assertThat(countWrites("a")).isOne();
   }
 
   @Test
-  void retryKeepsAnOutcomeThatWasStoredBeforeTheAliasReturned() {
+  void retryUnderAnotherNameIsRefusedAfterTheAliasReturnedAndLeft() {
     switchAlias("second");
     WriteResult original = cluster.await(write(node, createIndexItem("first", "a", "{}", "key")));
     switchAlias("first");
     assertThat(awaitWrite("a", "key")).isEqualTo(original);
     switchAlias("second");
 
-    assertThat(awaitWrite("a", "key")).isEqualTo(original);
+    assertAmbiguous(awaitWrite("a", "key"));
     assertThat(countWrites("a")).isOne();
   }
 
-  @Test
-  @KnownIssue(id = "core-33", message = "index of the retry")
-  void retryOfADualWriteKeepsItsResponseAfterASecondSwitch() {
-    switchAlias("second");
-    cluster.await(write(node, createIndexItem("first", "a", "{}", "key")));
-    assertThat(awaitWrite("a", "key").indexName()).isEqualTo("second");
-    switchAlias("first");
+  @ParameterizedTest
+  @ValueSource(strings = {"{}", "{ }"})
+  void retryOfADualWriteKeepsItsResponseAfterFurtherSwitches(String otherSource) {
+    cluster.await(write(node, createIndexItem("second", "a", otherSource, "key")));
+    WriteResult original = awaitWrite("a", "key");
     switchAlias("second");
 
-    WriteResult retry = awaitWrite("a", "key");
+    for (String index : List.of("first", "second", "third")) {
+      switchAlias(index);
+      assertThat(awaitWrite("a", "key")).as(index).isEqualTo(original);
+    }
     assertThat(countWrites("a")).isEqualTo(2);
-    assertThat(retry.indexName()).as("index of the retry").isEqualTo("second");
   }
 
   @Test
-  void dualWritesReachTheNewIndexWhileManyAliasesMove() {
+  void dualWritesNeedTwoKeysWhileManyAliasesMove() {
     List<String> aliases = IntStream.range(0, 20).mapToObj(i -> "tenant-" + i).toList();
     aliases.forEach(alias -> updateAlias(AliasAction.Type.ADD, "first", alias));
     for (String alias : aliases) {
@@ -377,9 +403,33 @@ class AliasSwitchTest {
       updateAlias(AliasAction.Type.ADD, "second", alias);
       cluster.await(write(node, createIndexItem("first", alias, "{}", "key")));
 
-      assertThat(cluster.await(write(node, createIndexItem(alias, alias, "{}", "key"))).indexName())
-          .isEqualTo("second");
+      List<WriteItem> items =
+          Stream.of("key", "own").map(key -> createIndexItem(alias, alias, "{}", key)).toList();
+      List<WriteResult> results = cluster.await(writeBulk(node, items, null));
+
+      assertAmbiguous(results.getFirst());
+      assertThat(getStatus(results.getLast())).isEqualTo(200);
+      assertThat(results.getLast().indexName()).isEqualTo("second");
+      assertThat(countWrites(alias)).isEqualTo(2);
     }
+  }
+
+  @Test
+  void namesWithEqualShortHashesAreDistinguished() {
+    Map<Long, String> namesByHash = new HashMap<>();
+    String name = "";
+    String otherName = null;
+    while (otherName == null) {
+      name = "alias-" + namesByHash.size();
+      otherName = namesByHash.put(RoutingHash.compute(name) & 0xFF_FFFF, name);
+    }
+    updateAlias(AliasAction.Type.ADD, "first", name);
+    updateAlias(AliasAction.Type.ADD, "first", otherName);
+    updateAlias(AliasAction.Type.REMOVE, "first", name);
+    updateAlias(AliasAction.Type.ADD, "second", name);
+    cluster.await(write(node, createIndexItem(otherName, "a", "{}", "key")));
+
+    assertAmbiguous(cluster.await(write(node, createIndexItem(name, "a", "{}", "key"))));
   }
 
   private void shiftWallClocks(Duration offset) {
@@ -388,8 +438,8 @@ class AliasSwitchTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"first, false", "live, true"})
-  void retryKeepsItsOutcomeIfTheClocksStepBackBetweenTwoSwitches(
+  @CsvSource({"first, false", "first, true", "live, true"})
+  void retryIsNotAppliedAgainIfTheClocksStepBackBetweenTwoSwitches(
       String name, boolean returnsReader) {
     updateAlias(AliasAction.Type.ADD, "first", "reader");
     updateAlias(AliasAction.Type.REMOVE, "first", "reader");
@@ -400,7 +450,10 @@ class AliasSwitchTest {
     shiftWallClocks(Duration.ofHours(-1));
     switchAlias("second");
 
-    assertThat(awaitWrite("a", "key")).isEqualTo(original);
+    assertThat(cluster.await(write(node, createIndexItem(name, "a", "{}", "key"))))
+        .isEqualTo(original);
+    assertThat(getStatus(awaitWrite("a", "key"))).isEqualTo(name.equals(ALIAS) ? 200 : 422);
+    assertThat(countWrites("a")).isOne();
   }
 
   @Test
@@ -415,15 +468,16 @@ class AliasSwitchTest {
     items.add(createIndexItem(ALIAS, "a", "{}", null));
     items.add(createIndexItem(ALIAS, null, "{}", null));
     List<WriteResult> extended = cluster.await(writeBulk(node, items, "key"));
-    assertThat(extended).map(TestDocuments::getStatus).containsOnly(200);
+    assertThat(extended.subList(0, 1)).isEqualTo(toRepetitions(originals));
+    assertThat(extended).map(TestDocuments::getStatus).containsExactly(422, 200, 200);
     assertThat(extended).map(WriteResult::indexName).containsExactly("first", ALIAS, ALIAS);
     assertThat(cluster.await(writeBulk(node, items, "key"))).isEqualTo(extended);
   }
 
   @ParameterizedTest
-  @CsvSource({"live, false, 422", "live, true, 422", "first, false, 200"})
-  void keyThatPredatesADeletionCreatesTheIndexButNotItsAlias(
-      String name, boolean removesAlias, int expectedStatus) {
+  @CsvSource({"live, false", "live, true", "first, false"})
+  void keyThatPredatesADeletionIsRefusedBeforeAndAfterTheIndexIsCreated(
+      String name, boolean removesAlias) {
     WriteItem item = createIndexItem(name, "a", "{}", createDatedKey());
     cluster.await(write(node, item));
     if (removesAlias) {
@@ -431,12 +485,14 @@ class AliasSwitchTest {
     }
     cluster.await(node.getIndices().deleteIndices("first", false, TIMEOUT));
 
-    assertThat(getStatus(cluster.await(write(node, item)))).isEqualTo(expectedStatus);
-    assertThat(cluster.getState().containsName(name)).isEqualTo(expectedStatus == 200);
+    assertThat(getStatus(cluster.await(write(node, item)))).isEqualTo(422);
+    assertThat(cluster.getState().containsName(name)).isFalse();
     assertThat(
             getStatus(
                 cluster.await(write(node, createIndexItem(name, "b", "{}", createDatedKey())))))
         .isEqualTo(200);
+    assertThat(getStatus(cluster.await(write(node, item)))).isEqualTo(422);
+    assertThat(countWrites("a")).isZero();
   }
 
   private void updateAlias(AliasAction.Type type, String index, String alias) {
@@ -546,5 +602,35 @@ class AliasSwitchTest {
 
     assertThat(cluster.await(pending)).map(WriteResult::indexName).containsOnly("second");
     assertThat(countWrites("a")).isEqualTo(2);
+  }
+
+  @Test
+  void repeatedItemOfAnotherBulkGetsItsEarlierResultAsAnError() {
+    WriteItem repeated = createIndexItem("first", "a", "{}", null);
+    WriteItem other = createIndexItem("first", "b", "{}", null);
+    List<WriteResult> originals = cluster.await(writeBulk(node, List.of(repeated, other), "key"));
+
+    for (List<WriteItem> bulk :
+        List.of(
+            List.of(repeated),
+            List.of(repeated, createIndexItem("first", "c", "{}", null)),
+            List.of(repeated, createIndexItem("first", "b", "{ }", null)))) {
+      assertThat(cluster.await(writeBulk(cluster.getProcess(1), bulk, "key")).getFirst())
+          .isEqualTo(toRepetitions(originals).getFirst());
+    }
+    assertThat(cluster.await(writeBulk(node, List.of(repeated, other), "key")))
+        .isEqualTo(originals);
+    assertThat(countWrites("a")).isOne();
+    assertThat(countWrites("c")).isOne();
+  }
+
+  @Test
+  void partialResendWithItemKeysGetsItsOriginalResult() {
+    List<WriteItem> items =
+        Stream.of("a", "b").map(id -> createIndexItem(ALIAS, id, "{}", "own")).toList();
+    WriteResult original = cluster.await(writeBulk(node, items, "key")).getFirst();
+
+    assertThat(cluster.await(writeBulk(node, items.subList(0, 1), "key")))
+        .containsExactly(original);
   }
 }

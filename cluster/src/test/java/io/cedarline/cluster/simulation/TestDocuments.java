@@ -70,6 +70,7 @@ public final class TestDocuments {
       case WriteOutcome.NotFound _ -> 404;
       case WriteOutcome.Failed failed -> failed.type().status();
       case WriteOutcome.Refused refused -> refused.type().status();
+      case WriteOutcome.Repeated _ -> WriteOutcome.Repeated.TYPE.status();
       case WriteOutcome.Deferred deferred -> throw new AssertionError(deferred);
     };
   }

@@ -29,6 +29,7 @@ final class DocumentJson {
       case WriteOutcome.Noop _ -> 200;
       case WriteOutcome.NotFound _ -> 404;
       case WriteOutcome.Failed failed -> failed.type().status();
+      case WriteOutcome.Repeated _ -> WriteOutcome.Repeated.TYPE.status();
       case WriteOutcome.Refused refused -> refused.type().status();
       case WriteOutcome.Deferred deferred -> throw createUnresolvedError(deferred);
     };
@@ -38,6 +39,7 @@ final class DocumentJson {
     return switch (outcome) {
       case WriteOutcome.Failed failed -> failed.toException();
       case WriteOutcome.Refused refused -> refused.toException();
+      case WriteOutcome.Repeated repeated -> repeated.toException();
       case WriteOutcome.Saved _, WriteOutcome.Noop _, WriteOutcome.NotFound _ -> null;
       case WriteOutcome.Deferred deferred -> throw createUnresolvedError(deferred);
     };
@@ -87,9 +89,30 @@ final class DocumentJson {
         writeShards(json, result.copyCount(), result.quorumSize());
       }
       case WriteOutcome.Failed failed -> writeError(json, failed.toException());
-      case WriteOutcome.Refused refused -> writeError(json, refused.toException());
+      case WriteOutcome.Refused refused -> {
+        writeError(json, refused.toException());
+        // The other statuses of a refused name are never those of an invalid item.
+        if (result.keyUnchecked() && refused.type().status() == 400) {
+          json.writeBooleanField("key_unchecked", true);
+        }
+      }
+      case WriteOutcome.Repeated repeated -> writeRepetition(json, result, repeated);
       case WriteOutcome.Deferred deferred -> throw createUnresolvedError(deferred);
     }
+  }
+
+  /** The result is part of the error, where the typed official clients keep unknown fields. */
+  private static void writeRepetition(
+      JsonGenerator json, WriteResult result, WriteOutcome.Repeated repeated) throws IOException {
+    json.writeObjectFieldStart("error");
+    json.writeStringField("type", WriteOutcome.Repeated.TYPE.name());
+    json.writeStringField("reason", repeated.toException().getReason());
+    json.writeObjectFieldStart("earlier_result");
+    writeResult(
+        json, result.withOutcome(repeated.earlierOutcome()), RefreshPolicy.NONE, SourceFilter.NONE);
+    json.writeNumberField("status", getStatus(repeated.earlierOutcome()));
+    json.writeEndObject();
+    json.writeEndObject();
   }
 
   private static String getResultName(EventType type) {

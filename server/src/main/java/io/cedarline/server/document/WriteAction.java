@@ -47,9 +47,12 @@ record WriteAction(
 
   /** A valid write, and what its response shows of the resulting document. */
   record Parsed(WriteItem item, SourceFilter sourceFilter) {
-    /** An update that returns the document would otherwise let a writer read any document. */
+    /**
+     * An update reveals stored values if it returns the document, or compares them with its own.
+     */
     void checkPermission(Principal client) {
-      if (sourceFilter.enabled()) {
+      if (sourceFilter.enabled()
+          || (item.operation() instanceof Operation.Update update && update.detectsNoop())) {
         client.checkRole(Role.READ);
       }
     }
@@ -59,6 +62,10 @@ record WriteAction(
      * The reason is stored whole, because a retry can come from another credential.
      */
     WriteResult redactFailure(WriteResult result, Principal client) {
+      if (result.outcome() instanceof WriteOutcome.Repeated repeated) {
+        WriteResult earlier = redactFailure(result.withOutcome(repeated.earlierOutcome()), client);
+        return result.withOutcome(new WriteOutcome.Repeated(earlier.outcome()));
+      }
       if (!(item.operation() instanceof Operation.Update)
           || !(result.outcome() instanceof WriteOutcome.Failed failed)
           || STATUSES_WITHOUT_CONTENT.contains(failed.type().status())
@@ -68,13 +75,7 @@ record WriteAction(
       String reason =
           "the updated document was refused; the reason may quote stored values, so it requires"
               + " role [read]";
-      return new WriteResult(
-          result.indexName(),
-          result.documentId(),
-          new WriteOutcome.Failed(failed.type(), reason),
-          result.copyCount(),
-          result.quorumSize(),
-          result.refreshed());
+      return result.withOutcome(new WriteOutcome.Failed(failed.type(), reason));
     }
   }
 

@@ -64,7 +64,6 @@ final class BackupJson {
   static ObjectNode renderWriteHistories(
       ClusterState state, IndexMetadata index, long epochMillis) {
     ObjectNode rendered = Json.MAPPER.createObjectNode();
-    long switchMillis = state.computeNextSwitchMillis(epochMillis);
     state
         .writeHistories()
         .forEach(
@@ -80,8 +79,7 @@ final class BackupJson {
                 // one.
                 if (alias != null && alias.getWriteIndexNames().contains(index.name())) {
                   writeIndices.addFirst(
-                      new WriteHistory.FormerIndex(
-                          index.uuid(), index.name(), switchMillis, epochMillis, 0, 0));
+                      new WriteHistory.FormerIndex(index.uuid(), index.name(), epochMillis, 0, 0));
                 }
                 rendered.set(
                     name,
@@ -95,15 +93,11 @@ final class BackupJson {
     ObjectNode body = Json.MAPPER.createObjectNode().put("key_time_floor", history.keyTimeFloor());
     ArrayNode formerIndices = body.putArray("former_indices");
     for (WriteHistory.FormerIndex former : history.formerIndices()) {
-      ObjectNode entry =
-          formerIndices
-              .addObject()
-              .put("uuid", former.uuid().toString())
-              .put("name", former.name())
-              .put("fenced_millis", former.fencedMillis());
-      if (former.switchMillis() > 0) {
-        entry.put("switch_millis", former.switchMillis());
-      }
+      formerIndices
+          .addObject()
+          .put("uuid", former.uuid().toString())
+          .put("name", former.name())
+          .put("fenced_millis", former.fencedMillis());
     }
     return body;
   }
@@ -229,11 +223,12 @@ final class BackupJson {
 
   private static WriteHistory.FormerIndex parseFormerIndex(JsonNode body) {
     JsonOptions options = new JsonOptions("former_indices", body);
+    // Backups by 0.3.0 have this field.
+    options.find("switch_millis", JsonNode::asLong);
     WriteHistory.FormerIndex former =
         new WriteHistory.FormerIndex(
             parseUuid(options.requireString("uuid")),
             options.requireString("name"),
-            body.has("switch_millis") ? readPosition(options, "switch_millis") : 0,
             readPosition(options, "fenced_millis"),
             0,
             0);

@@ -47,10 +47,6 @@ public record ClientMutation(
     return new ClientMutation(documentId, operation, precondition, key, fingerprint, newResolution);
   }
 
-  public ClientMutation withFingerprint(Fingerprint newFingerprint) {
-    return new ClientMutation(documentId, operation, precondition, key, newFingerprint, resolution);
-  }
-
   public OutcomeQuery toOutcomeQuery() {
     return new OutcomeQuery(documentId, key, fingerprint);
   }

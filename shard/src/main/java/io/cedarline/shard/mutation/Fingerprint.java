@@ -1,79 +1,116 @@
 package io.cedarline.shard.mutation;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.cedarline.common.codec.BinaryReader;
 import io.cedarline.common.codec.BinaryWriter;
 import io.cedarline.common.id.RoutingHash;
+import org.apache.commons.codec.digest.MurmurHash3;
 
 /**
- * A 128-bit hash of a request, which detects the reuse of a key for a different request. From
- * feature level 2, it can instead hold 40 bits of that hash, 24 bits of a hash of the addressed
- * name, a 22-bit tag and a 42-bit switch time. A hash that has a tag by chance stays as it is.
+ * Hashes that tell a retry from another use of its key. {@code low} selects one of three layouts:
+ *
+ * <ul>
+ *   <li>A marker, from feature level 3: {@code high} is a hash of the write. The hash of the
+ *       addressed name follows, and for an item under a bulk's header key the digest of that bulk.
+ *   <li>A tag in its upper 22 bits, at level 2: {@code high} has 40 bits of the write's hash and 24
+ *       of the name's.
+ *   <li>Anything else: both are a 128-bit hash of the write, and the name is unknown.
+ * </ul>
  */
-public record Fingerprint(long high, long low) {
+public record Fingerprint(long high, long low, long nameHash, long bulkDigest) {
+  /** The value of a {@code nameHash} or {@code bulkDigest} that is not recorded. */
+  private static final long ABSENT = 0;
+
   /** The fingerprint of a write with a generated key, which no other request can reuse. */
   public static final Fingerprint NONE = new Fingerprint(0, 0);
 
-  private static final long NAME_MASK = (1L << 24) - 1;
-  private static final int TIME_BIT_COUNT = 42;
-  private static final long TIME_MASK = (1L << TIME_BIT_COUNT) - 1;
-  private static final long WRITE_TAG = 0x23_DA72;
-  private static final long LOOKUP_TAG = WRITE_TAG + 1;
+  private static final long NAME_MARKER = 1;
+  private static final long BULK_MARKER = 2;
+
+  private static final long SHORT_NAME_MASK = (1L << 24) - 1;
+  private static final int TAG_SHIFT = 42;
+
+  /** The bits below both tags make a leader of 0.3.0 skip the outcome of another name. */
+  private static final long WRITE_TAG = 0x23_DA72L << TAG_SHIFT | ((1L << TAG_SHIFT) - 1);
+
+  private static final long LOOKUP_TAG = 0x23_DA73L << TAG_SHIFT;
+
+  public Fingerprint(long high, long low) {
+    this(high, low, ABSENT, ABSENT);
+  }
 
   public static Fingerprint read(BinaryReader input) {
-    return new Fingerprint(input.readLong(), input.readLong());
+    long high = input.readLong();
+    long low = input.readLong();
+    long nameHash = isMarker(low) ? input.readLong() : ABSENT;
+    return new Fingerprint(high, low, nameHash, low == BULK_MARKER ? input.readLong() : ABSENT);
   }
 
   public void write(BinaryWriter output) {
     output.writeLong(high).writeLong(low);
+    if (isMarker(low)) {
+      output.writeLong(nameHash);
+    }
+    if (low == BULK_MARKER) {
+      output.writeLong(bulkDigest);
+    }
   }
 
-  /** Marks a write to {@code name}, whose index an alias last left at {@code switchMillis}. */
-  public Fingerprint withLatestSwitch(String name, long switchMillis) {
-    return withTag(WRITE_TAG, name, switchMillis);
+  /** Records the index or alias that the client addressed. Needs feature level 3. */
+  public Fingerprint withName(String name) {
+    return new Fingerprint(high, NAME_MARKER, hashName(name), ABSENT);
   }
 
-  /** Marks the lookup in an index that {@code alias} left at {@code switchMillis}. */
-  public Fingerprint withLookupAlias(String alias, long switchMillis) {
-    return withTag(LOOKUP_TAG, alias, switchMillis);
+  /** Records, after {@link #withName}, the bulk whose header supplied the key. */
+  public Fingerprint withBulkDigest(long digest) {
+    return new Fingerprint(high, BULK_MARKER, nameHash, digest);
   }
 
+  /** Records {@code name} in the layout of feature level 2. */
+  public Fingerprint withShortName(String name, boolean isLookup) {
+    return new Fingerprint(
+        (high & ~SHORT_NAME_MASK) | (hashName(name) & SHORT_NAME_MASK),
+        isLookup ? LOOKUP_TAG : WRITE_TAG);
+  }
+
+  /** Returns whether both have the same operation, preconditions and document bytes. */
   public boolean matchesRequest(Fingerprint other) {
-    return (isTagged() || other.isTagged())
-        ? (high & ~NAME_MASK) == (other.high & ~NAME_MASK)
-        : equals(other);
+    long mask = isTagged() || other.isTagged() ? ~SHORT_NAME_MASK : -1;
+    return ((high ^ other.high) & mask) == 0;
   }
 
-  /**
-   * Returns whether the alias of {@code lookup} had left the index before this write. The names are
-   * compared too, so that no clock error hides the outcome of a write to that alias.
-   */
-  public boolean followsSwitchOf(Fingerprint lookup) {
-    return getTag() == WRITE_TAG
-        && lookup.getTag() == LOOKUP_TAG
-        && (high & NAME_MASK) != (lookup.high & NAME_MASK)
-        && (low & TIME_MASK) >= (lookup.low & TIME_MASK);
+  public boolean hasName() {
+    return isTagged() || nameHash != ABSENT;
   }
 
-  /** Returns whether this write followed a switch of which the write {@code other} is unaware. */
-  public boolean hasLaterSwitchThan(Fingerprint other) {
-    return getTag() == WRITE_TAG
-        && (other.getTag() != WRITE_TAG || (low & TIME_MASK) > (other.low & TIME_MASK));
+  /** Returns whether both record a name, and it is the same one. */
+  public boolean matchesName(Fingerprint other) {
+    long mask = isTagged() || other.isTagged() ? SHORT_NAME_MASK : -1;
+    return hasName() && other.hasName() && ((getNameBits() ^ other.getNameBits()) & mask) == 0;
   }
 
-  /** A {@code switchMillis} of -1 is unknown, and counts as the latest time. */
-  private Fingerprint withTag(long tag, String name, long switchMillis) {
-    return isTagged()
-        ? this
-        : new Fingerprint(
-            (high & ~NAME_MASK) | (RoutingHash.compute(name) & NAME_MASK),
-            (tag << TIME_BIT_COUNT) | (Math.min(switchMillis, TIME_MASK) & TIME_MASK));
+  /** Returns whether both record a bulk, and those differ. */
+  public boolean differsInBulk(Fingerprint other) {
+    return bulkDigest != ABSENT && other.bulkDigest != ABSENT && bulkDigest != other.bulkDigest;
+  }
+
+  private long getNameBits() {
+    return isTagged() ? high : nameHash;
+  }
+
+  /** The lowest 24 bits are those that feature level 2 stores. */
+  private static long hashName(String name) {
+    return (MurmurHash3.hash128x64(name.getBytes(UTF_8))[1] & ~SHORT_NAME_MASK)
+        | (RoutingHash.compute(name) & SHORT_NAME_MASK);
+  }
+
+  private static boolean isMarker(long low) {
+    return low == NAME_MARKER || low == BULK_MARKER;
   }
 
   private boolean isTagged() {
-    return getTag() == WRITE_TAG || getTag() == LOOKUP_TAG;
-  }
-
-  private long getTag() {
-    return low >>> TIME_BIT_COUNT;
+    long tag = low >>> TAG_SHIFT;
+    return tag == WRITE_TAG >>> TAG_SHIFT || tag == LOOKUP_TAG >>> TAG_SHIFT;
   }
 }

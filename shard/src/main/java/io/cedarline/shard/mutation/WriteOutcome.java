@@ -12,8 +12,8 @@ import io.cedarline.shard.event.EventType;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The answer to one mutation. All but {@link Refused} and {@link Deferred} are final for the
- * mutation's key.
+ * The answer to one mutation. All but {@link Refused}, {@link Repeated} and {@link Deferred} are
+ * final for the mutation's key.
  */
 public sealed interface WriteOutcome {
   Codec<WriteOutcome> CODEC = new Codec<>(WriteOutcome::write, WriteOutcome::read);
@@ -54,6 +54,26 @@ public sealed interface WriteOutcome {
   }
 
   /**
+   * Another bulk with the same header key had an identical item, so this one may be a resend or a
+   * new edit. It was not applied. Never stored, and sent only from feature level 3.
+   *
+   * @param earlierOutcome the outcome of that item, without its source
+   */
+  record Repeated(WriteOutcome earlierOutcome) implements WriteOutcome {
+    public static final ErrorType TYPE = new ErrorType(422, "idempotency_key_shared_exception");
+
+    public CedarlineException toException() {
+      return new CedarlineException(
+          TYPE,
+          "this item was %s by a different bulk with the same [Idempotency-Key], and was not applied now. If it is a resend, [earlier_result] is its result; if it is a new edit, send it with a new key"
+              .formatted(
+                  earlierOutcome instanceof Saved
+                      ? "saved earlier"
+                      : "attempted earlier, without effect,"));
+    }
+  }
+
+  /**
    * The sources that a request returns of one document exceed its allowance, so this attempt logged
    * none of that document's mutations. It is never stored, and never reaches a client.
    *
@@ -79,6 +99,7 @@ public sealed interface WriteOutcome {
       case 4 -> new Failed(readErrorType(input), input.readString());
       case 5 -> new Refused(readErrorType(input), input.readString());
       case 8 -> new Deferred(input.readVarInt(), input.readNullable(WriteOutcome::read));
+      case 9 -> new Repeated(read(input));
       default -> throw new CorruptDataException("unknown outcome tag " + tag);
     };
   }
@@ -106,6 +127,7 @@ public sealed interface WriteOutcome {
       }
       case Failed failed -> failed.toException().write(output.writeByte(4));
       case Refused refused -> refused.toException().write(output.writeByte(5));
+      case Repeated repeated -> repeated.earlierOutcome.write(output.writeByte(9));
       case Deferred deferred ->
           output
               .writeByte(8)

@@ -221,7 +221,9 @@ final class ClientEntryBuilder {
       // A repeated key must not read a large source again.
       answers.put(outcomeKey, known);
     }
-    if (known != null && known.request.fingerprint().hasLaterSwitchThan(mutation.fingerprint())) {
+    if (known != null
+        && known.request.fingerprint().hasName()
+        && !known.request.fingerprint().matchesName(mutation.fingerprint())) {
       // Another request stored the outcome, possibly after the mutation's alias had left.
       Optional<WriteOutcome> staleRefusal = checkResolution(mutation);
       if (staleRefusal.isPresent()) {
@@ -282,7 +284,7 @@ final class ClientEntryBuilder {
       return Optional.of(
           new WriteOutcome.Refused(
               StoredOutcomes.KEY_EXPIRED,
-              "idempotency key [%s] dates from a former write index of the alias, whose outcomes are deleted"
+              "idempotency key [%s] dates from before a deletion or an upgrade that left no record of its use under this name; a new write needs a new key"
                   .formatted(key.text())));
     }
     return Optional.empty();

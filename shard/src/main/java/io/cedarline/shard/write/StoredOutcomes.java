@@ -23,6 +23,10 @@ public final class StoredOutcomes {
   public static final ErrorType KEY_EXPIRED =
       new ErrorType(422, "idempotency_key_expired_exception");
 
+  /** The write may be a retry or a new edit. */
+  public static final ErrorType KEY_AMBIGUOUS =
+      new ErrorType(422, "idempotency_key_ambiguous_exception");
+
   /** A generated key is dated below the watermark. Its coordinator may generate a later one. */
   public static final ErrorType GENERATED_KEY_EXPIRED =
       new ErrorType(503, "generated_key_expired_exception");
@@ -37,8 +41,9 @@ public final class StoredOutcomes {
 
   /**
    * Returns the answer to each query from {@code store}, which is at {@code state}. It is empty if
-   * the key has no outcome, and a {@link #KEY_EXPIRED} refusal if one may have been forgotten. The
-   * outcomes of a document are deferred together if their sources exceed what is left of {@code
+   * the key has no outcome, and a {@link #KEY_EXPIRED} refusal if one may have been forgotten. An
+   * outcome of another name than the query's gives a {@link #KEY_AMBIGUOUS} refusal. The outcomes
+   * of a document are deferred together if their sources exceed what is left of {@code
    * sourceAllowance}.
    */
   public static List<Optional<WriteOutcome>> findAll(
@@ -92,9 +97,16 @@ public final class StoredOutcomes {
         TableKey.ofDocument(state.shardId().indexUuid(), query.documentId())
             .toOutcomeKey(query.key());
     if (key.readValue(store) instanceof StoredValue.Outcome stored
-        && !state.retention().isForgotten(key, stored)
-        && !stored.fingerprint().followsSwitchOf(query.fingerprint())) {
-      return Optional.of(answerRetry(query, stored.fingerprint(), stored.outcome()));
+        && !state.retention().isForgotten(key, stored)) {
+      Fingerprint fingerprint = stored.fingerprint();
+      boolean hasOtherName =
+          fingerprint.hasName()
+              && query.fingerprint().hasName()
+              && !fingerprint.matchesName(query.fingerprint());
+      return Optional.of(
+          hasOtherName
+              ? refuseAmbiguousKey(query)
+              : answerRetry(query, fingerprint, stored.outcome()));
     }
     return state.retention().isBelowWatermark(query.key())
         ? Optional.of(refuseExpiredKey(query.key()))
@@ -104,12 +116,22 @@ public final class StoredOutcomes {
   /** Returns {@code outcome} if {@code retry} repeats the request with {@code fingerprint}. */
   static WriteOutcome answerRetry(
       OutcomeQuery retry, Fingerprint fingerprint, WriteOutcome outcome) {
-    return retry.key().generated() || retry.fingerprint().matchesRequest(fingerprint)
-        ? outcome
-        : new WriteOutcome.Failed(
-            KEY_REUSED,
-            "[%s]: idempotency key [%s] was already used for a different request"
-                .formatted(retry.documentId(), retry.key().text()));
+    if (!retry.key().generated() && !retry.fingerprint().matchesRequest(fingerprint)) {
+      return new WriteOutcome.Failed(
+          KEY_REUSED,
+          "[%s]: idempotency key [%s] was already used for a different request"
+              .formatted(retry.documentId(), retry.key().text()));
+    }
+    return retry.fingerprint().differsInBulk(fingerprint)
+        ? new WriteOutcome.Repeated(removeSource(outcome))
+        : outcome;
+  }
+
+  private static WriteOutcome refuseAmbiguousKey(OutcomeQuery query) {
+    return new WriteOutcome.Refused(
+        KEY_AMBIGUOUS,
+        "[%s]: idempotency key [%s] reached a former write index of this alias under another name. Send a retry to the name of its first attempt, and a new write with a new key"
+            .formatted(query.documentId(), query.key().text()));
   }
 
   static WriteOutcome.Refused refuseExpiredKey(IdempotencyKey key) {
