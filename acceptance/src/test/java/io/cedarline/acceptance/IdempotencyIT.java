@@ -90,16 +90,37 @@ class IdempotencyIT {
   }
 
   @Test
-  void oneHeaderCoversABulkRequestAndAnyRegroupingOfItsDocuments() throws IOException {
+  void oneHeaderCoversABulkRequestAndAnotherBulkGetsItsResultsAsErrors() throws IOException {
     String repeatedId = "{\"index\":{\"_id\":\"d\"}}\n{\"n\":1}\n".repeat(2);
     String withoutIds = "{\"index\":{}}\n{\"n\":1}\n".repeat(2);
     String ownKey = "{\"index\":{\"_id\":\"e\",\"idempotency_key\":\"own\"}}\n{\"n\":1}\n";
     JsonNode original = postBulk(0, "bulk", repeatedId + withoutIds + ownKey);
     assertThat(original.findValuesAsText("_event_id")).hasSize(5).doesNotHaveDuplicates();
     assertThat(postBulk(1, "bulk", repeatedId + withoutIds + ownKey)).isEqualTo(original);
-    assertThat(postBulk(2, "bulk", withoutIds)).containsExactly(original.get(2), original.get(3));
+    JsonNode resent = postBulk(2, "bulk", withoutIds);
+    assertThat(resent.findValues("earlier_result"))
+        .containsExactly(original.at("/2/index"), original.at("/3/index"));
+    for (JsonNode item : resent.findValues("index")) {
+      assertThat(item.get("status").asInt()).isEqualTo(422);
+      assertThat(item.at("/error/type").asText()).isEqualTo("idempotency_key_shared_exception");
+      assertThat(item.at("/error/reason").asText()).contains("was saved earlier");
+    }
     assertThat(postBulk(2, "another", ownKey)).containsExactly(original.get(4));
     assertThat(readVersion("/items/_doc/d")).isEqualTo(2);
+  }
+
+  @Test
+  void aRefusedNameIsMarkedButAnInvalidItemIsNot() throws IOException {
+    assertStatus(
+        cluster.getClient().send("PUT", "/items/_alias/closed", "{\"is_write_index\":false}"), 200);
+    String closed = "{\"index\":{\"_index\":\"closed\"}}\n{}\n";
+
+    JsonNode items = postBulk(0, "k", closed + closed.replace("closed", "INVALID"));
+
+    assertThat(items.findValuesAsText("status")).containsExactly("400", "400");
+    assertThat(items)
+        .map(item -> item.at("/index/key_unchecked").asBoolean())
+        .containsExactly(true, false);
   }
 
   private static JsonNode postBulk(int node, String key, String body) throws IOException {

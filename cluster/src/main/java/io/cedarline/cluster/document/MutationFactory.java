@@ -296,7 +296,16 @@ final class MutationFactory {
       }
     }
 
-    ClientMutation createMutation(WriteTarget target, NameResolution resolution) {
+    ClientMutation createMutation(WriteTarget target, long stateVersion) {
+      // At level 1, such an id depended on the content, and 0.1.0 recorded no switch of an alias.
+      boolean mayMissLegacyOutcome =
+          hasOwnKeyWithoutId() || !item.index().equals(target.index().name());
+      NameResolution resolution =
+          new NameResolution(
+              stateVersion,
+              Math.max(
+                  target.history().keyTimeFloor(),
+                  mayMissLegacyOutcome ? target.legacyKeyTimeFloor() : 0));
       Fingerprint recorded =
           target.recordsName() && !key.generated()
               ? createNamedFingerprint(target, false)

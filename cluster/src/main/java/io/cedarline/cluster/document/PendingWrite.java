@@ -99,12 +99,11 @@ final class PendingWrite implements ShardBatches.Part<ClientMutation, WriteOutco
     if (resolved.keyRequired() && resolved.refusal() == null) {
       factory.requireClientKey(item);
     }
-    NameResolution resolution = new NameResolution(stateVersion, resolved.history().keyTimeFloor());
     if (template == null) {
       template = factory.createTemplate(item, resolved);
     }
     template.requireStableNumber(resolved);
-    mutation = template.createMutation(resolved, resolution);
+    mutation = template.createMutation(resolved, stateVersion);
     hash = RoutingHash.compute(mutation.documentId());
   }
 

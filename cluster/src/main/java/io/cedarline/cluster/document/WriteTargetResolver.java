@@ -16,9 +16,9 @@ import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.index.IndexSettings;
 import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.shard.write.StoredOutcomes;
-import java.util.Map;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -210,12 +210,22 @@ final class WriteTargetResolver {
   private WriteTarget createTarget(
       ClusterState state, String name, IndexMetadata index, WriteTarget.@Nullable Refusal refusal) {
     IndexSettings settings = settingsByJson.get(index.definition().settingsJson());
+    List<IndexMetadata> legacyIndices = listLegacyIndices(state, name, index);
     return new WriteTarget(
         index,
         state.version(),
         state.featureLevel(),
         state.getWriteHistory(name),
-        collectLegacyFenceVersions(state, name, index),
+        legacyIndices.stream()
+            .map(IndexMetadata::uuid)
+            .distinct()
+            .collect(
+                Collectors.toMap(
+                    uuid -> uuid, uuid -> state.fenceVersions().getOrDefault(uuid, 0L))),
+        legacyIndices.stream()
+            .mapToLong(each -> Objects.requireNonNull(each.legacyIds()).keyTimeFloor())
+            .max()
+            .orElse(0),
         state.featureLevel() >= FeatureLevel.THIRD
             || state.writeHistories().values().stream()
                 .anyMatch(history -> history.hasFormerIndex(index.uuid())),
@@ -224,16 +234,13 @@ final class WriteTargetResolver {
         refusal);
   }
 
-  private static Map<UUID, Long> collectLegacyFenceVersions(
+  private static List<IndexMetadata> listLegacyIndices(
       ClusterState state, String name, IndexMetadata writeIndex) {
     Stream<IndexMetadata> formerIndices =
         state.getWriteHistory(name).formerIndices().stream()
             .flatMap(former -> state.findIndex(former.uuid()).stream());
     return Stream.concat(Stream.of(writeIndex), formerIndices)
         .filter(index -> index.legacyIds() != null)
-        .map(IndexMetadata::uuid)
-        .distinct()
-        .collect(
-            Collectors.toMap(uuid -> uuid, uuid -> state.fenceVersions().getOrDefault(uuid, 0L)));
+        .toList();
   }
 }

@@ -47,7 +47,9 @@ public final class WriteHistoryAger implements ClusterController {
           boolean isRetained = index.retainsOutcomes(ageMillis / 2);
           builder.putIndex(
               index.withLegacyIds(
-                  isRetained ? new LegacyIds(ageMillis, state.version() + 1) : null));
+                  isRetained
+                      ? new LegacyIds(ageMillis, state.version() + 1, legacyIds.keyTimeFloor())
+                      : null));
         }
       }
       return builder.build();
@@ -67,6 +69,20 @@ public final class WriteHistoryAger implements ClusterController {
     }
   }
 
+  /** Logs the time of an upgrade from feature level 1, which the migration itself cannot know. */
+  public record DateUpgrade() implements ControllerCommand {
+    @Override
+    public ClusterState apply(ClusterState state, long epochMillis) {
+      ClusterStateBuilder builder = state.toBuilder();
+      for (IndexMetadata index : state.indices().values()) {
+        if (LegacyIds.MIGRATED.equals(index.legacyIds())) {
+          builder.putIndex(index.withLegacyIds(new LegacyIds(0, state.version() + 1, epochMillis)));
+        }
+      }
+      return builder.build();
+    }
+  }
+
   private record Measurement(long sinceVersion, Deadline end) {}
 
   private final Clock clock;
@@ -74,18 +90,24 @@ public final class WriteHistoryAger implements ClusterController {
   private @Nullable Measurement measurement;
   private CompletableFuture<?> submission = CompletableFuture.completedFuture(null);
 
-  /** Registers a command, so it must be created before the node starts. */
+  /** Registers commands, so it must be created before the node starts. */
   public WriteHistoryAger(Clock clock, MetadataClient metadata) {
     this.clock = clock;
     this.metadata = metadata;
     metadata.registerCommand(AgeWriteHistories.class);
+    metadata.registerCommand(DateUpgrade.class);
   }
 
   /** A submission that fails only prolongs the lookups by one interval. */
   @Override
   public void runStep(ClusterSnapshot snapshot) {
     ClusterState state = snapshot.state();
-    if (measurement == null) {
+    if (state.indices().values().stream()
+        .anyMatch(index -> LegacyIds.MIGRATED.equals(index.legacyIds()))) {
+      if (submission.isDone()) {
+        submission = metadata.submit(new DateUpgrade(), MetadataClient.DEFAULT_TIMEOUT);
+      }
+    } else if (measurement == null) {
       if (submission.isDone() && hasFormerOutcomes(state)) {
         measurement = new Measurement(state.version(), Deadline.after(clock, INTERVAL));
       }

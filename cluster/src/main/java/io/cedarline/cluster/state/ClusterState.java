@@ -15,7 +15,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /**
  * One version of the cluster's metadata. Immutable. {@link ClusterStateBuilder} derives the next.
@@ -94,23 +93,6 @@ public record ClusterState(
 
   public WriteHistory getWriteHistory(String name) {
     return writeHistories.getOrDefault(name, WriteHistory.EMPTY);
-  }
-
-  /** Returns the former write indices of all names. */
-  public Stream<WriteHistory.FormerIndex> streamFormerIndices() {
-    return writeHistories.values().stream().flatMap(history -> history.formerIndices().stream());
-  }
-
-  /**
-   * Returns the time of a switch at {@code epochMillis}, which exceeds that of every listed switch
-   * even if the clock has stepped back. It is 0 below feature level 2.
-   */
-  public long computeNextSwitchMillis(long epochMillis) {
-    return featureLevel < FeatureLevel.SECOND
-        ? 0
-        : streamFormerIndices()
-            .mapToLong(former -> former.switchMillis() + 1)
-            .reduce(epochMillis, Math::max);
   }
 
   /** Returns whether an index or an alias has this name. */

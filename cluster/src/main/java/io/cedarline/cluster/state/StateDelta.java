@@ -110,10 +110,11 @@ public record StateDelta(
     if (featureLevel > FeatureLevel.FIRST) {
       return this;
     }
-    IndexMetadata.LegacyIds legacyIds = new IndexMetadata.LegacyIds(0, 0);
     List<Put<String, IndexMetadata>> migratedIndices =
         indices.puts.stream()
-            .map(put -> new Put<>(put.key, put.value.withLegacyIds(legacyIds)))
+            .map(
+                put ->
+                    new Put<>(put.key, put.value.withLegacyIds(IndexMetadata.LegacyIds.MIGRATED)))
             .toList();
     return new StateDelta(
         clusterUuid,

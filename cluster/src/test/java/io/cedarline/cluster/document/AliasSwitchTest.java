@@ -5,6 +5,7 @@ import static io.cedarline.cluster.simulation.SimulatedCluster.parseJson;
 import static io.cedarline.cluster.simulation.TestDocuments.createIndexItem;
 import static io.cedarline.cluster.simulation.TestDocuments.getDocument;
 import static io.cedarline.cluster.simulation.TestDocuments.getStatus;
+import static io.cedarline.cluster.simulation.TestDocuments.toRepetitions;
 import static io.cedarline.cluster.simulation.TestDocuments.write;
 import static io.cedarline.cluster.simulation.TestDocuments.writeBulk;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -86,15 +87,6 @@ class AliasSwitchTest {
       writeCount += result.document() == null ? 0 : result.document().version();
     }
     return writeCount;
-  }
-
-  /**
-   * Returns what a different bulk with the same header key gets for the items of {@code originals}.
-   */
-  private static List<WriteResult> toRepetitions(List<WriteResult> originals) {
-    return originals.stream()
-        .map(each -> each.withOutcome(new WriteOutcome.Repeated(each.outcome())))
-        .toList();
   }
 
   private static void assertAmbiguous(WriteResult result) {

@@ -6,55 +6,50 @@ import static io.cedarline.cluster.simulation.TestDocuments.write;
 import static io.cedarline.cluster.simulation.TestDocuments.writeBulk;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cedarline.cluster.health.HealthStatus;
 import io.cedarline.cluster.index.AliasAction;
-import io.cedarline.cluster.metadata.RaiseFeatureLevel;
+import io.cedarline.cluster.metadata.ControllerCommand;
 import io.cedarline.cluster.simulation.SimulatedCluster;
-import io.cedarline.cluster.simulation.SimulatedNode;
 import io.cedarline.cluster.simulation.TestDocuments;
 import io.cedarline.cluster.simulation.TestSearches;
-import io.cedarline.common.runtime.LevelRange;
+import io.cedarline.cluster.state.ClusterState;
+import io.cedarline.cluster.state.ClusterStateBuilder;
+import io.cedarline.cluster.state.IndexMetadata.LegacyIds;
 import io.cedarline.shard.mutation.IdempotencyKey;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * A write with its own key and no id has one outcome in every form, also across a level's raise.
- */
+/** A write with its own key and no id has one outcome in every form, also in data of level 1. */
 class DerivedIdTest {
-  private final SimulatedCluster cluster =
-      new SimulatedCluster(1, SimulatedCluster.Options.createDefault(3));
-
-  @BeforeEach
-  void upgradeWithoutRaise() {
-    for (int i = 0; i < 3; i++) {
-      restartNode(cluster.addNode(null), new LevelRange(1, 1));
+  /** Marks all indices as the migration of a stored state of level 1 does. */
+  public record MarkMigrated() implements ControllerCommand {
+    @Override
+    public ClusterState apply(ClusterState state, long epochMillis) {
+      ClusterStateBuilder builder = state.toBuilder();
+      state
+          .indices()
+          .values()
+          .forEach(index -> builder.putIndex(index.withLegacyIds(LegacyIds.MIGRATED)));
+      return builder.build();
     }
-    cluster.awaitStartup();
-    cluster.await(cluster.getProcess(0).bootstrap(List.of()));
-    cluster.awaitAllNodes();
-    for (SimulatedNode node : cluster.getNodes()) {
-      restartNode(node, LevelRange.SUPPORTED);
-      cluster.awaitAllNodes();
-      cluster.awaitStatus(HealthStatus.GREEN);
-    }
-    cluster.createIndex("first", 4);
-    switchAlias("first");
   }
 
-  private static void restartNode(SimulatedNode node, LevelRange levels) {
-    node.kill();
-    node.setSupportedLevels(levels);
-    node.start();
+  private final SimulatedCluster cluster = SimulatedCluster.start(1, 3);
+  private final SplittableRandom random = new SplittableRandom(1);
+
+  @BeforeEach
+  void createIndex() {
+    cluster
+        .getNodes()
+        .forEach(node -> node.getProcess().getMetadata().registerCommand(MarkMigrated.class));
+    cluster.createIndex("first", 4);
+    switchAlias("first");
   }
 
   private void switchAlias(String index) {
@@ -65,8 +60,21 @@ class DerivedIdTest {
     cluster.await(cluster.getProcess(0).getIndices().updateAliases(actions, TIMEOUT));
   }
 
-  private CompletableFuture<?> startRaise() {
-    return cluster.getProcess(0).getMetadata().submit(new RaiseFeatureLevel(2), TIMEOUT);
+  private void migrateIndices() {
+    cluster.await(cluster.getProcess(0).getMetadata().submit(new MarkMigrated(), TIMEOUT));
+    cluster.runFor(Duration.ofSeconds(2));
+  }
+
+  /** Level 1 derived the id of a bulk item from its own key as a header key still does. */
+  private List<WriteResult> writeWithLegacyIds(String key, String... sources) {
+    List<WriteItem> items =
+        Stream.of(sources).map(source -> createIndexItem("live", null, source, null)).toList();
+    return cluster.await(writeBulk(cluster.getProcess(1), items, key));
+  }
+
+  private String createDatedKey() {
+    long nowMillis = cluster.getNode(0).getRuntime().getClock().getEpochMillis();
+    return IdempotencyKey.generate(nowMillis, random).text();
   }
 
   private static WriteItem createItem(String key) {
@@ -79,7 +87,6 @@ class DerivedIdTest {
 
   @Test
   void keyHasOneOutcomeAsASingleWriteAndAsRepeatedBulkItems() {
-    cluster.await(startRaise());
     WriteResult original = cluster.await(write(cluster.getProcess(0), createItem("a")));
 
     List<WriteResult> results =
@@ -100,10 +107,11 @@ class DerivedIdTest {
     WriteItem[] items = {
       createItem("a"), createItem("b"), createItem("b"), createIndexItem("live", null, "{ }", "b")
     };
-    List<WriteResult> originals = awaitBulk(items);
+    List<WriteResult> originals = new ArrayList<>(writeWithLegacyIds("a", "{}"));
+    originals.addAll(writeWithLegacyIds("b", "{}", "{}", "{ }"));
     assertThat(originals).map(WriteResult::documentId).doesNotHaveDuplicates();
     WriteResult single = cluster.await(write(cluster.getProcess(0), createItem("c")));
-    cluster.await(startRaise());
+    migrateIndices();
     if (switchesAlias) {
       cluster.createIndex("second", 2);
       switchAlias("second");
@@ -116,36 +124,21 @@ class DerivedIdTest {
     assertThat(awaitBulk(createItem("c"))).containsExactly(single);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4})
-  void attemptsThatRaceWithTheRaiseAgreeOnOneResult(int seed) {
-    SplittableRandom random = new SplittableRandom(seed);
-    Map<String, List<CompletableFuture<List<WriteResult>>>> attemptsByKey = new LinkedHashMap<>();
-    // Lost requests make some attempts from before the raise arrive after it.
-    cluster
-        .getNetwork()
-        .setDropFilter(
-            packet -> packet.rpcName().equals("document.write") && random.nextInt(3) == 0);
-    for (int step = 0; step < 600; step++) {
-      String key = "key-" + (step / 3 + random.nextInt(20));
-      attemptsByKey
-          .computeIfAbsent(key, _ -> new ArrayList<>())
-          .add(writeBulk(cluster.getProcess(random.nextInt(3)), List.of(createItem(key)), null));
-      if (step == 200) {
-        startRaise();
-      }
-      cluster.runFor(Duration.ofNanos(random.nextInt(300_000)));
-    }
-    cluster.getNetwork().heal();
+  @Test
+  void keysFromBeforeTheUpgradeAreRefusedWhereTheirOutcomesCanBeMissed() {
+    String key = createDatedKey();
+    List<WriteResult> originals = writeWithLegacyIds(key, "{}");
+    migrateIndices();
 
-    assertThat(cluster.getState().featureLevel()).isEqualTo(2);
-    attemptsByKey.forEach(
-        (key, attempts) ->
-            assertThat(
-                    attempts.stream().map(attempt -> cluster.await(attempt).getFirst()).distinct())
-                .as(key)
-                .map(TestDocuments::getStatus)
-                .containsExactly(200));
+    assertThat(awaitBulk(createItem(key))).isEqualTo(originals);
+    assertThat(
+            awaitBulk(
+                createIndexItem("first", null, "{ }", key),
+                createIndexItem("live", "a", "{}", key),
+                createIndexItem("first", "b", "{}", key),
+                createItem(createDatedKey())))
+        .map(TestDocuments::getStatus)
+        .containsExactly(422, 422, 200, 200);
   }
 
   @Test
@@ -155,11 +148,13 @@ class DerivedIdTest {
     cluster.await(cluster.getProcess(0).getIndices().deleteIndices("first", false, TIMEOUT));
     cluster.runFor(Duration.ofSeconds(1));
     switchAlias("second");
-    long nowMillis = cluster.getNode(0).getRuntime().getClock().getEpochMillis();
-    WriteItem dated =
-        createItem(IdempotencyKey.generate(nowMillis, new SplittableRandom(1)).text());
-    List<WriteResult> originals = awaitBulk(dated, createItem("undated"));
-    cluster.await(startRaise());
+    String datedKey = createDatedKey();
+    WriteItem dated = createItem(datedKey);
+    List<WriteResult> originals =
+        Stream.of(datedKey, "undated")
+            .map(key -> writeWithLegacyIds(key, "{}").getFirst())
+            .toList();
+    migrateIndices();
 
     cluster.runFor(Duration.ofMinutes(9));
     assertThat(awaitBulk(dated, createItem("undated"))).isEqualTo(originals);
@@ -179,8 +174,9 @@ class DerivedIdTest {
                 "first", SimulatedCluster.parseJson("{\"refresh_interval\": -1}"), TIMEOUT));
     cluster.runFor(Duration.ofSeconds(5));
     WriteItem[] items = {createItem("a"), createItem("b"), createItem("c"), createItem("d")};
-    List<WriteResult> originals = awaitBulk(items);
-    cluster.await(startRaise());
+    List<WriteResult> originals =
+        Stream.of("a", "b", "c", "d").map(key -> writeWithLegacyIds(key, "{}").getFirst()).toList();
+    migrateIndices();
 
     for (int i = 0; i < items.length; i++) {
       cluster.await(

@@ -6,6 +6,7 @@ import static io.cedarline.cluster.simulation.TestDocuments.assertKeylessOutcome
 import static io.cedarline.cluster.simulation.TestDocuments.createIndexItem;
 import static io.cedarline.cluster.simulation.TestDocuments.getDocument;
 import static io.cedarline.cluster.simulation.TestDocuments.getStatus;
+import static io.cedarline.cluster.simulation.TestDocuments.toRepetitions;
 import static io.cedarline.cluster.simulation.TestDocuments.write;
 import static io.cedarline.cluster.simulation.TestDocuments.writeBulk;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -104,17 +105,16 @@ class WriteCoordinatorTest {
     WriteItem anonymous = createIndexItem("items", null, SOURCE, null);
     WriteItem named = createIndexItem("items", "a", SOURCE, null);
     WriteItem other = createIndexItem("items", null, "{\"price\": 2}", null);
-    List<WriteResult> first =
-        cluster.await(
-            writeBulk(
-                cluster.getProcess(0), List.of(anonymous, named, anonymous, named, other), "key"));
+    List<WriteItem> items = List.of(anonymous, named, anonymous, named, other);
+    List<WriteResult> first = cluster.await(writeBulk(cluster.getProcess(0), items, "key"));
     assertThat(first).map(WriteCoordinatorTest::getVersion).containsExactly(1L, 1L, 1L, 2L, 1L);
     cluster.await(cluster.getProcess(0).getRouter().splitShard(findShard("a"), TIMEOUT));
 
     List<WriteResult> retry =
         cluster.await(writeBulk(cluster.getProcess(1), List.of(other, named, named), "key"));
 
-    assertThat(retry).containsExactly(first.get(4), first.get(1), first.get(3));
+    assertThat(retry).isEqualTo(toRepetitions(List.of(first.get(4), first.get(1), first.get(3))));
+    assertThat(cluster.await(writeBulk(cluster.getProcess(1), items, "key"))).isEqualTo(first);
   }
 
   @Test

@@ -74,4 +74,11 @@ public final class TestDocuments {
       case WriteOutcome.Deferred deferred -> throw new AssertionError(deferred);
     };
   }
+
+  /** Returns what another bulk with the same header key gets for the items of {@code originals}. */
+  public static List<WriteResult> toRepetitions(List<WriteResult> originals) {
+    return originals.stream()
+        .map(each -> each.withOutcome(new WriteOutcome.Repeated(each.outcome())))
+        .toList();
+  }
 }

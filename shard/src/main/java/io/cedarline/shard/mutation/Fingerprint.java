@@ -76,8 +76,10 @@ public record Fingerprint(long high, long low, long nameHash, long bulkDigest) {
 
   /** Returns whether both have the same operation, preconditions and document bytes. */
   public boolean matchesRequest(Fingerprint other) {
-    long mask = isTagged() || other.isTagged() ? ~SHORT_NAME_MASK : -1;
-    return ((high ^ other.high) & mask) == 0;
+    if (isTagged() || other.isTagged()) {
+      return (high & ~SHORT_NAME_MASK) == (other.high & ~SHORT_NAME_MASK);
+    }
+    return high == other.high && (low == other.low || isMarker(low) || isMarker(other.low));
   }
 
   public boolean hasName() {
