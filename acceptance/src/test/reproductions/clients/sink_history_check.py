@@ -28,6 +28,7 @@ from cluster import (
 )
 
 Json = dict[str, Any]
+SinkBackup = tuple[dict[int, int], list[Json], dict[int, str | None]]
 CELL_BITS = 26
 SLICE_COUNT = 3
 DOCUMENT_COUNT = 20000
@@ -39,6 +40,7 @@ class Sink:
     def __init__(self) -> None:
         self.lock = threading.Lock()
         self.positions: dict[int, int] = {}
+        self.tokens: dict[int, str | None] = {}
         self.events: list[Json] = []
 
     def append_batch(self, batch: Json) -> Json:
@@ -49,22 +51,26 @@ class Sink:
             if accepted:
                 self.events += batch["events"]
                 self.positions.update(dict.fromkeys(cells, batch["to"]))
+                if batch["to"] > batch["from"]:
+                    self.tokens.update(dict.fromkeys(cells, batch.get("token")))
+            ranges = {i: f"{i << CELL_BITS:08x}-{((i + 1) << CELL_BITS) - 1:08x}" for i in cells}
             cursor = [
-                {
-                    "range": f"{i << CELL_BITS:08x}-{((i + 1) << CELL_BITS) - 1:08x}",
-                    "position": self.positions.get(i, batch["start"]),
-                }
+                {"range": ranges[i], "position": self.positions.get(i, batch["start"])}
                 for i in cells
             ]
-        return {"accepted": accepted, "cursor": cursor}
+            tokens = [
+                {"range": ranges[i], "token": self.tokens[i]} for i in cells if self.tokens.get(i)
+            ]
+        return {"accepted": accepted, "cursor": cursor, "tokens": tokens}
 
-    def take_backup(self) -> tuple[dict[int, int], list[Json]]:
+    def take_backup(self) -> SinkBackup:
         with self.lock:
-            return dict(self.positions), list(self.events)
+            return dict(self.positions), list(self.events), dict(self.tokens)
 
-    def restore_backup(self, backup: tuple[dict[int, int], list[Json]]) -> None:
+    def restore_backup(self, backup: SinkBackup) -> None:
         with self.lock:
             self.positions, self.events = dict(backup[0]), list(backup[1])
+            self.tokens = dict(backup[2])
 
 
 def start_sink_server(sinks: dict[str, Sink], finished: threading.Event) -> str:

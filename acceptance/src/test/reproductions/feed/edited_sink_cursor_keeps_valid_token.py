@@ -10,23 +10,10 @@ from operations_support import Deployment, call_checked
 from cluster import BASE_PORT, CONTROL, run_reproduction, wait_until
 
 
-class TokenSink(Sink):
-    """Stores the token of an index with one shard."""
-
-    token: str | None = None
-
-    def apply_batch(self, batch: dict) -> dict:
-        result = super().apply_batch(batch)
-        if result["accepted"] and batch["to"] > batch["from"]:
-            self.token = batch.get("token")
-        tokens = [{"range": batch["range"], "token": self.token}] if self.token else []
-        return {**result, "tokens": tokens}
-
-
 def main() -> str | None:
     with Deployment() as deployment:
         (node,) = deployment.form_cluster(1)
-        url, sink = node.url, TokenSink(BASE_PORT + 6)
+        url, sink = node.url, Sink(BASE_PORT + 6)
         settings = {"number_of_replicas": 0, "number_of_shards": 1}
         call_checked(url, "PUT", "/listings", {"settings": settings})
         sink_config = {"type": "queue", "url": sink.url, "topic": "pricing"}
@@ -34,7 +21,7 @@ def main() -> str | None:
         for number in range(5):
             write_documents(url, "listings", [f"A{number}"], {})
             wait_until(lambda each=number: len(sink.event_ids) > each, 20, "delivery")
-        if not sink.token:
+        if not sink.tokens:
             raise RuntimeError("the sink has received no token")
         sink.is_available = False
         write_documents(url, "listings", (f"B{number}" for number in range(10)), {})

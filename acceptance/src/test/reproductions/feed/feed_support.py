@@ -64,6 +64,15 @@ def find_log_lines(cluster, pattern):
     ]
 
 
+def replace_range(entries, low, high, value):
+    """Sets the hashes from low to before high in entries, a sorted list of (start, end, value)."""
+    return [
+        *((start, min(end, low), each) for start, end, each in entries if start < low),
+        (low, high, value),
+        *((max(start, high), end, each) for start, end, each in entries if end > high),
+    ]
+
+
 class Sink:
     """An in-memory sink for one consumer. It waits delay_seconds before each request that has
     events.
@@ -73,6 +82,7 @@ class Sink:
         self.url = f"http://127.0.0.1:{port}"
         self.lock = threading.Lock()
         self.cursor = [(0, HASH_COUNT, None)]
+        self.tokens = []
         self.event_ids = []
         self.delay_seconds = 0
         self.is_available = True
@@ -121,32 +131,27 @@ class Sink:
         is_accepted = all(position == batch["from"] for _, _, position in parts)
         if is_accepted:
             parts = [(low, high, batch["to"])]
-            self.cursor = (
-                [
-                    (start, min(end, low), position)
-                    for start, end, position in self.cursor
-                    if start < low
-                ]
-                + parts
-                + [
-                    (max(start, high), end, position)
-                    for start, end, position in self.cursor
-                    if end > high
-                ]
-            )
+            self.cursor = replace_range(self.cursor, *parts[0])
             self.event_ids += [event["event_id"] for event in batch["events"]]
+            if batch["to"] > batch["from"]:
+                self.tokens = replace_range(self.tokens, low, high, batch.get("token"))
         return {
             "accepted": is_accepted,
             "cursor": [
                 {"range": f"{start:08x}-{end - 1:08x}", "position": position}
                 for start, end, position in parts
             ],
+            "tokens": [
+                {"range": f"{max(start, low):08x}-{min(end, high) - 1:08x}", "token": token}
+                for start, end, token in self.tokens
+                if token and start < high and end > low
+            ],
         }
 
     def create_backup(self):
         with self.lock:
-            return copy.deepcopy((self.cursor, self.event_ids))
+            return copy.deepcopy((self.cursor, self.tokens, self.event_ids))
 
     def restore_backup(self, backup):
         with self.lock:
-            self.cursor, self.event_ids = copy.deepcopy(backup)
+            self.cursor, self.tokens, self.event_ids = copy.deepcopy(backup)

@@ -22,7 +22,9 @@ CONSUMER_COUNT = 2 if CONTROL else int(os.environ.get("CONSUMER_COUNT", 64))
 DOCUMENT_BYTES = int(os.environ.get("DOCUMENT_BYTES", 4_000_000))
 BACKLOG_BYTES = 40_000_000
 BATCH_HEADER = re.compile(rb'"range":"([0-9a-f-]+)","start":(\d+),"from":(\d+),"to":(\d+)')
+TOKEN = re.compile(rb'"token":"(\d+)"')
 positions_by_path = {}
+tokens_by_path = {}
 positions_lock = threading.Lock()
 
 
@@ -37,9 +39,8 @@ class SlowSinkHandler(http.server.BaseHTTPRequestHandler):
         pass
 
     def do_POST(self):
-        hash_range, *numbers = BATCH_HEADER.search(
-            self.rfile.read(int(self.headers["Content-Length"]))[:500]
-        ).groups()
+        header = self.rfile.read(int(self.headers["Content-Length"]))[:500]
+        hash_range, *numbers = BATCH_HEADER.search(header).groups()
         start, first, end = map(int, numbers)
         if end > first:
             time.sleep(random.uniform(1, 8))
@@ -47,9 +48,17 @@ class SlowSinkHandler(http.server.BaseHTTPRequestHandler):
             is_accepted = positions_by_path.setdefault(self.path, start) == first
             if is_accepted:
                 positions_by_path[self.path] = end
+                if token := TOKEN.search(header):
+                    tokens_by_path[self.path] = [
+                        {"range": hash_range.decode(), "token": token[1].decode()}
+                    ]
+            tokens = tokens_by_path.get(self.path, [])
             cursor = [{"range": hash_range.decode(), "position": positions_by_path[self.path]}]
         body = json.dumps(
-            {"version": 1, "results": [{"accepted": is_accepted, "cursor": cursor}]}
+            {
+                "version": 1,
+                "results": [{"accepted": is_accepted, "cursor": cursor, "tokens": tokens}],
+            }
         ).encode()
         self.wfile.write(b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%s" % (len(body), body))
 

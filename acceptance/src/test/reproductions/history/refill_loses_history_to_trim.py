@@ -26,7 +26,7 @@ class Sink(BaseHTTPRequestHandler):
     event.
     """
 
-    position, ids, is_recovered = None, [], False
+    position, token, ids, is_recovered = None, None, [], False
 
     def do_POST(self):
         (batch,) = json.loads(self.rfile.read(int(self.headers["Content-Length"])))["batches"]
@@ -35,6 +35,7 @@ class Sink(BaseHTTPRequestHandler):
             position = batch["start"] if Sink.position is None else Sink.position
             if is_accepted := position == batch["from"]:
                 Sink.position = position = batch["to"]
+                Sink.token = batch.get("token", Sink.token)
                 Sink.ids += [int(event["id"]) for event in batch["events"]]
             status, response = (
                 200,
@@ -44,6 +45,9 @@ class Sink(BaseHTTPRequestHandler):
                         {
                             "accepted": is_accepted,
                             "cursor": [{"range": batch["range"], "position": position}],
+                            "tokens": [{"range": batch["range"], "token": Sink.token}]
+                            if Sink.token
+                            else [],
                         }
                     ],
                 },
@@ -91,7 +95,7 @@ def main():
         if not CONTROL:
             wait_until(lambda: get_status()["lag_events"] == 0, 60, "delivery to the first sink")
             time.sleep(3)
-            Sink.position, Sink.ids, Sink.is_recovered = None, [], False
+            Sink.position, Sink.token, Sink.ids, Sink.is_recovered = None, None, [], False
             if not RESTORES_SINK:
                 send_checked(url, "PUT", "/_feed/audit/_sink", sink)
         wait_until(

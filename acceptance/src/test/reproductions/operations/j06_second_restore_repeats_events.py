@@ -7,6 +7,8 @@ from operations_support import Deployment, call_checked, run_checked, write_docu
 
 from cluster import CONTROL, run_reproduction, wait_until
 
+SKIP_PATH = "/_feed/audit/_resolve?action=skip"
+
 
 def main():
     with Deployment() as deployment:
@@ -17,11 +19,18 @@ def main():
         call_checked(url, "POST", "/_feed/audit/_pause")
         write_documents(url, "listings", [(f"L{number}", {}) for number in range(10)])
         run_checked("backup", deployment.directory / "backup", "--url", url)
-        for _ in range(1 if CONTROL else 2):
+        for restore_count in range(1 if CONTROL else 2):
             call_checked(url, "DELETE", "/_feed/audit")
             call_checked(url, "DELETE", "/listings")
             run_checked("restore", deployment.directory / "backup", "--url", url)
             call_checked(url, "POST", "/_feed/audit/_resume")
+            if restore_count:
+                wait_until(
+                    lambda: SKIP_PATH in str(call_checked(url, "GET", "/_feed/audit")),
+                    60,
+                    "refusal",
+                )
+                call_checked(url, "POST", SKIP_PATH)
             wait_until(
                 lambda: call_checked(url, "GET", "/_feed/audit")["lag_events"] == 0, 60, "delivery"
             )

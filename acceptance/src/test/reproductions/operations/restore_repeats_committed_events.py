@@ -13,6 +13,7 @@ from operations_support import (
     Deployment,
     call_checked,
     run_checked,
+    run_command,
     write_documents,
 )
 
@@ -42,6 +43,12 @@ def main() -> str | None:
         call_checked(url, "DELETE", "/listings")
         run_checked("restore", backup_directory, "--url", url, executable=EXECUTABLE)
         call_checked(url, "POST", "/_feed/audit/_resume")
+        if not CONTROL and EXECUTABLE == CURRENT_EXECUTABLE:
+            path = "/_feed/audit/_resolve?action=skip"
+            exit_code, output = run_command("feed", "tail", "audit", "--exit-at-end", "--url", url)
+            if exit_code == 0 or path not in output:
+                return f"a read without a cursor is not refused: {output[-300:]}"
+            call_checked(url, "POST", path)
         event_ids += export_event_ids(url)
         if len(event_ids) != 100:
             return f"100 writes gave {len(event_ids)} exported events"
