@@ -150,6 +150,12 @@ class FaultCluster(Cluster):
         return wait_until(find_leader, 60, f"leader of {index}")
 
 
+def is_ambiguous(response: tuple[int, dict]) -> bool:
+    """Returns whether a write was refused because a former index got its key under another name."""
+    status, body = response
+    return status == 422 and body["error"]["type"] == "idempotency_key_ambiguous_exception"
+
+
 def create_uuid7(epoch_seconds=None):
     epoch_millis = int((time.time() if epoch_seconds is None else epoch_seconds) * 1000)
     return str(

@@ -251,6 +251,8 @@ class Load:
         query += f"&refresh={request['refresh']}" if request["refresh"] else ""
         if request["is_bulk"]:
             lines = []
+            if headers and len(items) < len(request["items"]):
+                request["has_partial_resend"] = True
             for item in items:
                 action = {**item["parameters"], **({"_id": item["id"]} if item["id"] else {})}
                 if request["key_mode"] == "item":
@@ -284,6 +286,9 @@ class Load:
             )
             bodies = [response]
         for item, body in zip(items, bodies, strict=True):
+            if request.get("has_partial_resend") and body.get("status") == 422:
+                # W8: the carried result is checked like that of any other attempt.
+                body = body["error"].get("earlier_result", body)
             is_refreshed = bool(request["refresh"]) and not body.pop("refresh_timed_out", False)
             body.pop("forced_refresh", None)
             item["attempts"].append(

@@ -27,11 +27,16 @@ def main():
             status, response = send_request(
                 url, "POST", "/listings/_bulk", body, {"Idempotency-Key": key}
             )
-            return response["items"][0]["index"]["status"] if status == 200 else status
+            assert status == 200, response
+            return response["items"][0]["index"]
 
-        assert send_bulk("import", "A") == 201
+        original = send_bulk("import", "A")
+        assert original["status"] == 201
         send_checked(url, "PUT", "/listings/_doc/L1", {"price": 20})
-        status = send_bulk("import-2" if CONTROL else "import", "B")
+        item = send_bulk("import-2" if CONTROL else "import", "B")
+        status = item["status"]
+        if status >= 300 and (status, item["error"].get("earlier_result")) != (422, original):
+            return f"the refusal lacks the earlier result: {item}"
         price = send_checked(url, "GET", "/listings/_doc/L1")["_source"]["price"]
         prices = [
             event["after"]["price"] for event in read_feed(url, "audit")[0] if event["id"] == "L1"

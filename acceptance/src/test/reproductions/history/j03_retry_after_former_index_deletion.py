@@ -28,8 +28,8 @@ def main():
                 ]
             },
         )
-        if not CONTROL:
-            send_request(url, "DELETE", "/listings-1")
+        if not CONTROL and (status := send_request(url, "DELETE", "/listings-1")[0]) != 409:
+            return f"the deletion of the former index got {status}"
         status, _ = send_request(*write)
         if events := read_feed(url, "audit")[0]:
             return (

@@ -15,9 +15,10 @@ def main() -> str | None:
         client.send_request(client.admin, "PUT", "/listings/_doc/1", {"reserve_price": 20})
         writer = client.create_api_key("writer", roles=["write"])
 
-        def guess_price(price: int) -> str:
+        def guess_price(price: int) -> tuple[int, str | None]:
             body = {"doc": {"reserve_price": price}, "detect_noop": not CONTROL}
-            return client.send_request(writer, "POST", "/listings/_update/1", body)[1]["result"]
+            status, response = client.send_request(writer, "POST", "/listings/_update/1", body)
+            return status, response.get("result")
 
         right, wrong = guess_price(20), guess_price(21)
         return f"a right guess is {right}, a wrong one {wrong}" if right != wrong else None

@@ -20,12 +20,12 @@ ACTIONS = [
 ]
 
 
-def main():
+def main(key="edit-1"):
     with Deployment() as deployment:
         node = deployment.form_cluster(1, executable=os.environ["OLD_CEDARLINE"])[0]
         call_checked(node.url, "PUT", "/listings-1", {"aliases": {"listings": {}}})
         call_checked(node.url, "PUT", "/listings-2", {})
-        write = node.url, "PUT", "/listings/_doc/L1", {}, {"Idempotency-Key": "edit-1"}
+        write = node.url, "PUT", "/listings/_doc/L1", {}, {"Idempotency-Key": key}
         call_checked(*write)
         if not CONTROL:
             call_checked(node.url, "POST", "/_aliases", {"actions": ACTIONS})
@@ -40,4 +40,5 @@ def main():
             return f"the retry was applied again in [{response['_index']}]"
 
 
-run_reproduction(main)
+if __name__ == "__main__":
+    run_reproduction(main)

@@ -1,14 +1,15 @@
 """core-34 (W1, docs/cluster.md#retries-across-a-switch): after several aliases have left an index,
 a dual write through some of them gets a 2xx and does not reach the new index.
 
-Each client sends one key to the former index, and then through its alias. --control moves one alias
-per index. --previous runs PREVIOUS_CEDARLINE.
+Each client sends one key to the former index, and then through its alias. After the 422 for an
+ambiguous key, it uses a new one. --control moves one alias per index.
+--previous runs PREVIOUS_CEDARLINE.
 """
 
 import os
 import sys
 
-from history_support import create_uuid7
+from history_support import create_uuid7, is_ambiguous
 
 from cluster import CONTROL, Cluster, run_reproduction, send_checked, send_request
 
@@ -30,10 +31,14 @@ def count_dropped_writes(url: str, prefix: str, alias_count: int) -> int:
     dropped_count = 0
     for alias in aliases:
         headers = {"Idempotency-Key": create_uuid7()}
-        for name in (old_index, alias):
-            status, body = send_request(url, "PUT", f"/{name}/_doc/{alias}", {"price": 1}, headers)
-            if status != 201:
-                raise RuntimeError(f"PUT /{name}/_doc/{alias}: {status} {body}")
+        path = f"/_doc/{alias}"
+        send_request(url, "PUT", f"/{old_index}{path}", {"price": 1}, headers)
+        response = send_request(url, "PUT", f"/{alias}{path}", {"price": 1}, headers)
+        if is_ambiguous(response):
+            headers = {"Idempotency-Key": create_uuid7()}
+            response = send_request(url, "PUT", f"/{alias}{path}", {"price": 1}, headers)
+        if response[0] != 201:
+            raise RuntimeError(f"PUT /{alias}{path}: {response}")
         dropped_count += send_request(url, "GET", f"/{alias}/_doc/{alias}")[0] == 404
     return dropped_count
 

@@ -2,14 +2,15 @@
 writes get the former index's response, and those that the backup lacks are not applied.
 
 The alias moves by adding v2 with is_write_index, and v1 stays a member without a flag. A client
-sends each edit to v1 and then through the alias, under one key. L1 has both writes in the backup,
-and L2 only the first. --control gives v1 is_write_index false. --previous runs PREVIOUS_CEDARLINE.
+sends each edit to v1 and then through the alias, under one key, and with a second key after the 422
+for an ambiguous one. L1 has both writes in the backup, and L2 only the first. --control gives v1
+is_write_index false. --previous runs PREVIOUS_CEDARLINE.
 """
 
 import os
 import sys
 
-from history_support import create_uuid7
+from history_support import create_uuid7, is_ambiguous
 from operations_support import (
     CURRENT_EXECUTABLE,
     Deployment,
@@ -21,14 +22,17 @@ from operations_support import (
 from cluster import CONTROL, run_reproduction
 
 EXECUTABLE = os.environ["PREVIOUS_CEDARLINE"] if "--previous" in sys.argv else CURRENT_EXECUTABLE
-KEYS = {"L1": create_uuid7(), "L2": create_uuid7()}
+KEYS = {document_id: (create_uuid7(), create_uuid7()) for document_id in ("L1", "L2")}
 
 
 def write_document(url: str, name: str, document_id: str) -> tuple[int, str | None]:
     """Returns the status and the _index of the response."""
-    headers = {"Idempotency-Key": KEYS[document_id]}
-    status, response = call_api(url, "PUT", f"/{name}/_doc/{document_id}", {"price": 1}, headers)
-    return status, response.get("_index")
+    for key in KEYS[document_id]:
+        headers = {"Idempotency-Key": key}
+        response = call_api(url, "PUT", f"/{name}/_doc/{document_id}", {"price": 1}, headers)
+        if not is_ambiguous(response):
+            break
+    return response[0], response[1].get("_index")
 
 
 def main() -> str | None:

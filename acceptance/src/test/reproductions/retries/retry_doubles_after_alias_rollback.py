@@ -9,7 +9,7 @@ client retries. --control omits the first switch. --previous runs PREVIOUS_CEDAR
 import os
 import sys
 
-from history_support import create_uuid7
+from history_support import create_uuid7, is_ambiguous
 
 from cluster import CONTROL, Cluster, run_reproduction, send_checked, send_request
 
@@ -41,7 +41,7 @@ def main() -> str | None:
         move_alias(url, "v1", "v2")
         retry = send_request(url, "PUT", "/listings/_doc/L1", {"price": 1}, headers)
         source = send_checked(url, "GET", "/listings/_doc/L1")["_source"]
-        if retry != original or source != {"price": 2}:
+        if not is_ambiguous(retry) or source != {"price": 2}:
             return (
                 f"the write got {original[0]} from {original[1].get('_index')}, its retry"
                 f" {retry[0]} from {retry[1].get('_index')}; the document is {source}"

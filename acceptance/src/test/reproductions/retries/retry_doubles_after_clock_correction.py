@@ -8,7 +8,7 @@ corrected, and the write alias moves. --control leaves the clock ahead. Needs FA
 
 import time
 
-from history_support import FaultCluster, create_uuid7
+from history_support import FaultCluster, create_uuid7, is_ambiguous
 
 from cluster import CONTROL, run_reproduction, send_checked, send_request
 
@@ -44,7 +44,7 @@ def main() -> str | None:
         send_checked(url, "PUT", "/listings/_doc/L1", {"price": 2})
         retry = send_request(url, "PUT", "/listings/_doc/L1", {"price": 1}, headers)
         source = send_checked(url, "GET", "/listings/_doc/L1")["_source"]
-        if retry != original or source != {"price": 2}:
+        if not is_ambiguous(retry) or source != {"price": 2}:
             return (
                 f"the write got {original[0]} from {original[1].get('_index')}, its retry"
                 f" {retry[0]} from {retry[1].get('_index')}; the document is {source}"

@@ -9,7 +9,7 @@ the write through the alias is repeated, unchanged. --control moves both aliases
 import os
 import sys
 
-from history_support import create_uuid7, read_feed
+from history_support import create_uuid7, is_ambiguous, read_feed
 
 from cluster import CONTROL, Cluster, run_reproduction, send_checked, send_request
 
@@ -46,10 +46,10 @@ def main() -> str | None:
         retry = write_price(url, "listings", 100, key)
         price = send_checked(url, "GET", "/listings/_doc/L1")["_source"]["price"]
         event_count = len(read_feed(url, "pricing")[0])
-        if (retry, price, event_count) != (original, 80, 1):
+        if not is_ambiguous(retry) or (price, event_count) != (80, 1):
             return (
-                f"the retry got {retry[0]} from [{retry[1].get('_index')}] instead of 201 from"
-                f" [listings-1]; the price is {price} instead of 80, and the feed has"
+                f"the retry got {retry[0]} from [{retry[1].get('_index')}] instead of a 422;"
+                f" the price is {price} instead of 80, and the feed has"
                 f" {event_count} events instead of 1"
             )
         return None

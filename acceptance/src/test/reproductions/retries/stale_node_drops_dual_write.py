@@ -11,7 +11,7 @@ import sys
 import time
 
 from core_support import FaultInjector
-from history_support import create_uuid7
+from history_support import create_uuid7, is_ambiguous
 
 from cluster import CONTROL, Cluster, Network, run_reproduction, send_checked, send_request
 
@@ -70,7 +70,7 @@ def main() -> str | None:
         send_checked(url, "PUT", "/listings/_doc/L1", {"price": 2})
         retry = send_request(url, "PUT", "/listings/_doc/L1", {"price": 1}, headers)
         last_price = send_checked(url, "GET", "/listings/_doc/L1")["_source"]["price"]
-        if (first_price, last_price) != (1, 2) or retry != first:
+        if (first_price, last_price) != (0 if is_ambiguous(first) else 1, 2) or retry != first:
             return (
                 f"price 1 got {first[0]} from {first[1].get('_index')}, and a get returns"
                 f" {first_price}; after price 2, its retry got {retry[0]} from"

@@ -9,7 +9,7 @@ import os
 import socket
 import threading
 
-from history_support import create_uuid7
+from history_support import create_uuid7, is_ambiguous
 from operations_support import CURRENT_EXECUTABLE, Deployment, call_api, call_checked, run_checked
 
 from cluster import BASE_PORT, CONTROL, run_reproduction
@@ -53,7 +53,7 @@ def main() -> str | None:
         call_checked(source.url, "DELETE", "/v1/_alias/preview")
         write = {"price": 1}, {"Idempotency-Key": create_uuid7()}
         call_checked(source.url, "PUT", "/v1/_doc/L1", *write)
-        expected = call_checked(source.url, "PUT", "/listings/_doc/L1", *write)
+        call_checked(source.url, "PUT", "/listings/_doc/L1", *write)
         directory = deployment.directory / "backup"
         run_checked("backup", directory, "--url", source.url, executable=EXECUTABLE)
         source.kill()
@@ -70,7 +70,7 @@ def main() -> str | None:
         call_checked(url, "PUT", "/listings/_doc/L1", {"price": 2})
         status, retry = call_api(url, "PUT", "/listings/_doc/L1", *write)
         document = call_checked(url, "GET", "/v2/_doc/L1")["_source"]
-        if retry.get("_event_id") != expected["_event_id"]:
+        if not is_ambiguous((status, retry)) or document != {"price": 2}:
             return f"the retry got {status} from {retry.get('_index')}; v2 has {document}"
         return None
 
