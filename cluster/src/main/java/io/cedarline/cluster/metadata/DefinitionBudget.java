@@ -1,11 +1,13 @@
 package io.cedarline.cluster.metadata;
 
 import io.cedarline.cluster.state.ClusterState;
+import io.cedarline.cluster.state.LoadRecord;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 
 /**
- * Bounds the settings and mappings of all indices, of which every node keeps several copies.
+ * Bounds the settings, mappings and records of loads of all indices, of which every node keeps
+ * several copies.
  *
  * @param maxCharacterCount the JSON length up to which an index can be created. Existing indices
  *     may grow to twice that, so that their writes can still add fields, and so may a restore.
@@ -37,10 +39,14 @@ record DefinitionBudget(long maxCharacterCount) {
 
   private static long countCharacters(ClusterState state) {
     return state.indices().values().stream()
-        .flatMap(index -> index.getDefinitions().stream())
-        .mapToLong(
-            definition ->
-                (long) definition.settingsJson().length() + definition.mappingsJson().length())
-        .sum();
+            .flatMap(index -> index.getDefinitions().stream())
+            .mapToLong(
+                definition ->
+                    (long) definition.settingsJson().length() + definition.mappingsJson().length())
+            .sum()
+        + state.indices().values().stream()
+            .flatMap(index -> index.loads().stream())
+            .mapToLong(LoadRecord::countCharacters)
+            .sum();
   }
 }

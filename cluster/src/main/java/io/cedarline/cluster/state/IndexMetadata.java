@@ -1,6 +1,8 @@
 package io.cedarline.cluster.state;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.index.IndexDefinition;
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param restoring whether a restore has yet to finish, so that documents may be missing
  * @param legacyIds null below feature level 2, and once the index retains no outcome of that level
  * @param restoreSource null unless a restore has created the index, from feature level 2 on
+ * @param loads of files with rows without ids, the oldest first; empty below feature level 3
  */
 public record IndexMetadata(
     IndexDefinition definition,
@@ -34,7 +37,9 @@ public record IndexMetadata(
     long lastRepairMillis,
     boolean restoring,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LegacyIds legacyIds,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable RestoreSource restoreSource) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable RestoreSource restoreSource,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<LoadRecord> loads) {
   private static final ErrorType RESTORING = new ErrorType(409, "index_restoring_exception");
 
   /**
@@ -67,7 +72,16 @@ public record IndexMetadata(
 
   public static IndexMetadata create(IndexDefinition definition, long epochMillis) {
     return new IndexMetadata(
-        definition, null, definition.generation(), 0, epochMillis, epochMillis, false, null, null);
+        definition,
+        null,
+        definition.generation(),
+        0,
+        epochMillis,
+        epochMillis,
+        false,
+        null,
+        null,
+        List.of());
   }
 
   public static List<UUID> getUuids(List<IndexMetadata> indices) {
@@ -138,7 +152,8 @@ public record IndexMetadata(
         lastRepairMillis,
         restoring,
         legacyIds,
-        restoreSource);
+        restoreSource,
+        loads);
   }
 
   public IndexMetadata withLastRepair(long epochMillis) {
@@ -151,7 +166,8 @@ public record IndexMetadata(
         epochMillis,
         restoring,
         legacyIds,
-        restoreSource);
+        restoreSource,
+        loads);
   }
 
   public IndexMetadata withRestore(boolean newRestoring, @Nullable RestoreSource source) {
@@ -164,7 +180,8 @@ public record IndexMetadata(
         lastRepairMillis,
         newRestoring,
         legacyIds,
-        source);
+        source,
+        loads);
   }
 
   /**
@@ -190,7 +207,22 @@ public record IndexMetadata(
         lastRepairMillis,
         restoring,
         newLegacyIds,
-        restoreSource);
+        restoreSource,
+        loads);
+  }
+
+  public IndexMetadata withLoads(List<LoadRecord> newLoads) {
+    return new IndexMetadata(
+        definition,
+        pendingDefinition,
+        lastGeneration,
+        consumerSetVersion,
+        creationMillis,
+        lastRepairMillis,
+        restoring,
+        legacyIds,
+        restoreSource,
+        List.copyOf(newLoads));
   }
 
   /** Returns this index, or throws a 409 while it is being restored. */
@@ -215,6 +247,7 @@ public record IndexMetadata(
         lastRepairMillis,
         restoring,
         legacyIds,
-        restoreSource);
+        restoreSource,
+        loads);
   }
 }

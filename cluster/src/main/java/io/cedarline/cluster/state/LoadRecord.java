@@ -2,7 +2,9 @@ package io.cedarline.cluster.state;
 
 import com.fasterxml.jackson.databind.PropertyNamingStrategies.SnakeCaseStrategy;
 import com.fasterxml.jackson.databind.annotation.JsonNaming;
+import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One load of a file by {@code cedarline load}.
@@ -25,6 +27,15 @@ public record LoadRecord(
     boolean replacesRows,
     boolean complete,
     long rejectedRows) {
+  /** Returns null if {@code records} is empty. */
+  public static @Nullable UUID findLastId(List<LoadRecord> records) {
+    return records.isEmpty() ? null : records.getLast().loadId;
+  }
+
+  public int countCharacters() {
+    return sha256.length() + fileName.length() + options.length() + mappingsDigest.length();
+  }
+
   public LoadRecord markComplete(long rejectedRowCount) {
     return new LoadRecord(
         loadId, sha256, fileName, options, mappingsDigest, replacesRows, true, rejectedRowCount);
