@@ -13,3 +13,8 @@ versions of deleted ids.
 
 A UUIDv7 escapes the argument, because one watermark stands for all earlier keys. The Java client, the loader and the hooks generate them.
 `j10_retry_after_retention_writes_again.py` is an expected failure.
+
+## Outcome in 0.4.0
+
+The argument was checked again, also for external versions, and holds. One floor for all forgotten tombstones would need versions that are comparable
+between documents. They are the client's counters for each document, so such a floor would refuse version 1 of every new id. Both cases are stated limits.

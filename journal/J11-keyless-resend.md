@@ -13,3 +13,9 @@ for two, and the feed must have one event in the first case and two in the secon
 | `index.idempotency.required` by default | Refuses every write of every existing program without a key. |
 
 The [hooks](../docs/official-clients.md) add keys, and that setting enforces them.
+
+## Outcome in 0.4.0
+
+It is a stated limit, and such writes are counted: `keyless_writes` in a consumer's status, and `cedarline_keyless_writes`. Each replica counts the events
+that it applies, so a failover keeps the count, but a restart, move or split begins it again. A durable count was rejected on paper: it needs a new format
+of the shard's state, and its purpose is only to show that such writers exist. Counters on the coordinators would need a request to every node for each status.

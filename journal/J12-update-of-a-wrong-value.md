@@ -36,3 +36,8 @@ Other work loaded the machine far beyond its cores during those runs, so they ar
   `replacementDoesNotContinueTheLeadersWrongVersion` is an expected failure.
 - Nothing is checked while the leader has no view of its own, or if its index was built from the wrong store. A value that looks newer than the view passes
   unless its digest was kept.
+
+## Outcome in 0.4.0
+
+The argument was checked again, and holds for what remains. A wrong value under a valid checksum comes from a process that computed wrongly, and that process
+can also alter the value after any check. A check of replacements would also remove the operator's only remedy for a key that repair cannot resolve. It is a stated limit.

@@ -1,6 +1,6 @@
 # J2: one `Idempotency-Key` header on several bulks makes a repeated item a retry
 
-Found by a review; a model tester of recorded histories reproduced it. **Open: no server can fix all of its cases.**
+Found by a review; a model tester of recorded histories reproduced it. **Ended by a refusal.**
 
 ## Symptom
 
@@ -30,4 +30,9 @@ Accepting that case is a choice in favour of the documented retry of an item. In
 
 ## Test
 
-`j02_shared_bulk_key_drops_write.py` is an expected failure.
+`j02_shared_bulk_key_drops_write.py` expects the refusal.
+
+## Outcome in 0.4.0
+
+The second option was built, from feature level 3. Its error carries the saved result, so a partial resend loses nothing; see [key-ambiguity.md](key-ambiguity.md).
+An identical bulk remains a retry.

@@ -19,3 +19,7 @@ and no integer lies between 5 and 6. Strictly rising versions therefore need one
 The versions of the lost writes are in no backup, and nor are the ids of the documents that they created. To use none again, every document's next version,
 also the first of a new document, would have to exceed any that the source can have given. A creation would then not have version 1.
 For external versions no such bound exists, and the retry of a lost write must get the version that it names.
+
+## Outcome in 0.4.0
+
+Both arguments were checked again, and hold. Consumers order events by `seq_no`, which rises in both cases. It is a stated limit.

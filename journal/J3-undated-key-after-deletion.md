@@ -1,7 +1,7 @@
 # J3: a retry with an undated key writes again once its alias's former index is deleted
 
 Known from the design ([retries-across-aliases.md](retries-across-aliases.md)), and shown on real processes by a model tester (history).
-**Open. The first option was built and failed; the others were compared on paper.**
+**Ended by the second option.** The first was built and failed.
 
 ## Cause
 
@@ -31,4 +31,18 @@ That is worse than the bug.
 
 ## Test
 
-`j03_retry_after_former_index_deletion.py` is an expected failure.
+`j03_retry_after_former_index_deletion.py` expects the 409.
+
+## Outcome in 0.4.0
+
+The deletion is refused, and `discard_idempotency_keys=true` answers that option's defect. `UndatedKeyGuard` must learn whether an index holds such keys:
+
+| Option, on paper | Result |
+|---|---|
+| Refuse for every former write index | Also stops users of the hooks, whose keys are all dated. |
+| Keep the age of the last undated key in each shard's state | Constant time, but a new format, and unknown for released data and restored rows. |
+| Scan the outcomes | Chosen. It is exact for all data and ends at the first such key, but reads every outcome of an index without one. |
+
+The scan runs in steps of 8,192 rows on all shards at once. Its rate was not measured; if it outlasts `timeout`, the deletion gets a 503 that names the flag.
+It precedes the deletion, so an index's first undated key can commit in between. Closing that window needs a write block, which an interrupted
+request would leave behind. `UndatedKeyGuardTest` and `IdempotencyIT` test it.

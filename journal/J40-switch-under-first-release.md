@@ -11,3 +11,12 @@ Release 0.1.0 keeps no history of aliases in the cluster state, and no requested
 
 Looking the key up in every other index would fix the first and lose an acknowledged write in the second. The metadata log tells them apart
 only until it is compacted. The case ends one retention after the switch. `j40_upgrade_forgets_alias_switch.py` is an expected failure.
+
+## Outcome in 0.4.0
+
+A UUIDv7 key from before the upgrade gets a 422 through an alias, unless a lookup finds its outcome. The migration must be equal on all nodes, so it
+cannot read a clock: it sets the highest floor, and the metadata leader then logs the time (`DateUpgrade`). A floor for every name was rejected, because it
+would also refuse the edits that clients of plain indices queued during the stop. The floor does not distinguish 0.2.0 from 0.1.0.
+
+An undated key remains exposed until the retention after the switch ends; refusing all of them failed in [J3](J3-undated-key-after-deletion.md).
+`DerivedIdTest` and `j40_upgrade_doubles_dated_key.py` test the refusal.

@@ -33,3 +33,7 @@ Both cases of `AliasSwitchTest.laterWriteToTheFormerIndexIsNoAttemptOfAWriteToTh
 
 Such an outcome detects the reuse of its key by 64 bits instead of 128. Each write request scans the write histories. If the direct write
 precedes the switch, the write through the alias still counts as its retry, as it would have a moment earlier.
+
+## Outcome in 0.4.0
+
+Switch times are gone. A key that a former write index got under another name is refused with a 422; see [key-ambiguity.md](key-ambiguity.md).

@@ -25,3 +25,7 @@ An outcome records which aliases had left its index, as an `AliasFilter`. The fi
 
 The filter has 24 bits, so that no layout changes. core-24 remains for a former alias that it omits: beyond the first eight of an index, or
 where its bits would cover a current name.
+
+## Outcome in 0.4.0
+
+Switch times are gone. A key that a former write index got under another name is refused with a 422; see [key-ambiguity.md](key-ambiguity.md).

@@ -38,3 +38,7 @@ without the two guards against clock errors. `retries/retry_doubles_after_alias_
 - After the second switch, the retry of a dual write gets the former index's response, as in 0.2.0; nothing is written. The filter got that case right.
   `retryOfADualWriteKeepsItsResponseAfterASecondSwitch` is expected to fail.
 - The doubled write can recur if the metadata leader's clock steps back between the two switches, to before the first.
+
+## Outcome in 0.4.0
+
+Switch times are gone. A key that a former write index got under another name is refused with a 422; see [key-ambiguity.md](key-ambiguity.md).

@@ -8,3 +8,8 @@ Found by a model tester of outcomes, on real processes; see [its findings](findi
 - **Rejected on paper.** Without the limit of eight, about one alias in eight is still omitted, to keep current names out of the filter.
 - **Test.** `AliasSwitchTest.dualWritesReachTheNewIndexWhileManyAliasesMove` fails without the fix. `retries/dual_write_is_dropped_after_many_aliases_move.py` is the first case.
 - **Cost and limits.** Those of core-33. One pair of names in 16 million has equal hashes, and keeps the bug.
+
+## Outcome in 0.4.0
+
+From feature level 3, names are compared by 64 bits; see [key-ambiguity.md](key-ambiguity.md).
+`AliasSwitchTest.namesWithEqualShortHashesAreDistinguished` uses a pair that collides in 24.

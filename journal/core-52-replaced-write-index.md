@@ -6,3 +6,7 @@ Found by a model tester of the core, on real processes; see [its findings](findi
 - **Cause.** The deletion makes the other member the write index, so this is [retries-13](retries-13-dual-write-after-second-switch.md). `is_write_index: false` on that member avoids it.
 - **Fix.** None was tried.
 - **Test.** `retries/replaced_write_index_redates_switch.py` is expected to fail.
+
+## Outcome in 0.4.0
+
+Switch times are gone. A key that a former write index got under another name is refused with a 422; see [key-ambiguity.md](key-ambiguity.md).

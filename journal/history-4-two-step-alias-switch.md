@@ -27,3 +27,9 @@ The cluster state holds the floors of up to 10,000 unused names; the oldest are 
 
 Keeping the floor for a re-created index would refuse new writes from clients with slow clocks after every re-creation. An index with consumers cannot be
 deleted, so no consumer sees both writes.
+
+## Outcome in 0.4.0
+
+A re-created index now keeps the floor: a refusal for the length of a client's clock error is better than a doubled write. A restore still ends the floor, so
+that lost writes can be retried. `AliasSwitchTest.keyThatPredatesADeletionIsRefusedBeforeAndAfterTheIndexIsCreated` and
+`RestoreTest.restoreOfADeletedIndexAcceptsKeysFromBeforeTheDeletion` test both.

@@ -16,3 +16,8 @@ index name of another test in that class, which then failed.
 **Cost.** A writer no longer learns which of its own values was wrong.
 
 **Not covered.** `detect_noop` still tells a writer that a value which it sent equals the stored one. A wrong guess is a write, with an event.
+
+## Outcome in 0.4.0
+
+`detect_noop` needs the role `read`. A bulk with such an item gets a 403 as a whole, as with `_source`.
+`AccessControlIT.comparesAnUpdateWithStoredValuesOnlyForReaders` tests both forms.

@@ -7,3 +7,7 @@ Found by a model tester of the fixes for aliases, on real processes; see [its fi
 - **Fix.** A switch away from a restoring index has no time, and the merge keeps the latest one. Using 0 for that caused core-50.
 - **Test.** `RestoreTest.aliasThatMovesDuringARestoreKeepsTheLatestSwitchTimeOfTheBackups` fails without the fix. `retries/restore_redates_alias_switch.py` is the first case.
 - **Cost.** None.
+
+## Outcome in 0.4.0
+
+Switch times are gone. A key that a former write index got under another name is refused with a 422; see [key-ambiguity.md](key-ambiguity.md).
