@@ -20,3 +20,12 @@ Nothing was built. `j13_overridden_fence_loses_writes.py` is an expected failure
 
 The sink had reported those events as durable, and the shard has trimmed them, so no copy exists. Keeping them would need a log without a bound.
 The shard stops and reports the gap, as `FeedServiceTest.sinkBelowTheTrimFloorFailsTheConsumer` shows.
+
+## Outcome
+
+Both arguments were checked again, and hold, so both cases are documented limits.
+
+- The override: `acknowledged: false` has already told the operator that a shard may still take writes. Keeping the isolated shard's data after it
+  returns would not help, because the index that those writes belong to was deleted on request.
+- The restored sink: it has lost data that it reported as durable, which breaks the append rule. Nothing is skipped silently, and `_resolve` cannot
+  adopt a position below the retained history. `index.feed.retention_bytes` sets how old a sink's backup may be.

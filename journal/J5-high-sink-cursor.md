@@ -47,3 +47,8 @@ Tests: `FeedServiceTest.cursorWithoutATokenIsAcceptedOnlyFromBeforeTheSinkStored
 Three queue tests now also expect the empty `tokens`.
 
 It costs about 30 bytes per batch, a field in shard state version 4, and a record type in the queue. A topic with tokens has index version 2, which 0.2.0 refuses.
+
+## Outcome
+
+Tokens are now mandatory, and a position without one needs an adoption of exactly that position. The refused cursors and the bound on tokenless
+positions are deleted. See [unverified-cursors.md](unverified-cursors.md).

@@ -77,3 +77,8 @@ each restore gives its own new writes the positions that another may have passed
 
 A later comparison of both cursors could turn that skip into a failed consumer, where the sink is now refilled; it was not built. None of this helps a pull
 client, whose cursor has positions in a log that the second restore does not know.
+
+## Outcome
+
+A second restore now finds a marker in the sink, and waits for the operator. The marker is stored *before* the first event, which closes the window that
+ruled out a marker after the last. See [unverified-cursors.md](unverified-cursors.md).

@@ -28,3 +28,8 @@ Found by a model tester of the clients.
 
 The skip remains until the level rises. Nodes of 0.2.0 must decode every cursor, and theirs has no field for an id. Without one, a gap that is used for the first
 time equals one that is used again, so only the options in the table are left. `feed/first_level_cursor_with_unavailable_range.py` is expected to fail.
+
+## Outcome
+
+Level 1 no longer runs, but its cursors outlive it. One with a gap and no read id now gets a 409 until it is adopted
+(`FeedCursorTest.gapWithoutAReadIdNeedsAnAdoption`). See [unverified-cursors.md](unverified-cursors.md).

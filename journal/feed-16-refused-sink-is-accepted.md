@@ -10,3 +10,7 @@ describes closes both cases for a sink that stores it; the cost is given there.
 The test is `FeedServiceTest.copyOfASinkWithLostEventsIsRefusedAfterTheShardHasPassedItsCursor`.
 
 `refused_sink_is_accepted_after_sink_change.py` remains an expected failure for its second sink, which stores no tokens. J5 shows that no publisher can refuse that one.
+
+## Outcome
+
+Fixed with [J5](J5-high-sink-cursor.md#outcome): a sink without tokens gets no events, and the script passes.

@@ -9,3 +9,7 @@ a restore, such a sink skipped those writes in two cases. `feed/restore_ignores_
   recovered after the backup is also above that limit, and gives the same answers. Refusing both would fail restores after an ordinary outage of a sink, so as in
   [J5](J5-high-sink-cursor.md), only tokens can tell them apart.
   Sending all restored events to both would double them in the correct sink, and `backup` cannot ask a sink that is down.
+
+## Outcome
+
+Fixed. A sink without tokens fails its consumer, and a former cursor without a token needs a decision. See [unverified-cursors.md](unverified-cursors.md).

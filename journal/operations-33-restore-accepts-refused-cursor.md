@@ -21,3 +21,7 @@ Found by the model testers of the operator's tools and of the clients. The fix o
 | Deliver all restored events to such a cursor | Repeats events after any such election. |
 | Add the first sequence number of its epoch to the cursor | The next election beyond the backup's end hides the gap again, and a sink's token has no space for it. |
 | Add all its earlier epochs | Exact, but a cursor would grow with every election. |
+
+## Outcome
+
+The remaining case now takes the first option, but asks instead of refusing for good, and only if the backup has a backlog. See [unverified-cursors.md](unverified-cursors.md).
