@@ -139,6 +139,9 @@ public final class BenchCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "--checked-searches, --generators and --driver-threads must be at least 1");
     }
+    if (options.scenario.hasBulkJob() && catalog.stateFile != null) {
+      throw new IllegalArgumentException("reprice and load do not take --state");
+    }
     Report report = urls.isEmpty() ? runOnLocalCluster() : runOnExistingCluster();
     PrintWriter output = command.commandLine().getOut();
     output.print(report.toText());

@@ -18,8 +18,8 @@ final class CatalogOptions {
       names = "--workload",
       paramLabel = "NAME",
       description =
-          "The listings and searches: marketplace, fulltext, browse, cjk or storefront."
-              + " Default: storefront in that scenario, else marketplace.")
+          "The listings and searches: marketplace, fulltext, multilingual, browse, cjk or"
+              + " storefront. Default: the scenario's.")
   private @Nullable Profile profile;
 
   @Option(names = "--seed", paramLabel = "N", description = "Default: a new one for every index.")
@@ -52,12 +52,10 @@ final class CatalogOptions {
   Workload createWorkload(int listingCount, Scenario scenario, @Nullable RunState earlier) {
     long defaultSeed =
         earlier == null ? Workload.createSeed() : earlier.catalog().workload().seed();
-    Profile defaultProfile =
-        scenario == Scenario.STOREFRONT ? Profile.STOREFRONT : Profile.MARKETPLACE;
     return new Workload(
         seed == null ? defaultSeed : seed,
         listingCount,
-        profile == null ? defaultProfile : profile,
+        profile == null ? scenario.getDefaultProfile() : profile,
         scenario == Scenario.HOT);
   }
 }

@@ -1,5 +1,6 @@
 package io.cedarline.cli.bench;
 
+import io.cedarline.cli.run.LatencySummary;
 import io.cedarline.cli.run.PhaseResult;
 import io.cedarline.cli.run.ProcessMemory;
 import io.cedarline.cli.workload.SearchMix;
@@ -44,6 +45,24 @@ final class Figures {
         .filter(name -> name.endsWith(HITS_SUFFIX))
         .forEach(
             name -> addHitRate(name.substring(0, name.length() - HITS_SUFFIX.length()), mixed));
+  }
+
+  /** Adds the rate of the bulk job in {@code busy}, and what it did to the other traffic. */
+  void addJobEffects(PhaseResult quiet, PhaseResult busy) {
+    busy.findLatency(LatencySummary.JOB_ACKNOWLEDGEMENT)
+        .ifPresent(job -> add("job_edits_per_second", job.count() / busy.seconds()));
+    add("job_phase_failures", (double) busy.failureCount());
+    add("job_phase_retries", (double) busy.retryCount());
+    addP99("quiet_search", quiet, LatencySummary.ALL_SEARCHES);
+    addP99("job_phase_search", busy, LatencySummary.ALL_SEARCHES);
+    addP99("job_phase_searchability", busy, LatencySummary.SEARCHABILITY);
+    addP99("job_phase_single_edit", busy, LatencySummary.ACKNOWLEDGEMENT);
+  }
+
+  private void addP99(String prefix, PhaseResult phase, String latencyName) {
+    phase
+        .findLatency(latencyName)
+        .ifPresent(latency -> add(prefix + "_p99_millis", latency.p99Millis()));
   }
 
   void addMixCost(SearchMix mix, PhaseResult editsOnly, PhaseResult mixed) {

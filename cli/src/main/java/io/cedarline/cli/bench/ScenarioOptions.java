@@ -15,7 +15,7 @@ final class ScenarioOptions {
       paramLabel = "SCENARIO",
       description =
           "slice, storefront, edits, hot, churn, peak, backlog, failover, steady, housekeeping,"
-              + " recovery or overload.")
+              + " recovery, overload, reprice or load.")
   Scenario scenario;
 
   @Option(names = "--listings", paramLabel = "N", description = "Default: the scenario's.")
@@ -57,8 +57,8 @@ final class ScenarioOptions {
       names = "--concurrency",
       paramLabel = "N",
       description =
-          "Requests in flight in saturation phases. Default: 64 searches, 512 single edits or 32"
-              + " bulks.")
+          "Requests in flight in saturation phases. Default: 64 searches, 512 single edits, 32"
+              + " bulks, or 4 bulks in reprice and load.")
   @Nullable Integer concurrency;
 
   @Option(

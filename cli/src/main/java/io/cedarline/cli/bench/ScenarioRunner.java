@@ -8,6 +8,7 @@ import io.cedarline.cli.run.TemporaryCluster;
 import io.cedarline.cli.run.WorkloadRun;
 import io.cedarline.cli.run.WorkloadRun.Activity;
 import io.cedarline.cli.traffic.Pace;
+import io.cedarline.cli.workload.BulkJob;
 import io.cedarline.cli.workload.SearchKind;
 import io.cedarline.cli.workload.SearchMix;
 import java.io.IOException;
@@ -23,6 +24,7 @@ final class ScenarioRunner {
   private static final int SEARCH_CONCURRENCY = 64;
   private static final int SINGLE_EDIT_CONCURRENCY = 512;
   private static final int BULK_CONCURRENCY = 32;
+  private static final int JOB_WRITER_COUNT = 4;
   private static final int CHURN_EDITS_PER_SEARCH = 5;
   private static final int OVERLOAD_FACTOR = 3;
 
@@ -73,6 +75,8 @@ final class ScenarioRunner {
       case HOUSEKEEPING -> runHousekeepingRounds();
       case RECOVERY -> createFaultRounds().runRecoveryRounds(measureQuietPhase());
       case OVERLOAD -> runOverloadRounds();
+      case REPRICE -> runJobRounds("reprice", BulkJob.REPRICE);
+      case LOAD -> runJobRounds("load", BulkJob.LOAD);
     }
     Integer reshardCount = options.reshardCount;
     if (reshardCount != null) {
@@ -217,6 +221,22 @@ final class ScenarioRunner {
       figures.add(
           "overload_percent_of_saturation", 100 * overload.getSearchesPerSecond() / saturationRate);
       recorder.measurePhase(sizes.createMixedPhase("after overload", quietRate));
+    }
+  }
+
+  /** {@code --bulk-size} applies to the job. The ordinary edits beside it are single requests. */
+  private void runJobRounds(String name, BulkJob kind) throws IOException, InterruptedException {
+    Pace editPace = Pace.createOpenLoop(sizes.editRate());
+    double searchRate =
+        sizes.searchRate() > 0 ? sizes.searchRate() : selectRate(0, measureSaturationRate());
+    Phase quiet = new Phase("quiet", editPace, 1, Pace.createOpenLoop(searchRate), true);
+    int writerCount = requireNonNullElse(options.concurrency, JOB_WRITER_COUNT);
+    Phase busy = quiet.withJob(name, new Phase.Job(kind, writerCount, sizes.bulkSize()));
+    recorder.warmUp(quiet);
+    for (int round = 0; round < options.roundCount; round++) {
+      PhaseResult reference = recorder.measureReferencePhase(quiet);
+      figures.addJobEffects(reference, recorder.measurePhase(busy));
+      run.awaitIdleServer();
     }
   }
 

@@ -3,10 +3,12 @@ package io.cedarline.cli.reconciliation;
 import io.cedarline.cli.workload.Edit;
 import io.cedarline.cli.workload.Listing;
 import io.cedarline.cli.workload.Workload;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -24,15 +26,18 @@ public final class CatalogReplay {
   private final Workload workload;
   private final List<FeedLedger> feeds;
   private final Set<String> expiredIds;
-  private final CatalogObserver observer;
+  private final BiConsumer<String, List<ListingVersion>> observer;
   private final Findings findings;
 
-  /** {@code expiredIds} are the listings that were due to expire and no longer exist. */
+  /**
+   * {@code expiredIds} are the listings that were due to expire and no longer exist. {@code
+   * observer} gets the id of each listing and its versions, oldest first, on many threads.
+   */
   public CatalogReplay(
       EditLedger edits,
       List<FeedLedger> feeds,
       Set<String> expiredIds,
-      CatalogObserver observer,
+      BiConsumer<String, List<ListingVersion>> observer,
       Findings findings) {
     this.edits = edits;
     this.workload = edits.getWorkload();
@@ -89,6 +94,8 @@ public final class CatalogReplay {
   private final class History {
     private final String id;
     private final int[] lastPositions = new int[feeds.size()];
+    private final List<ListingVersion> versions = new ArrayList<>();
+    private Interval versionStart = Interval.BEFORE_RUN;
     private @Nullable Listing listing;
     private int version;
     private long sequence = -1;
@@ -108,8 +115,9 @@ public final class CatalogReplay {
       }
       boolean exists = listing != null && !expiredIds.contains(id);
       if (listing != null) {
-        observer.observeVersion(id, listing, exists);
+        endVersion(listing, exists ? Interval.AFTER_RUN : Interval.UNBOUNDED);
       }
+      observer.accept(id, versions);
       for (int ordinal : ordinals) {
         if (edits.getOutcome(ordinal) != Outcome.SAVED) {
           checkUnsavedEdit(ordinal, exists);
@@ -117,12 +125,16 @@ public final class CatalogReplay {
       }
     }
 
+    private void endVersion(Listing ended, Interval end) {
+      versions.add(new ListingVersion(ended, versionStart, end));
+    }
+
     private void applySavedEdit(int ordinal) {
       checkAcknowledgement(ordinal);
       Edit edit = edits.getEdit(ordinal);
       Listing previous = listing;
       if (previous != null) {
-        observer.observeVersion(id, previous, false);
+        endVersion(previous, edits.getCommitInterval(ordinal));
       } else if (!(edit instanceof Edit.Create)) {
         report(Findings.EDITS, Defect.UNEXPECTED, ordinal, "was saved after a delete");
         return;
@@ -154,6 +166,7 @@ public final class CatalogReplay {
 
     private void applyChange(int ordinal, String operation, @Nullable Listing after) {
       listing = after;
+      versionStart = edits.getCommitInterval(ordinal);
       if (ordinal < edits.getFirstOrdinal()) {
         return;
       }

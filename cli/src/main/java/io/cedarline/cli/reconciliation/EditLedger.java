@@ -1,5 +1,6 @@
 package io.cedarline.cli.reconciliation;
 
+import io.cedarline.cli.workload.BulkJob;
 import io.cedarline.cli.workload.Edit;
 import io.cedarline.cli.workload.Workload;
 import java.io.DataInput;
@@ -13,11 +14,12 @@ import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The edits of a run and their answers, in 24 bytes for each. An edit is identified by its ordinal,
+ * The edits of a run and their answers, in 32 bytes for each. An edit is identified by its ordinal,
  * from which its content and idempotency key follow. Thread-safe.
  */
 public final class EditLedger {
   private static final List<Outcome> OUTCOMES = List.of(Outcome.values());
+  private static final List<BulkJob> JOBS = List.of(BulkJob.values());
 
   private final Workload workload;
   private final UUID firstKey = UUID.randomUUID();
@@ -25,8 +27,14 @@ public final class EditLedger {
   private final AtomicInteger editCount;
   private final LongAdder savedCount = new LongAdder();
   private final LongColumn scheduledTimes = new LongColumn();
+  private final LongColumn savedTimes = new LongColumn();
   private final LongColumn sequencesAndOutcomes = new LongColumn();
   private final LongColumn versionsAndEventIds = new LongColumn();
+
+  /** For an edit of a bulk job, one more than the job's index in {@link #JOBS}, and a position. */
+  private final LongColumn jobsAndPositions = new LongColumn();
+
+  private final AtomicInteger jobEditCount = new AtomicInteger();
 
   public EditLedger(Workload workload) {
     this(workload, 0);
@@ -71,11 +79,20 @@ public final class EditLedger {
     return ordinal;
   }
 
+  /** Registers the next edit of {@code job}. {@link #writeAnswers} cannot store such an edit. */
+  public int registerJobEdit(long scheduledNanos, BulkJob job) {
+    int ordinal = registerEdit(scheduledNanos);
+    jobsAndPositions.set(
+        ordinal, LongColumn.pack(JOBS.indexOf(job) + 1, jobEditCount.getAndIncrement()));
+    return ordinal;
+  }
+
   /** {@code eventId} is null if the server has no feed. */
   public void recordSaved(int ordinal, long sequence, int version, @Nullable String eventId) {
     versionsAndEventIds.set(
         ordinal, LongColumn.pack(version, eventId == null ? 0 : eventId.hashCode()));
     sequencesAndOutcomes.set(ordinal, sequence * OUTCOMES.size() + OUTCOMES.indexOf(Outcome.SAVED));
+    savedTimes.set(ordinal, System.nanoTime());
     savedCount.increment();
   }
 
@@ -84,7 +101,16 @@ public final class EditLedger {
   }
 
   public Edit getEdit(int ordinal) {
-    return workload.createEdit(workload.getFirstSequence() + ordinal);
+    long sequence = workload.getFirstSequence() + ordinal;
+    long packed = jobsAndPositions.get(ordinal);
+    return packed == 0
+        ? workload.createEdit(sequence)
+        : workload.createJobEdit(
+            sequence, JOBS.get(LongColumn.getHigh(packed) - 1), LongColumn.getLow(packed));
+  }
+
+  public boolean isJobEdit(int ordinal) {
+    return jobsAndPositions.get(ordinal) != 0;
   }
 
   public String getKey(int ordinal) {
@@ -126,6 +152,11 @@ public final class EditLedger {
 
   public long getScheduledNanos(int ordinal) {
     return scheduledTimes.get(ordinal);
+  }
+
+  /** Returns when a saved edit of this run can have committed. */
+  Interval getCommitInterval(int ordinal) {
+    return new Interval(scheduledTimes.get(ordinal), savedTimes.get(ordinal));
   }
 
   Outcome getOutcome(int ordinal) {

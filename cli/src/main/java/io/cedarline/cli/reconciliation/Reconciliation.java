@@ -17,6 +17,7 @@ public record Reconciliation(
     long savedEditCount,
     long listingCount,
     int checkedSearchCount,
+    int checkedLiveSearchCount,
     List<FeedSummary> feeds,
     long wrongAnswerCount,
     List<String> wrongAnswerExamples) {
@@ -25,7 +26,11 @@ public record Reconciliation(
   public record FeedSummary(String name, long eventCount, List<Long> defectCounts) {}
 
   public static Reconciliation summarize(
-      EditLedger edits, List<FeedLedger> feeds, SearchSample searches, Findings findings) {
+      EditLedger edits,
+      List<FeedLedger> feeds,
+      SearchSample searches,
+      int checkedLiveSearchCount,
+      Findings findings) {
     List<FeedSummary> summaries = new ArrayList<>();
     for (FeedLedger feed : feeds) {
       List<Long> defectCounts =
@@ -39,6 +44,7 @@ public record Reconciliation(
         edits.getSavedCount(),
         searches.getListingCount(),
         searches.getSearchCount(),
+        checkedLiveSearchCount,
         summaries,
         findings.getTotalCount(),
         findings.getExamples());
@@ -64,6 +70,10 @@ public record Reconciliation(
             "%,d searches were compared with exhaustive evaluation over %,d listings.%n",
             checkedSearchCount,
             listingCount));
+    if (checkedLiveSearchCount > 0) {
+      text.append(checkedLiveSearchCount)
+          .append(" pages from during the edits were compared with the versions of their time.\n");
+    }
     wrongAnswerExamples.forEach(example -> text.append("  ").append(example).append('\n'));
     return text.append(
             isCorrect()

@@ -52,6 +52,9 @@ final class SearchCheck {
         new PageCheck(
             search, hits, new ScoreModel(text, bounds, search.functions()), this::reportProblem);
     facets = search.facets().stream().map(FacetCheck::new).toList();
+    if (hits.size() > Search.PAGE_SIZE) {
+      reportProblem(hits.size() + " hits were returned");
+    }
   }
 
   private void addHit(JsonNode returned, @Nullable AnalyzedListing listing) {
@@ -68,14 +71,18 @@ final class SearchCheck {
   }
 
   private void checkSource(JsonNode returned, Listing listing) {
-    JsonNode source = returned.path("_source");
-    ObjectNode expected = Json.MAPPER.valueToTree(listing);
-    if (!search.hasDefaultResponse()) {
-      expected.retain("title", "price", "condition");
+    if (!hasSource(search, returned, listing)) {
+      reportProblem("hit " + returned + " differs from " + renderSource(search, listing));
     }
-    if (!expected.equals(SearchCheck::compareValues, source)) {
-      reportProblem("hit " + returned + " differs from " + expected);
-    }
+  }
+
+  static boolean hasSource(Search search, JsonNode hit, Listing listing) {
+    return renderSource(search, listing).equals(SearchCheck::compareValues, hit.path("_source"));
+  }
+
+  private static ObjectNode renderSource(Search search, Listing listing) {
+    ObjectNode source = Json.MAPPER.valueToTree(listing);
+    return search.hasDefaultResponse() ? source : source.retain("title", "price", "condition");
   }
 
   /** Returns 0 for equal values, whatever the Java types of two numbers. */
@@ -112,16 +119,17 @@ final class SearchCheck {
 
   /** Returns what is wrong with the answer, once every listing has been offered. */
   Optional<String> findProblem() {
-    if (hits.size() > Search.PAGE_SIZE) {
-      reportProblem(hits.size() + " hits were returned");
-    }
-
     page.checkOffset();
     checkCount(answer.matchCount(), matchCount.sum());
     if (search.hasDefaultResponse() || !facets.isEmpty()) {
       checkTotal(answer.response().at("/hits/total"));
     }
     facets.forEach(facet -> facet.checkResponse(answer.response(), this::reportProblem));
+    return findPageProblem();
+  }
+
+  /** Like {@link #findProblem}, without the checks that need every match to have been offered. */
+  Optional<String> findPageProblem() {
     return Optional.ofNullable(firstProblem.get())
         .map(problem -> problem + ", for " + search.toJson());
   }

@@ -31,6 +31,7 @@ public final class SearchSample implements CatalogObserver {
   private final ProfileGenerator generator;
   private final ShardLayout layout;
   private final Set<String> returnedIds;
+  private final List<Integer> indexesWithoutText;
   private final Map<Integer, TextModel> textModels = new ConcurrentHashMap<>();
   private final Map<TextField, Map<String, List<Posting>>> postings =
       new EnumMap<>(TextField.class);
@@ -53,6 +54,8 @@ public final class SearchSample implements CatalogObserver {
             .map(hit -> hit.path("_id").asText())
             .collect(Collectors.toSet());
     IntStream.range(0, answers.size()).parallel().forEach(this::createTextModel);
+    indexesWithoutText =
+        IntStream.range(0, answers.size()).boxed().filter(i -> !textModels.containsKey(i)).toList();
     textModels.forEach(this::addPostings);
     postings.forEach(
         (field, byToken) ->
@@ -93,7 +96,7 @@ public final class SearchSample implements CatalogObserver {
     }
   }
 
-  private AnalyzedListing analyzeListing(String id, Listing listing) {
+  AnalyzedListing analyzeListing(String id, Listing listing) {
     Map<TextField, AnalyzedListing.Tokens> fields = new EnumMap<>(TextField.class);
     for (TextField field : postings.keySet()) {
       fields.put(field, AnalyzedListing.Tokens.of(generator.analyzeText(field.getText(listing))));
@@ -112,20 +115,12 @@ public final class SearchSample implements CatalogObserver {
           Defect.WRONG_CONTENT,
           "the index has %d documents, expected %d".formatted(documentCount, getListingCount()));
     }
-    List<SearchCheck> checks = new ArrayList<>();
-    List<SearchCheck> checksWithoutText = new ArrayList<>();
-    for (int i = 0; i < answers.size(); i++) {
-      TextModel model = textModels.get(i);
-      checks.add(new SearchCheck(answers.get(i), model, createBounds(model), returnedListings));
-      if (model == null) {
-        checksWithoutText.add(checks.getLast());
-      }
-    }
+    List<SearchCheck> checks =
+        IntStream.range(0, answers.size()).mapToObj(i -> createCheck(i, returnedListings)).toList();
     catalog.replayVersions(
         (id, listing, isCurrent) -> {
           if (isCurrent) {
             AnalyzedListing analyzed = analyzeListing(id, listing);
-            checksWithoutText.forEach(check -> check.offerListing(analyzed, List.of()));
             findOccurrences(analyzed)
                 .forEach((index, found) -> checks.get(index).offerListing(analyzed, found));
           }
@@ -137,6 +132,11 @@ public final class SearchSample implements CatalogObserver {
     }
   }
 
+  SearchCheck createCheck(int searchIndex, Map<String, AnalyzedListing> listingsById) {
+    TextModel model = textModels.get(searchIndex);
+    return new SearchCheck(answers.get(searchIndex), model, createBounds(model), listingsById);
+  }
+
   private @Nullable ScoreBounds createBounds(@Nullable TextModel model) {
     return model == null
             || layout.wasSplit()
@@ -145,9 +145,10 @@ public final class SearchSample implements CatalogObserver {
         : new ScoreBounds(model, statistics);
   }
 
-  /** Returns the occurrences by search index. A search without any cannot match. */
-  private Map<Integer, List<Occurrence>> findOccurrences(AnalyzedListing listing) {
+  /** Returns the occurrences by search index. A search without an entry cannot match. */
+  Map<Integer, List<Occurrence>> findOccurrences(AnalyzedListing listing) {
     Map<Integer, List<Occurrence>> occurrences = new HashMap<>();
+    indexesWithoutText.forEach(index -> occurrences.put(index, List.of()));
     for (TextField field : postings.keySet()) {
       Map<String, List<Posting>> byToken = Objects.requireNonNull(postings.get(field));
       for (Map.Entry<String, Integer> token : listing.getTokens(field).frequencies().entrySet()) {

@@ -17,12 +17,18 @@ public record LatencySummary(
   /** The name of the latency of write responses. */
   public static final String ACKNOWLEDGEMENT = "acknowledgement";
 
+  public static final String JOB_ACKNOWLEDGEMENT = "bulk job acknowledgement";
+  public static final String SEARCHABILITY = "searchability";
+  public static final String ALL_SEARCHES = "all searches";
+
   /** Leaves out the latencies that have no samples. */
   static List<LatencySummary> summarizeAll(Measurements measurements) {
     List<LatencySummary> summaries = new ArrayList<>();
     summaries.add(summarize(ACKNOWLEDGEMENT, measurements.getAcknowledgement(), 25));
     summaries.add(summarize("sink delivery", measurements.getDelivery(), 100));
-    summaries.add(summarize("searchability", measurements.getSearchability(), 2000));
+    summaries.add(summarize(SEARCHABILITY, measurements.getSearchability(), 2000));
+    summaries.add(summarize(JOB_ACKNOWLEDGEMENT, measurements.getJobAcknowledgement(), 10_000));
+    summaries.add(summarize(ALL_SEARCHES, measurements.mergeSearches(), 150));
     for (SearchKind kind : measurements.getSearchKinds()) {
       String name = "search " + kind.name();
       summaries.add(

@@ -1,6 +1,7 @@
 package io.cedarline.cli.run;
 
 import io.cedarline.cli.traffic.Pace;
+import io.cedarline.cli.workload.BulkJob;
 import io.cedarline.cli.workload.SearchMix;
 import org.jspecify.annotations.Nullable;
 
@@ -17,24 +18,33 @@ public record Phase(
     int bulkSize,
     @Nullable Pace searchPace,
     boolean probesSearchability,
-    @Nullable SearchMix searchMix) {
+    @Nullable SearchMix searchMix,
+    @Nullable Job job) {
+  /** Closed-loop writers that run beside the phase's other traffic. */
+  public record Job(BulkJob kind, int writerCount, int bulkSize) {}
+
   public Phase(
       String name,
       Pace editPace,
       int bulkSize,
       @Nullable Pace searchPace,
       boolean probesSearchability) {
-    this(name, editPace, bulkSize, searchPace, probesSearchability, null);
+    this(name, editPace, bulkSize, searchPace, probesSearchability, null, null);
   }
 
   /** Returns this phase with searches of {@code mix} only. */
   public Phase restrictTo(SearchMix mix) {
     return new Phase(
-        name + ", " + mix.name(), editPace, bulkSize, searchPace, probesSearchability, mix);
+        name + ", " + mix.name(), editPace, bulkSize, searchPace, probesSearchability, mix, job);
   }
 
   public Phase withSearchabilityProbe() {
-    return new Phase(name, editPace, bulkSize, searchPace, true, searchMix);
+    return new Phase(name, editPace, bulkSize, searchPace, true, searchMix, job);
+  }
+
+  public Phase withJob(String newName, Job newJob) {
+    return new Phase(
+        newName, editPace, bulkSize, searchPace, probesSearchability, searchMix, newJob);
   }
 
   /** Returns whether the latencies are those of a fixed rate, rather than of a saturated server. */

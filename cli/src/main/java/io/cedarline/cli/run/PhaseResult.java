@@ -2,6 +2,7 @@ package io.cedarline.cli.run;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,10 +43,11 @@ public record PhaseResult(
 
   /** Returns the longest time that an edit waited for its answer. */
   public double getMaxAcknowledgementMillis() {
-    return latencies.stream()
-        .filter(latency -> latency.name().equals(LatencySummary.ACKNOWLEDGEMENT))
-        .mapToDouble(LatencySummary::maxMillis)
-        .max()
-        .orElse(0);
+    return findLatency(LatencySummary.ACKNOWLEDGEMENT).map(LatencySummary::maxMillis).orElse(0.0);
+  }
+
+  /** Returns empty if the latency has no samples. */
+  public Optional<LatencySummary> findLatency(String latencyName) {
+    return latencies.stream().filter(latency -> latency.name().equals(latencyName)).findFirst();
   }
 }

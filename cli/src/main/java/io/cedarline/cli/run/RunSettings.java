@@ -27,6 +27,16 @@ public record RunSettings(
     Duration attemptTimeout,
     int checkedSearchCount) {
 
+  /** Returns the oldest state that a search may show. It is known only for the default settings. */
+  Duration getMaxStaleness(Engine engine) {
+    boolean isOverridden =
+        indexSettings.keySet().stream()
+            .anyMatch(key -> key.endsWith("max_staleness") || key.endsWith("refresh_interval"));
+    return engine == Engine.CEDARLINE && !isOverridden
+        ? Duration.ofSeconds(5)
+        : Duration.ofDays(365);
+  }
+
   /** A consumer, and the topic of the same name. */
   public record Sink(String name, URI queueUrl) {
     private static final List<String> NAMES = List.of("pricing", "fraud", "notifications", "audit");

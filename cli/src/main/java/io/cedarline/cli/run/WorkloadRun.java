@@ -5,10 +5,13 @@ import io.cedarline.cli.reconciliation.CatalogReplay;
 import io.cedarline.cli.reconciliation.EditLedger;
 import io.cedarline.cli.reconciliation.FeedLedger;
 import io.cedarline.cli.reconciliation.Findings;
+import io.cedarline.cli.reconciliation.LiveSearchSample;
 import io.cedarline.cli.reconciliation.Reconciliation;
 import io.cedarline.cli.reconciliation.SearchAnswer;
 import io.cedarline.cli.reconciliation.SearchSample;
+import io.cedarline.cli.reconciliation.ShardLayout;
 import io.cedarline.cli.support.ProgressBar;
+import io.cedarline.cli.traffic.AnswerSampler;
 import io.cedarline.cli.traffic.CatalogLoader;
 import io.cedarline.cli.traffic.Driver;
 import io.cedarline.cli.traffic.EditTraffic;
@@ -18,6 +21,7 @@ import io.cedarline.cli.traffic.Measurements;
 import io.cedarline.cli.traffic.Pace;
 import io.cedarline.cli.traffic.SearchTraffic;
 import io.cedarline.cli.traffic.SearchabilityProbe;
+import io.cedarline.cli.workload.ProfileGenerator;
 import io.cedarline.cli.workload.Workload;
 import io.cedarline.client.http.ApiClient;
 import io.cedarline.common.runtime.Futures;
@@ -49,6 +53,7 @@ public final class WorkloadRun implements AutoCloseable {
   private final Endpoint endpoint;
   private final EditLedger edits;
   private final SearchTraffic searches;
+  private final AnswerSampler liveAnswers;
   private final Findings findings = new Findings();
   private final List<Feed> feeds = new ArrayList<>();
   private final RunState.Progress start;
@@ -82,6 +87,8 @@ public final class WorkloadRun implements AutoCloseable {
             settings.index(), target.engine() == Engine.CEDARLINE, settings.attemptTimeout());
     edits = earlier == null ? new EditLedger(workload) : earlier.edits();
     searches = new SearchTraffic(workload, endpoint, start.searchCount());
+    liveAnswers =
+        new AnswerSampler(settings.checkedSearchCount(), settings.getMaxStaleness(target.engine()));
     shardCount = start.shardCount();
   }
 
@@ -245,9 +252,14 @@ public final class WorkloadRun implements AutoCloseable {
     SearchabilityProbe probe =
         phase.probesSearchability() ? new SearchabilityProbe(driver, endpoint, measurements) : null;
     List<Generator> generators = new ArrayList<>();
-    generators.add(
-        new EditTraffic(endpoint, edits, measurements, probe)
-            .start(driver, phase.editPace(), phase.bulkSize()));
+    EditTraffic editTraffic = new EditTraffic(endpoint, edits, measurements, probe);
+    generators.add(editTraffic.start(driver, phase.editPace(), phase.bulkSize()));
+    Phase.Job job = phase.job();
+    if (job != null) {
+      Pace pace = Pace.createClosedLoop(job.writerCount());
+      generators.add(editTraffic.startJob(driver, pace, job.bulkSize(), job.kind()));
+    }
+    searches.setSampler(job == null ? null : liveAnswers);
     if (phase.searchPace() != null) {
       Pace pace = phase.searchPace().divideAmong(settings.generatorCount());
       generators.add(searches.start(driver, pace, phase.searchMix(), measurements));
@@ -288,30 +300,42 @@ public final class WorkloadRun implements AutoCloseable {
       documentCount = index.fetchDocumentCount();
     } while (!expiredIds.equals(fetchExpiredIds()));
 
-    SearchSample sample =
-        new SearchSample(
-            answers,
-            workload.profile().getGenerator(),
-            target.engine().createLayout(shardCount, shardCount != settings.shardCount()));
-    return replayCatalog(expiredIds, sample, documentCount);
+    ProfileGenerator generator = workload.profile().getGenerator();
+    ShardLayout layout =
+        target.engine().createLayout(shardCount, shardCount != settings.shardCount());
+    List<LiveSearchSample.Answer> pages = liveAnswers.getAnswers();
+    if (!pages.isEmpty()) {
+      checkLivePages(new LiveSearchSample(pages, generator, layout), expiredIds);
+    }
+    SearchSample sample = new SearchSample(answers, generator, layout);
+    return replayCatalog(expiredIds, sample, documentCount, pages.size());
+  }
+
+  private void checkLivePages(LiveSearchSample sample, Set<String> expiredIds) {
+    sample.checkAnswers(
+        observer ->
+            new CatalogReplay(edits, List.of(), expiredIds, observer, new Findings())
+                .replayCatalog(_ -> {}),
+        findings);
   }
 
   private Reconciliation replayCatalog(
-      Set<String> expiredIds, SearchSample sample, long documentCount) {
+      Set<String> expiredIds, SearchSample sample, long documentCount, int livePageCount) {
     List<FeedLedger> ledgers = feeds.stream().map(Feed::getLedger).toList();
     try (ProgressBar progress =
         new ProgressBar(progressOutput, "Reconciling", 2L * workload.catalogSize())) {
-      new CatalogReplay(edits, ledgers, expiredIds, sample, findings)
+      new CatalogReplay(edits, ledgers, expiredIds, sample::observeHistory, findings)
           .replayCatalog(progress::advance);
       // The first pass has reported the findings about edits and feeds.
       sample.checkAnswers(
           observer ->
-              new CatalogReplay(edits, List.of(), expiredIds, observer, new Findings())
+              new CatalogReplay(
+                      edits, List.of(), expiredIds, observer::observeHistory, new Findings())
                   .replayCatalog(progress::advance),
           documentCount,
           findings);
     }
-    return Reconciliation.summarize(edits, ledgers, sample, findings);
+    return Reconciliation.summarize(edits, ledgers, sample, livePageCount, findings);
   }
 
   private Set<String> fetchExpiredIds() throws IOException {

@@ -2,10 +2,13 @@ package io.cedarline.cli.traffic;
 
 import io.cedarline.cli.reconciliation.EditLedger;
 import io.cedarline.cli.reconciliation.Outcome;
+import io.cedarline.cli.workload.BulkJob;
 import io.cedarline.cli.workload.Edit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Sends the workload's next edits during one phase, and records their answers. Thread-safe. */
@@ -31,33 +34,63 @@ public final class EditTraffic {
     return new Generator(
         driver,
         pace,
-        (client, scheduledNanos) -> sendEdits(client, bulkSize, scheduledNanos),
+        (client, scheduledNanos) ->
+            sendEdits(
+                client,
+                bulkSize,
+                () -> ledger.registerEdit(scheduledNanos),
+                measurements::recordAcknowledgement),
         measurements);
   }
 
-  private CompletableFuture<Void> sendEdits(LoopClient client, int editCount, long scheduledNanos) {
+  public Generator startJob(Driver driver, Pace pace, int bulkSize, BulkJob job) {
+    return new Generator(
+        driver,
+        pace,
+        (client, scheduledNanos) ->
+            sendEdits(
+                client,
+                bulkSize,
+                () -> ledger.registerJobEdit(scheduledNanos, job),
+                measurements.getJobAcknowledgement()::recordSince),
+        measurements);
+  }
+
+  private CompletableFuture<Void> sendEdits(
+      LoopClient client, int editCount, IntSupplier registration, LongConsumer latencyRecorder) {
     List<Write> writes = new ArrayList<>(editCount);
     for (int i = 0; i < editCount; i++) {
-      int ordinal = ledger.registerEdit(scheduledNanos);
+      int ordinal = registration.getAsInt();
       writes.add(
           new Write(
               ordinal,
               ledger.getEdit(ordinal),
               endpoint.acceptsKeys() ? ledger.getKey(ordinal) : null));
     }
-    return new WriteSender(client, endpoint, measurements, this::recordAnswer).sendWrites(writes);
+    return new WriteSender(
+            client,
+            endpoint,
+            measurements,
+            (write, answer) -> {
+              latencyRecorder.accept(ledger.getScheduledNanos(write.ordinal()));
+              recordAnswer(write, answer);
+            })
+        .sendWrites(writes);
   }
 
   private void recordAnswer(Write write, WriteAnswer answer) {
-    long scheduledNanos = ledger.getScheduledNanos(write.ordinal());
-    measurements.recordAcknowledgement(scheduledNanos);
     if (answer.toOutcome() != Outcome.SAVED) {
       ledger.recordUnsaved(write.ordinal(), answer.toOutcome());
       return;
     }
     ledger.recordSaved(write.ordinal(), answer.sequence(), answer.version(), answer.eventId());
     if (probe != null && write.edit() instanceof Edit.Create) {
-      probe.offerListing(write.edit().getDocumentId(), scheduledNanos);
+      // A job is a closed loop, so its wait for admission is no part of a schedule.
+      probe.offerListing(
+          write.edit().getDocumentId(),
+          ledger.isJobEdit(write.ordinal())
+              ? System.nanoTime()
+              : ledger.getScheduledNanos(write.ordinal()));
     }
   }
 }

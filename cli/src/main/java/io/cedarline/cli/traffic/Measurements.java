@@ -31,6 +31,7 @@ public final class Measurements {
   private final long startNanos = System.nanoTime();
   private final Map<Long, Window> windowsByStartSecond = new ConcurrentSkipListMap<>();
   private final Latency acknowledgement = new Latency();
+  private final Latency jobAcknowledgement = new Latency();
   private final Latency delivery = new Latency();
   private final Latency searchability = new Latency();
   private final Map<SearchKind, Latency> searches = new LinkedHashMap<>();
@@ -45,6 +46,18 @@ public final class Measurements {
 
   public Latency getAcknowledgement() {
     return acknowledgement;
+  }
+
+  /** Has one sample for each edit of a bulk job. {@link #getAcknowledgement} excludes those. */
+  public Latency getJobAcknowledgement() {
+    return jobAcknowledgement;
+  }
+
+  /** Returns the latencies of all kinds together. Call it after the searches have ended. */
+  public Latency mergeSearches() {
+    Latency merged = new Latency();
+    searches.values().forEach(latency -> merged.addSamples(latency.encodeSamples()));
+    return merged;
   }
 
   public Latency getDelivery() {

@@ -23,12 +23,18 @@ public final class SearchTraffic {
   private final Workload workload;
   private final Endpoint endpoint;
   private final AtomicLong nextSequence;
+  private volatile @Nullable AnswerSampler sampler;
 
   /** {@code earlierCount} searches were sent by earlier runs. */
   public SearchTraffic(Workload workload, Endpoint endpoint, long earlierCount) {
     this.workload = workload;
     this.endpoint = endpoint;
     nextSequence = new AtomicLong(workload.getFirstSequence() + earlierCount);
+  }
+
+  /** Offers each later complete answer to {@code newSampler}, unless that is null. */
+  public void setSampler(@Nullable AnswerSampler newSampler) {
+    sampler = newSampler;
   }
 
   /** Includes the searches of earlier runs. */
@@ -95,6 +101,10 @@ public final class SearchTraffic {
             measurements.recordFailures(1, "a search got no response: " + Futures.unwrap(failure));
           } else if (isComplete(response)) {
             measurements.recordSearch(search.kind(), scheduledNanos);
+            AnswerSampler current = sampler;
+            if (current != null) {
+              current.offerAnswer(search, scheduledNanos, response);
+            }
           } else {
             measurements.recordFailures(1, response.toString());
           }

@@ -3,6 +3,7 @@ package io.cedarline.cli.workload;
 import static io.cedarline.cli.workload.Sampling.hashMember;
 import static io.cedarline.cli.workload.Sampling.sampleZipf;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.cli.workload.TextQuery.Combination;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -54,6 +55,27 @@ final class FullTextGenerator implements ProfileGenerator {
         words.add(word.toString());
       }
       return List.copyOf(words);
+    }
+  }
+
+  private final List<String> languageAnalyzers;
+
+  /** The title and the description get one subfield for each of {@code languageAnalyzers}. */
+  FullTextGenerator(List<String> languageAnalyzers) {
+    this.languageAnalyzers = languageAnalyzers;
+  }
+
+  @Override
+  public void adjustMappings(ObjectNode properties) {
+    for (String analyzer : languageAnalyzers) {
+      for (TextField field : TextField.values()) {
+        properties
+            .withObjectProperty(field.getPath())
+            .withObjectProperty("fields")
+            .putObject(analyzer)
+            .put("type", "text")
+            .put("analyzer", analyzer);
+      }
     }
   }
 

@@ -53,7 +53,7 @@ class ReportTest {
             1.0,
             List.of(createPhase(10, 10, 1, failureCount)),
             Map.of("searches_per_second", List.of(4321.0))),
-        new Reconciliation(10, 10, 100, 5, List.of(), wrongAnswerCount, List.of()));
+        new Reconciliation(10, 10, 100, 5, 0, List.of(), wrongAnswerCount, List.of()));
   }
 
   @Test

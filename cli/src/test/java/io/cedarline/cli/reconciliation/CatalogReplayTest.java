@@ -66,7 +66,7 @@ class CatalogReplayTest {
   private void reconcileFeed() {
     FeedLedger feed = new FeedLedger(FEED, edits, findings);
     events.forEach(feed::recordEvent);
-    new CatalogReplay(edits, List.of(feed), Set.of(), (_, _, _) -> {}, findings)
+    new CatalogReplay(edits, List.of(feed), Set.of(), (_, _) -> {}, findings)
         .replayCatalog(_ -> {});
   }
 
