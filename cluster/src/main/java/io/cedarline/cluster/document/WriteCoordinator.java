@@ -20,6 +20,7 @@ import io.cedarline.common.runtime.MemoryReservation;
 import io.cedarline.shard.ShardBudget;
 import io.cedarline.shard.mutation.Operation;
 import io.cedarline.shard.state.RetentionClock;
+import io.cedarline.shard.write.WriteQueue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -37,6 +38,8 @@ import org.jspecify.annotations.Nullable;
 final class WriteCoordinator {
   /** A shorter timeout says nothing about load, and must not throttle other clients. */
   private static final Duration MIN_THROTTLING_TIMEOUT = Duration.ofMillis(100);
+
+  private static final Duration MIN_RESEND_TIMEOUT = WriteQueue.MAX_INDEXING_DELAY.plusSeconds(1);
 
   /** What the items of one request share. */
   private record Request(
@@ -250,9 +253,35 @@ final class WriteCoordinator {
 
   private CompletableFuture<Void> sendWrites(List<PendingWrite> writes, Request request) {
     writes.stream().filter(write -> !write.isAnswered()).forEach(PendingWrite::applyRefusal);
+    return sendUntilAdmitted(
+        writes.stream().filter(write -> !write.isAnswered()).toList(), request);
+  }
+
+  /** Sends again what waits for indexing, while the deadline leaves time for a definite answer. */
+  private CompletableFuture<Void> sendUntilAdmitted(List<PendingWrite> writes, Request request) {
+    return sendBatches(writes, request)
+        .thenCompose(
+            _ -> {
+              List<PendingWrite> delayed =
+                  writes.stream().filter(WriteCoordinator::awaitsIndexing).toList();
+              return delayed.isEmpty()
+                      || request.deadline.getRemaining().compareTo(MIN_RESEND_TIMEOUT) < 0
+                  ? completedFuture(null)
+                  : sendUntilAdmitted(delayed, request);
+            });
+  }
+
+  private static boolean awaitsIndexing(PendingWrite write) {
+    return write
+        .findRefusal()
+        .filter(refusal -> refusal.type().equals(WriteQueue.INDEXING_BACKLOG))
+        .isPresent();
+  }
+
+  private CompletableFuture<Void> sendBatches(List<PendingWrite> writes, Request request) {
     var batches = new ShardBatches<>(directory, DocumentProtocol.WRITE, request.deadline);
     return batches.admitAll(
-        writes.stream().filter(write -> !write.isAnswered()).toList(),
+        writes,
         budget,
         write -> write.getRequest().estimateByteCount(),
         (shard, parts) ->

@@ -8,6 +8,8 @@ public enum NodeCounter {
   LEADER_TERMS("Terms in which a shard replica of this node became the leader."),
   LOG_SYNCS("Batches that the write-ahead log wrote and synced."),
   LOG_SYNC_NANOS("Time spent writing and syncing those batches."),
+  WRITE_INDEXING_WAIT_NANOS(
+      "Time for which the shards that this node leads delayed writes until indexing caught up."),
   SEARCHES("Searches that this node coordinated, including those answered from its cache."),
   SEARCHES_SHED("Those of them that it refused before any node worked on them."),
   SEARCH_DELAYED_QUERIES("Query phases that waited 2 ms or more for a thread of this node."),

@@ -44,6 +44,7 @@ public final class SimulatedRuntime implements NodeRuntime {
   private FeatureLevel featureLevel = new FeatureLevel(LevelRange.SUPPORTED);
   private long wallClockOffsetMillis;
   private long cpuNanos;
+  private Duration taskDuration = Duration.ZERO;
   private boolean paused;
   private boolean crashed;
 
@@ -135,6 +136,11 @@ public final class SimulatedRuntime implements NodeRuntime {
     cpuNanos += cpuTime.toNanos();
   }
 
+  /** Delays whatever the running task passes to an event loop from now on by {@code duration}. */
+  public void addTaskDuration(Duration duration) {
+    taskDuration = taskDuration.plus(duration);
+  }
+
   /** Runs {@code task} in this process now, after a pause, or never if the process has crashed. */
   public void runTask(Runnable task) {
     if (crashed) {
@@ -153,6 +159,8 @@ public final class SimulatedRuntime implements NodeRuntime {
       if (!crashed) {
         throw error;
       }
+    } finally {
+      taskDuration = Duration.ZERO;
     }
   }
 
@@ -231,6 +239,10 @@ public final class SimulatedRuntime implements NodeRuntime {
 
     @Override
     public void execute(Runnable task) {
+      if (!taskDuration.isZero()) {
+        schedule(taskDuration, task);
+        return;
+      }
       long earliestNanos = scheduler.getNanoTime() + random.nextLong(1, MAX_LOOP_DELAY_NANOS);
       lastTaskNanos = Math.max(lastTaskNanos, earliestNanos);
       scheduler.scheduleAt(lastTaskNanos, () -> runTask(task));

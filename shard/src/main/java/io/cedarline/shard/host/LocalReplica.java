@@ -2,6 +2,7 @@ package io.cedarline.shard.host;
 
 import io.cedarline.common.codec.CorruptDataException;
 import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.id.NodeId;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.common.index.Limits;
@@ -38,6 +39,7 @@ import io.cedarline.shard.store.StoredValue;
 import io.cedarline.shard.store.TableKey;
 import io.cedarline.shard.task.ReplicaContext;
 import io.cedarline.shard.task.TaskScope;
+import io.cedarline.shard.view.IndexingReport;
 import io.cedarline.shard.write.ClientRequest;
 import io.cedarline.shard.write.CommandEvaluator;
 import io.cedarline.shard.write.Leadership;
@@ -369,6 +371,10 @@ final class LocalReplica implements ShardReplica, ShardStateMachine.Observer {
     HistoryReader history = machine.getHistory();
     return callOnReadThread(
         () -> history.measureRetainedBytes(context.getState().getBounds(), fromSequence));
+  }
+
+  void receiveIndexingReport(NodeId sender, IndexingReport report) {
+    scope.execute(() -> machine.getIndexingReporter().receiveReport(sender, report));
   }
 
   CompletableFuture<SliceReport> inspect(InspectRequest request) {

@@ -1,5 +1,6 @@
 package io.cedarline.shard.host;
 
+import io.cedarline.common.codec.Empty;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.HashRange;
@@ -29,6 +30,7 @@ import io.cedarline.shard.repair.RepairProtocol;
 import io.cedarline.shard.state.ShardState;
 import io.cedarline.shard.state.StateStore;
 import io.cedarline.shard.view.IndexCatalog;
+import io.cedarline.shard.view.IndexingReport;
 import io.cedarline.shard.view.ViewRegistry;
 import io.cedarline.storage.disk.Disk;
 import io.cedarline.storage.disk.DiskFullException;
@@ -87,6 +89,15 @@ public final class ShardHost implements LocalShards, StateMachineFactory {
             new MajorityClock(runtime, transport, clusterClock),
             clusterClock,
             listeners);
+    transport.register(
+        IndexingReport.RPC,
+        (sender, report) -> {
+          LocalReplica replica = replicas.get(report.shardId());
+          if (replica != null) {
+            replica.receiveIndexingReport(sender, report);
+          }
+          return CompletableFuture.completedFuture(Empty.INSTANCE);
+        });
     transport.register(
         RepairProtocol.INSPECT,
         (_, request) -> callReplica(request.shardId(), replica -> replica.inspect(request)));

@@ -27,6 +27,7 @@ import io.cedarline.shard.state.StateStore;
 import io.cedarline.shard.store.StoreChange;
 import io.cedarline.shard.task.ReplicaContext;
 import io.cedarline.shard.task.TaskScope;
+import io.cedarline.shard.view.IndexingReport;
 import io.cedarline.shard.view.ReplicaViews;
 import io.cedarline.shard.write.Leadership;
 import io.cedarline.shard.write.StoredValueVerifier;
@@ -67,6 +68,7 @@ final class ShardStateMachine implements StateMachine {
   private final ReplicaContext context;
   private final TaskScope scope;
   private final ReplicaViews views;
+  private final IndexingReporter indexingReporter;
   private final HistoryReader history;
   private final SliceInspector inspector;
   private volatile ShardState state;
@@ -103,7 +105,19 @@ final class ShardStateMachine implements StateMachine {
             store,
             () -> state);
     scope = context.createScope();
-    views = new ReplicaViews(context, scope, services.catalog(), services.viewRegistry());
+    indexingReporter =
+        new IndexingReporter(
+            context,
+            services.transport(),
+            () -> getViews().createIndexingReport(),
+            this::getLeadership);
+    views =
+        new ReplicaViews(
+            context,
+            scope,
+            services.catalog(),
+            services.viewRegistry(),
+            indexingReporter::sendReport);
     history = new HistoryReader(group);
     inspector = new SliceInspector(context, scope, views);
   }
@@ -114,6 +128,7 @@ final class ShardStateMachine implements StateMachine {
     TombstoneSweeper.start(context, scope);
     LogScrubber.start(context, scope);
     scope.start(this::trimLog);
+    scope.start(indexingReporter);
   }
 
   ReplicaContext getContext() {
@@ -122,6 +137,10 @@ final class ShardStateMachine implements StateMachine {
 
   ReplicaViews getViews() {
     return views;
+  }
+
+  IndexingReporter getIndexingReporter() {
+    return indexingReporter;
   }
 
   HistoryReader getHistory() {
@@ -249,9 +268,9 @@ final class ShardStateMachine implements StateMachine {
             term,
             services.mappingRegistry(),
             services.analysisBudget(),
-            new StoredValueVerifier(views::tryAcquireActiveView),
-            views::isIndexingLagging);
+            new StoredValueVerifier(views::tryAcquireActiveView));
     leadership = started;
+    indexingReporter.sendReport();
     started.scope().start(new AgeLogger(started));
     started.scope().start(new Trimmer(started, history));
     Expirer.startAll(started, views, services.majorityClock());
@@ -329,11 +348,12 @@ final class ShardStateMachine implements StateMachine {
     void add(LogEntry logEntry, @Nullable ShardEntry entry) {
       state = state.apply(logEntry.index(), entry);
       lastTerm = logEntry.term();
-      byteCount += logEntry.estimateByteCount();
       if (entry == null) {
         return;
       }
-      for (StoreChange change : entry.getChanges(state.shardId().range())) {
+      List<StoreChange> entryChanges = entry.getChanges(state.shardId().range());
+      byteCount += IndexingReport.measureEntry(logEntry.estimateByteCount(), entryChanges);
+      for (StoreChange change : entryChanges) {
         change.addTo(changes);
         changesDocuments |= change.key().isDocument();
       }

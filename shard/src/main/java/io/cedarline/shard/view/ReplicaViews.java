@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -41,9 +42,6 @@ import org.jspecify.annotations.Nullable;
  * a method says otherwise.
  */
 public final class ReplicaViews {
-  /** A leader stops evaluating writes while more than this waits to be indexed. */
-  private static final long MAX_BACKLOG_BYTES = 16 << 20;
-
   private static final Duration MERGE_POLL_INTERVAL = Duration.ofMillis(200);
   private static final int CONFIRMATIONS_PER_LEASE = 4;
   private static final Duration MIN_CONFIRMATION_DELAY = Duration.ofMillis(50);
@@ -63,6 +61,7 @@ public final class ReplicaViews {
   private final TaskScope scope;
   private final IndexCatalog catalog;
   private final ViewRegistry registry;
+  private final Runnable progressListener;
   private final Map<Integer, ViewMaintainer> maintainers = new TreeMap<>();
   private final List<CompletableFuture<Void>> closures = new ArrayList<>();
   private @Nullable Generations knownGenerations;
@@ -70,12 +69,18 @@ public final class ReplicaViews {
   private long lastRefreshNanos;
   private volatile Summary summary = new Summary(true, 0, 0, false);
 
+  /** Calls {@code progressListener} after each step that has indexed log entries. */
   public ReplicaViews(
-      ReplicaContext context, TaskScope scope, IndexCatalog catalog, ViewRegistry registry) {
+      ReplicaContext context,
+      TaskScope scope,
+      IndexCatalog catalog,
+      ViewRegistry registry,
+      Runnable progressListener) {
     this.context = context;
     this.scope = scope;
     this.catalog = catalog;
     this.registry = registry;
+    this.progressListener = progressListener;
     this.lastRefreshNanos = context.getNanoTime();
   }
 
@@ -86,7 +91,10 @@ public final class ReplicaViews {
     scope.start(this::publishSummary);
   }
 
-  /** Notes applied entries of {@code byteCount} bytes. The store is at the applied state. */
+  /**
+   * Notes applied entries, whose {@link IndexingReport#measureEntry} is {@code byteCount}. The
+   * store is at the applied state.
+   */
   public void handleApplied(long byteCount, boolean changesDocuments, boolean requestsRefresh) {
     publishFence();
     followGenerations();
@@ -124,7 +132,7 @@ public final class ReplicaViews {
   private void maintain(IndexDefinition definition) {
     ViewMaintainer maintainer = maintainers.get(definition.generation());
     if (maintainer == null) {
-      maintainer = new ViewMaintainer(context, definition, catalog, registry);
+      maintainer = new ViewMaintainer(context, definition, catalog, registry, progressListener);
       maintainers.put(definition.generation(), maintainer);
       if (lastConfirmation != null) {
         maintainer.confirm(lastConfirmation, true);
@@ -281,13 +289,11 @@ public final class ReplicaViews {
     return active;
   }
 
-  public boolean isIndexingLagging() {
-    for (ViewMaintainer maintainer : maintainers.values()) {
-      if (maintainer.getBacklogByteCount() > MAX_BACKLOG_BYTES) {
-        return true;
-      }
-    }
-    return false;
+  /** Reports on the search indices that writes wait for, if there are any. */
+  public Optional<IndexingReport> createIndexingReport() {
+    return maintainers.values().stream()
+        .flatMap(maintainer -> maintainer.createReport().stream())
+        .reduce(IndexingReport::mergeWith);
   }
 
   /** Returns the highest log index that no search index needs after a crash. */

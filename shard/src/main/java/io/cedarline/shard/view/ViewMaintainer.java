@@ -17,6 +17,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -28,9 +29,6 @@ import org.jspecify.annotations.Nullable;
  * may be served. Owned by the replica's event loop.
  */
 final class ViewMaintainer {
-  /** Below this backlog indexing waits for the next refresh, which skips replaced versions. */
-  private static final long INDEXING_BATCH_BYTES = 4 << 20;
-
   /**
    * An unchanged view is replaced after this time, because its snapshot pins the files of retired
    * outcomes.
@@ -78,6 +76,8 @@ final class ViewMaintainer {
   private final SearchIndexId id;
   private final ViewRegistry registry;
   private final IndexWorker worker;
+  private final IndexingBacklog backlog;
+  private final Runnable progressListener;
   private final List<Waiter> waiters = new ArrayList<>();
   private final Queue<Request> requests = new ArrayDeque<>();
   private IndexDefinition definition;
@@ -94,8 +94,6 @@ final class ViewMaintainer {
 
   private long viewNanos;
   private long commitNanos;
-  private long appliedByteCount;
-  private long indexedByteCount;
   private long remainingMergePollCount = MAX_MERGE_POLL_COUNT;
   private boolean fullMergeStarted;
   private boolean reopenRequested;
@@ -119,7 +117,8 @@ final class ViewMaintainer {
       ReplicaContext context,
       IndexDefinition definition,
       IndexCatalog catalog,
-      ViewRegistry registry) {
+      ViewRegistry registry,
+      Runnable progressListener) {
     this.context = context;
     this.id = new SearchIndexId(context.getShardId(), definition.generation());
     this.definition = definition;
@@ -127,6 +126,8 @@ final class ViewMaintainer {
     this.worker = new IndexWorker(context, catalog, id, this::startNextStep, this::withdrawView);
     this.lastChangeIndex = context.getState().appliedIndex();
     this.requiredIndex = lastChangeIndex;
+    this.backlog = new IndexingBacklog(context.runtime().getClock(), lastChangeIndex);
+    this.progressListener = progressListener;
     this.commitNanos = context.getNanoTime();
   }
 
@@ -141,9 +142,13 @@ final class ViewMaintainer {
     }
   }
 
-  /** Notes applied entries of {@code byteCount} bytes. */
+  /** Notes applied entries, whose {@link IndexingReport#measureEntry} is {@code byteCount}. */
   void handleApplied(long byteCount, boolean changesDocuments, boolean requestsRefresh) {
-    appliedByteCount += byteCount;
+    if (isInPreparation()) {
+      backlog.skipTo(context.getState().appliedIndex());
+    } else {
+      backlog.addBytes(byteCount);
+    }
     if (changesDocuments) {
       lastChangeIndex = context.getState().appliedIndex();
     }
@@ -271,17 +276,20 @@ final class ViewMaintainer {
       Futures.forward(worker.run(request.step), request.done);
     } else if (progress.logIndex() > appliedIndex) {
       // The index survived a crash that the store's last entries did not; the store catches up.
-      indexedByteCount = appliedByteCount;
+      backlog.skipTo(appliedIndex);
     } else if (isCommitDue(progress)) {
       commit(appliedIndex);
     } else if (confirmation != null && (viewIndex < requiredIndex || reopenRequested)) {
       reopenView(confirmation, appliedIndex);
-    } else if (appliedByteCount - indexedByteCount >= INDEXING_BATCH_BYTES) {
-      long byteCount = appliedByteCount;
-      worker
-          .run(indexer -> indexer.catchUp(appliedIndex))
-          .thenRun(() -> indexedByteCount = byteCount);
+    } else if (backlog.hasFullBatch()) {
+      backlog.startStep(appliedIndex);
+      worker.run(indexer -> indexer.catchUp(appliedIndex)).thenRun(this::finishIndexingStep);
     }
+  }
+
+  private void finishIndexingStep() {
+    backlog.finishStep();
+    progressListener.run();
   }
 
   /** A rollover's build waits for disk space; the active generation is needed regardless. */
@@ -377,7 +385,7 @@ final class ViewMaintainer {
   }
 
   private void commit(long appliedIndex) {
-    long byteCount = appliedByteCount;
+    backlog.startStep(appliedIndex);
     boolean holdsSibling = viewHoldsSibling;
     worker
         .run(
@@ -387,7 +395,7 @@ final class ViewMaintainer {
             })
         .thenRun(
             () -> {
-              indexedByteCount = byteCount;
+              finishIndexingStep();
               commitNanos = context.getNanoTime();
               commitHoldsSibling = holdsSibling;
             });
@@ -396,7 +404,7 @@ final class ViewMaintainer {
   private void reopenView(Confirmation covered, long appliedIndex) {
     reopenRequested = false;
     viewStarted = true;
-    long byteCount = appliedByteCount;
+    backlog.startStep(appliedIndex);
     StoreSnapshot snapshot = context.store().openSnapshot();
     Executor releaseExecutor = context.runtime().getExecutor(WorkerPool.INDEXING);
     int discardedCount = discardedIndexCount;
@@ -406,7 +414,7 @@ final class ViewMaintainer {
         .compute(indexer -> indexer.openView(snapshot, appliedIndex, releaseExecutor, verifier))
         .thenAccept(
             view -> {
-              indexedByteCount = byteCount;
+              finishIndexingStep();
               if (closed) {
                 view.close();
               } else {
@@ -463,11 +471,18 @@ final class ViewMaintainer {
     return progress.built() ? 1 : context.getState().measureProgress(progress.nextBuildHash());
   }
 
-  /** Returns the applied bytes that a serving index has yet to index. */
-  long getBacklogByteCount() {
-    return hasOwnView() && isBuilt() && registry.isServing(id)
-        ? appliedByteCount - indexedByteCount
-        : 0;
+  /** Returns whether the index is being built, or is a rollover's that has no view yet. */
+  private boolean isInPreparation() {
+    return (worker.getProgress() != null && !isBuilt()) || (isPending() && !viewStarted);
+  }
+
+  /** Returns empty if writes must not wait for this index. */
+  Optional<IndexingReport> createReport() {
+    return isInPreparation() || backlog.isStalled()
+        ? Optional.empty()
+        : Optional.of(
+            new IndexingReport(
+                id.shardId(), backlog.getIndexedLogIndex(), backlog.getBytesPerSecond()));
   }
 
   /** Returns the highest log index that this search index no longer needs after a crash. */

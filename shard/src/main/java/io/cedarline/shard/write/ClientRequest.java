@@ -123,6 +123,10 @@ public final class ClientRequest {
     return isFirst;
   }
 
+  boolean isSingleEdit() {
+    return outcomes.length == 1;
+  }
+
   boolean isFullyLogged() {
     return loggedDocumentCount == documents.size();
   }

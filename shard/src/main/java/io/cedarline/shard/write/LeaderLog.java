@@ -16,6 +16,7 @@ import io.cedarline.shard.store.StoreChange;
 import io.cedarline.shard.store.StoredValue;
 import io.cedarline.shard.store.TableKey;
 import io.cedarline.shard.task.ReplicaContext;
+import io.cedarline.shard.view.IndexingReport;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -40,6 +41,7 @@ public final class LeaderLog {
   private final ReplicaContext context;
   private final long term;
   private final StoredValueVerifier valueVerifier;
+  private final IndexingWindow indexingWindow;
   private final Deque<PendingEntry> pendingEntries = new ArrayDeque<>();
 
   /** Applied entries whose values stay in {@link #pendingValues}, to override prefetched ones. */
@@ -63,12 +65,17 @@ public final class LeaderLog {
     this.context = context;
     this.term = term;
     this.valueVerifier = valueVerifier;
+    this.indexingWindow = new IndexingWindow(context.runtime().getClock());
     this.pendingState = context.getState();
     this.releasedIndex = pendingState.appliedIndex();
   }
 
   public ShardState getPendingState() {
     return pendingState;
+  }
+
+  public IndexingWindow getIndexingWindow() {
+    return indexingWindow;
   }
 
   public StoredValueVerifier getValueVerifier() {
@@ -125,13 +132,17 @@ public final class LeaderLog {
    * advanced stops the replica, and fails the future with an unknown outcome.
    */
   public CompletableFuture<Long> append(List<? extends LogRecord> records) {
+    return append(records, false);
+  }
+
+  CompletableFuture<Long> append(List<? extends LogRecord> records, boolean isSingleEdit) {
     if (!canAppend()) {
       throw new IllegalStateException("shard [" + context.getShardId() + "] cannot append now");
     }
     if (!records.isEmpty()) {
       appendTermEntry();
       if (!stopped) {
-        appendEntry(List.copyOf(records));
+        appendEntry(List.copyOf(records), isSingleEdit);
       }
     }
     if (stopped) {
@@ -156,7 +167,7 @@ public final class LeaderLog {
     }
     long epochId = epochs.generateId(context.runtime().getClock().getEpochMillis(), random);
     records.add(new LogRecord.Command(new ShardCommand.BeginEpoch(epochId)));
-    appendEntry(records);
+    appendEntry(records, false);
     epochBegun = true;
   }
 
@@ -177,7 +188,7 @@ public final class LeaderLog {
     return limits;
   }
 
-  private void appendEntry(List<LogRecord> records) {
+  private void appendEntry(List<LogRecord> records, boolean isSingleEdit) {
     ShardId shardId = context.getShardId();
     long nowMillis = context.getEpochMillis();
     ShardEntry entry =
@@ -204,6 +215,8 @@ public final class LeaderLog {
       pendingEntries.add(
           new PendingEntry(index, payload.length, changes, new CompletableFuture<>()));
       pendingByteCount += payload.length;
+      indexingWindow.recordEntry(
+          index, IndexingReport.measureEntry(payload.length, changes), isSingleEdit);
       splitProposed = records.contains(LogRecord.createSplit());
     } catch (RuntimeException | StackOverflowError e) {
       context.runtime().reportDefect("shard [" + shardId + "] failed to append an entry", e);

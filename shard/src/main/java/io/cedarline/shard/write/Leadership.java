@@ -4,7 +4,6 @@ import io.cedarline.shard.MappingRegistry;
 import io.cedarline.shard.ShardBudget;
 import io.cedarline.shard.task.ReplicaContext;
 import io.cedarline.shard.task.TaskScope;
-import java.util.function.BooleanSupplier;
 
 /** One term of a replica's leadership. */
 public record Leadership(ReplicaContext context, TaskScope scope, LeaderLog log, WriteQueue queue) {
@@ -13,15 +12,11 @@ public record Leadership(ReplicaContext context, TaskScope scope, LeaderLog log,
       long term,
       MappingRegistry mappingRegistry,
       ShardBudget analysisBudget,
-      StoredValueVerifier valueVerifier,
-      BooleanSupplier indexingLags) {
+      StoredValueVerifier valueVerifier) {
     TaskScope scope = context.createScope();
     LeaderLog log = new LeaderLog(context, term, valueVerifier);
     return new Leadership(
-        context,
-        scope,
-        log,
-        new WriteQueue(context, scope, log, mappingRegistry, analysisBudget, indexingLags));
+        context, scope, log, new WriteQueue(context, scope, log, mappingRegistry, analysisBudget));
   }
 
   /** Ends the term. Requests that appended nothing fail with {@code cause}. */

@@ -57,11 +57,14 @@ final class Prefetcher {
     this.completionListener = completionListener;
   }
 
-  /** Requests must be evaluated in the order in which they are added, or else be removed. */
+  /**
+   * Requests must be evaluated in the order in which they are added, or else be removed. Single
+   * edits are exempt, because they are not prefetched.
+   */
   void addRequest(ClientRequest request) {
     int documentCount = request.getDocuments().size();
     int minDocumentCount = context.options().minPrefetchDocumentCount();
-    if (documentCount < minDocumentCount) {
+    if (documentCount < minDocumentCount || request.isSingleEdit()) {
       return;
     }
     int chunkSize = CHUNK_SIZE_FACTOR * minDocumentCount;

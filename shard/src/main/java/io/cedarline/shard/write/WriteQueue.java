@@ -4,6 +4,7 @@ import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.common.runtime.Futures;
+import io.cedarline.common.runtime.NodeCounter;
 import io.cedarline.common.runtime.WorkerPool;
 import io.cedarline.shard.MappingRegistry;
 import io.cedarline.shard.ShardBudget;
@@ -13,24 +14,29 @@ import io.cedarline.shard.mutation.WriteOutcome;
 import io.cedarline.shard.task.ReplicaContext;
 import io.cedarline.shard.task.TaskScope;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Admits work for a leader, and evaluates it as fast as replication and indexing keep up.
  * Evaluation and append are one step, so nothing is evaluated against a state that is no longer the
- * latest.
+ * latest. While the {@link IndexingWindow} delays the first item, single edits overtake it, but
+ * never an earlier request for their document.
  */
 public final class WriteQueue {
+  /** Refuses the documents that have waited {@link #MAX_INDEXING_DELAY} for the window. */
+  public static final ErrorType INDEXING_BACKLOG = new ErrorType(429, "indexing_backlog_exception");
+
+  /** Below the timeout of a coordinator's attempt, after which the outcome would be unknown. */
+  public static final Duration MAX_INDEXING_DELAY = Duration.ofSeconds(2);
 
   private static final Duration MAX_QUEUE_DELAY = Duration.ofSeconds(3);
   private static final long MAX_PENDING_BYTES = 4 << 20;
@@ -62,9 +68,12 @@ public final class WriteQueue {
   private final LeaderLog log;
   private final MappingRegistry mappingRegistry;
   private final ShardBudget analysisBudget;
-  private final BooleanSupplier indexingLags;
   private final Prefetcher prefetcher;
-  private final Deque<Item> items = new ArrayDeque<>();
+  private final SequencedSet<Item> items = new LinkedHashSet<>();
+  private final DocumentOrder documentOrder = new DocumentOrder();
+
+  /** The single edits in {@link #items} that no request for their document precedes. */
+  private final SequencedSet<Item> independentEdits = new LinkedHashSet<>();
 
   /** Requests that have proposed new dynamic fields. They do not delay the others. */
   private final Set<ClientItem> proposingFields = new LinkedHashSet<>();
@@ -86,14 +95,12 @@ public final class WriteQueue {
       TaskScope scope,
       LeaderLog log,
       MappingRegistry mappingRegistry,
-      ShardBudget analysisBudget,
-      BooleanSupplier indexingLags) {
+      ShardBudget analysisBudget) {
     this.context = context;
     this.scope = scope;
     this.log = log;
     this.mappingRegistry = mappingRegistry;
     this.analysisBudget = analysisBudget;
-    this.indexingLags = indexingLags;
     this.prefetcher = new Prefetcher(context, scope, log, this::scheduleDrain);
   }
 
@@ -107,9 +114,22 @@ public final class WriteQueue {
               .formatted(context.getShardId(), items.size(), MAX_QUEUE_DELAY.toSeconds()));
     }
 
-    items.add(new ClientItem(request, now));
+    ClientItem item = new ClientItem(request, now);
+    items.add(item);
+    ClientRequest predecessor = documentOrder.addRequest(request);
+    if (request.isSingleEdit()) {
+      markIndependentAfter(predecessor, item);
+    }
     scope.guard(() -> prefetcher.addRequest(request)).run();
     scheduleDrain();
+  }
+
+  private void markIndependentAfter(@Nullable ClientRequest predecessor, ClientItem edit) {
+    if (predecessor != null && !predecessor.isFullyLogged()) {
+      predecessor.getResult().whenComplete((_, _) -> markIndependentAfter(null, edit));
+    } else if (items.contains(edit)) {
+      independentEdits.add(edit);
+    }
   }
 
   /**
@@ -136,14 +156,29 @@ public final class WriteQueue {
     while (!items.isEmpty() && !awaitsPrefetch(items.getFirst())) {
       if (!log.canAppend()
           || log.getPendingByteCount() > MAX_PENDING_BYTES
-          || context.group().isLogOverloaded()
-          || indexingLags.getAsBoolean()) {
+          || context.group().isLogOverloaded()) {
         scope.schedule(BACKPRESSURE_DELAY, this::drain);
         return;
       }
       if (recordCount >= RECORDS_PER_TURN || turnByteCount >= BYTES_PER_TURN) {
         scope.execute(this::drain);
         return;
+      }
+      IndexingWindow window = log.getIndexingWindow();
+      if (!window.admitsAnyWrite()) {
+        if (refuseOverdueRequest()) {
+          recordCount++;
+          continue;
+        }
+        if (independentEdits.isEmpty() || !window.admitsSingleEdit()) {
+          context
+              .runtime()
+              .getCounters()
+              .add(NodeCounter.WRITE_INDEXING_WAIT_NANOS, BACKPRESSURE_DELAY.toNanos());
+          scope.schedule(BACKPRESSURE_DELAY, this::drain);
+          return;
+        }
+        items.addFirst(independentEdits.getFirst());
       }
       recordCount +=
           switch (items.getFirst()) {
@@ -155,6 +190,25 @@ public final class WriteQueue {
       }
     }
     drainScheduled = false;
+  }
+
+  /** Refuses the rest of the oldest request if it has waited too long, and returns whether. */
+  private boolean refuseOverdueRequest() {
+    for (Item item : items) {
+      if (context.getNanoTime() - item.admittedNanos() < MAX_INDEXING_DELAY.toNanos()) {
+        break;
+      }
+      if (item instanceof ClientItem overdue) {
+        removeRequest(overdue);
+        String reason =
+            "writes to shard [%s] arrive faster than they become searchable; send fewer or smaller bulks at a time, or raise [timeout]"
+                .formatted(context.getShardId());
+        overdue.request.refuseUnlogged(
+            new WriteOutcome.Refused(INDEXING_BACKLOG, reason), log.append(List.of()));
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean awaitsPrefetch(Item item) {
@@ -169,14 +223,14 @@ public final class WriteQueue {
               records.addAll(item.evaluator.get());
               return log.append(records);
             });
-    items.removeFirst();
+    removeItem(item);
     Futures.forward(applied, item.applied);
     return records.size();
   }
 
   private int appendClientEntry(ClientItem item) {
     if (!item.request.isPartlyLogged() && overtaken.tryAddDependent(item.request)) {
-      removeFirstRequest(item.request);
+      removeRequest(item);
       return item.request.getDocuments().size();
     }
     try {
@@ -184,7 +238,7 @@ public final class WriteQueue {
       turnByteCount += builder.getByteCount();
       return builder.getMutationCount();
     } catch (CedarlineException e) {
-      removeFirstRequest(item.request);
+      removeRequest(item);
       item.request.refuseUnlogged(
           new WriteOutcome.Refused(e.getType(), e.getReason()), log.append(List.of()));
       return RECORDS_PER_TURN;
@@ -201,22 +255,30 @@ public final class WriteQueue {
                     log, prefetcher.getNextChunk(request), context.getEpochMillis()));
     Optional<IndexDefinition> extended = builder.findExtendedDefinition();
     if (extended.isPresent()) {
-      removeFirstRequest(request);
+      removeRequest(item);
       awaitFields(item, extended.get(), builder);
     } else if (request.getAnalysisChecks().hasPending()) {
       startAnalysis(item);
     } else {
-      request.markLogged(builder, scope.callConfined(() -> log.append(builder.getRecords())));
+      request.markLogged(
+          builder,
+          scope.callConfined(() -> log.append(builder.getRecords(), request.isSingleEdit())));
       prefetcher.removeChunks(request, request.getLoggedDocumentCount());
       if (request.isFullyLogged()) {
-        items.removeFirst();
+        removeItem(item);
       }
     }
     return builder;
   }
 
-  private void removeFirstRequest(ClientRequest request) {
-    items.removeFirst();
+  private void removeItem(Item item) {
+    items.remove(item);
+    independentEdits.remove(item);
+  }
+
+  private void removeRequest(ClientItem item) {
+    ClientRequest request = item.request;
+    removeItem(item);
     request.getAnalysisChecks().discardPending();
     prefetcher.removeChunks(request, request.getDocuments().size());
   }
@@ -259,7 +321,7 @@ public final class WriteQueue {
   /** Others can change the mappings. They wait for a second analysis, so that it cannot starve. */
   private void allowOvertaking(ClientItem item) {
     if (item.request.tryMarkOvertaken()) {
-      items.remove(item);
+      removeItem(item);
       overtaken.addAnalyzing(item.request);
       prefetcher.removeChunks(item.request, item.request.getDocuments().size());
       resumeDrain();
