@@ -3,7 +3,6 @@ package io.cedarline.cluster.search;
 import io.cedarline.common.codec.Empty;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.runtime.Clock;
-import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.runtime.NodeRuntime;
 import io.cedarline.common.transport.Transport;
 import java.time.Duration;
@@ -30,7 +29,6 @@ final class LatenessThreshold {
 
   private final Transport transport;
   private final Clock clock;
-  private final FeatureLevel featureLevel;
   private final Map<NodeId, QueueReport> reportsByNode = new ConcurrentHashMap<>();
   private volatile long currentNanos = MIN_LATE_DELAY.toNanos();
   private volatile long recentPeakNanos = currentNanos;
@@ -40,7 +38,6 @@ final class LatenessThreshold {
   LatenessThreshold(Transport transport, NodeRuntime runtime) {
     this.transport = transport;
     clock = runtime.getClock();
-    featureLevel = runtime.getFeatureLevel();
     lastUpdateNanos = clock.getNanoTime();
     nextRequestNanos = lastUpdateNanos;
   }
@@ -75,7 +72,7 @@ final class LatenessThreshold {
   /** Asks {@code peers} for the delays of their queues, at most once per interval. */
   void requestReports(List<SearchPeer> peers) {
     long now = clock.getNanoTime();
-    if (now - nextRequestNanos <= 0 || featureLevel.getCommitted() < FeatureLevel.SECOND) {
+    if (now - nextRequestNanos <= 0) {
       return;
     }
     nextRequestNanos = now + REPORT_INTERVAL.toNanos();

@@ -11,7 +11,6 @@ import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.runtime.Clock;
 import io.cedarline.common.runtime.EventLoop;
-import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.runtime.Futures;
 import io.cedarline.common.runtime.NodeCounter;
 import io.cedarline.common.runtime.NodeCounters;
@@ -157,22 +156,15 @@ final class SearchClient {
     SearchPeer peer = getPeer(node);
     CancellableFetch fetch =
         new CancellableFetch(context.searchId(), context.getRemainingTime().toNanos(), request);
-    CompletableFuture<List<DocumentRead>> response;
-    if (isLocal(peer)) {
-      response = localServer.fetchDocuments(fetch);
-    } else if (context.metadata().getState().featureLevel() >= FeatureLevel.SECOND) {
-      response =
-          requestValue(
-              context,
-              node,
-              SearchMessages.CANCELLABLE_FETCH,
-              fetch,
-              SearchMessages.DOCUMENTS_CODEC);
-    } else {
-      response =
-          requestValue(
-              context, node, SearchMessages.FETCH, request, SearchMessages.DOCUMENTS_CODEC);
-    }
+    CompletableFuture<List<DocumentRead>> response =
+        isLocal(peer)
+            ? localServer.fetchDocuments(fetch)
+            : requestValue(
+                context,
+                node,
+                SearchMessages.CANCELLABLE_FETCH,
+                fetch,
+                SearchMessages.DOCUMENTS_CODEC);
     counters.add(NodeCounter.SEARCH_FETCHES, 1);
     long callId = addCall(peer, new PendingCall(context, response, 1, isReplicated, hedge));
     return response.whenComplete((_, failure) -> removeCall(peer, callId, failure));

@@ -38,14 +38,6 @@ final class SearchMessages {
           new Codec<>(QueryRequest::write, QueryRequest::read),
           Reply.createCodec(QUERY_RESPONSE_CODEC));
 
-  static final Rpc<FetchRequest, Reply<List<DocumentRead>>> FETCH =
-      new Rpc<>(
-          "search.fetch",
-          Lane.SEARCH,
-          new Codec<>(FetchRequest::write, FetchRequest::read),
-          Reply.createCodec(DOCUMENTS_CODEC));
-
-  /** Replaces {@link #FETCH} from feature level 2 on. */
   static final Rpc<CancellableFetch, Reply<List<DocumentRead>>> CANCELLABLE_FETCH =
       new Rpc<>(
           "search.fetch_cancellable",
@@ -95,7 +87,7 @@ final class SearchMessages {
           new Codec<>((indexUuid, output) -> output.writeUuid(indexUuid), BinaryReader::readUuid),
           Empty.CODEC);
 
-  /** Yields {@link SearchQueue#measureDelayNanos}, from feature level 2. */
+  /** Yields {@link SearchQueue#measureDelayNanos}. */
   static final Rpc<Empty, Long> QUEUE_DELAY =
       new Rpc<>("search.queue_delay", Lane.SEARCH, Empty.CODEC, ID_CODEC);
 
@@ -156,8 +148,6 @@ final class SearchMessages {
       HitPlan hitPlan,
       long timeoutNanos) {
     private static final int MAY_DECLINE_FLAG = 1;
-
-    /** Set only from feature level 2. At level 1, the byte of the flags is a boolean. */
     private static final int EXACT_SEARCH_AFTER_FLAG = 2;
 
     /** Only a busy coordinator, which also sends its queries in batches, asks for few hits. */

@@ -7,7 +7,6 @@ import io.cedarline.cluster.search.SearchMessages.FetchRequest;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.index.IndexDefinition;
-import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.runtime.Futures;
 import io.cedarline.common.runtime.NodeCounter;
 import io.cedarline.search.execution.QueryResult;
@@ -32,8 +31,7 @@ final class SearchOperation {
   SearchOperation(SearchContext context, List<IndexDefinition> indices) {
     boolean isExact =
         context.request().pointInTime() == null
-            && SortFieldTypes.haveDifferentRounding(context.request(), indices)
-            && context.metadata().getState().featureLevel() >= FeatureLevel.SECOND;
+            && SortFieldTypes.haveDifferentRounding(context.request(), indices);
     this.context = isExact ? context.withExactSearchAfter() : context;
     this.request = context.request();
     this.indices = indices;

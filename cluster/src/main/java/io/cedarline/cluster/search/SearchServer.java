@@ -3,7 +3,6 @@ package io.cedarline.cluster.search;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.cedarline.cluster.search.SearchMessages.CancellableFetch;
-import io.cedarline.cluster.search.SearchMessages.FetchRequest;
 import io.cedarline.cluster.search.SearchMessages.QueryRequest;
 import io.cedarline.cluster.search.SearchMessages.QueryResponse;
 import io.cedarline.common.codec.Empty;
@@ -15,9 +14,7 @@ import io.cedarline.common.runtime.Clock;
 import io.cedarline.common.runtime.MemoryAccount;
 import io.cedarline.common.runtime.MemoryPool;
 import io.cedarline.common.transport.Transport;
-import io.cedarline.search.request.SearchRequest;
 import io.cedarline.shard.DocumentRead;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -34,9 +31,6 @@ final class SearchServer {
    */
   private static final long ABORT_DELAY_NANOS =
       SearchContext.RESPONSE_GRACE.minusMillis(100).toNanos();
-
-  /** A fetch of feature level 1 has no timeout unless it includes its search. */
-  private static final Duration DEFAULT_FETCH_TIMEOUT = Duration.ofSeconds(30);
 
   private final MemoryPool pool;
   private final StoredReplies replies;
@@ -69,16 +63,7 @@ final class SearchServer {
     this.clock = clock;
     running = new RunningQueries(clock);
     transport.register(SearchMessages.QUERY, this::serveRemoteQuery);
-    transport.register(
-        SearchMessages.FETCH,
-        (_, request) -> {
-          SearchRequest search = request.detailedSearch();
-          Duration timeout = search == null ? DEFAULT_FETCH_TIMEOUT : search.timeout();
-          return serveRemoteFetch(null, request, createAbortCheck(() -> false, timeout.toNanos()));
-        });
-    transport.register(
-        SearchMessages.CANCELLABLE_FETCH,
-        (_, fetch) -> serveRemoteFetch(fetch.searchId(), fetch.request(), createAbortCheck(fetch)));
+    transport.register(SearchMessages.CANCELLABLE_FETCH, (_, fetch) -> serveRemoteFetch(fetch));
     transport.register(
         SearchMessages.PING,
         (_, _) ->
@@ -118,19 +103,13 @@ final class SearchServer {
             searchId, response, SearchMessages.QUERY_RESPONSE_CODEC, response.estimateHeapBytes());
   }
 
-  private CompletableFuture<Reply<List<DocumentRead>>> serveRemoteFetch(
-      @Nullable Long searchId,
-      FetchRequest request,
-      Supplier<@Nullable CedarlineException> abortCheck) {
+  private CompletableFuture<Reply<List<DocumentRead>>> serveRemoteFetch(CancellableFetch fetch) {
     return holdRequest(
-        request.estimateBodyBytes(),
-        () ->
-            submitFetch(
-                searchId, request, abortCheck, documents -> createFetchReply(searchId, documents)));
+        fetch.request().estimateBodyBytes(),
+        () -> submitFetch(fetch, documents -> createFetchReply(fetch.searchId(), documents)));
   }
 
-  private Reply<List<DocumentRead>> createFetchReply(
-      @Nullable Long searchId, List<DocumentRead> documents) {
+  private Reply<List<DocumentRead>> createFetchReply(long searchId, List<DocumentRead> documents) {
     long byteCount = SearchMessages.sumSourceBytes(documents);
     return byteCount <= StoredReplies.CHUNK_BYTES
         ? new Reply.Inline<>(documents)
@@ -205,8 +184,7 @@ final class SearchServer {
   }
 
   CompletableFuture<List<DocumentRead>> fetchDocuments(CancellableFetch fetch) {
-    return submitFetch(
-        fetch.searchId(), fetch.request(), createAbortCheck(fetch), Function.identity());
+    return submitFetch(fetch, Function.identity());
   }
 
   private Supplier<@Nullable CedarlineException> createAbortCheck(CancellableFetch fetch) {
@@ -228,17 +206,15 @@ final class SearchServer {
   }
 
   private <T> CompletableFuture<T> submitFetch(
-      @Nullable Long searchId,
-      FetchRequest request,
-      Supplier<@Nullable CedarlineException> abortCheck,
-      Function<List<DocumentRead>, T> converter) {
+      CancellableFetch fetch, Function<List<DocumentRead>, T> converter) {
     return queue.submitContinuation(
         () -> {
           try (MemoryAccount memory =
-              pool.forRequest(searchId).openThreadAccount("fetching the hits")) {
+              pool.forRequest(fetch.searchId()).openThreadAccount("fetching the hits")) {
             return converter.apply(
                 Cancellation.callCancellable(
-                    abortCheck, () -> searcher.fetchDocuments(request, memory)));
+                    createAbortCheck(fetch),
+                    () -> searcher.fetchDocuments(fetch.request(), memory)));
           }
         });
   }

@@ -159,10 +159,6 @@ public final class SearchService {
     return executor;
   }
 
-  public int getFeatureLevel() {
-    return metadata.getState().featureLevel();
-  }
-
   public MemoryPool getMemoryPool() {
     return pool;
   }

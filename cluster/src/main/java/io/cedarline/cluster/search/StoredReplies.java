@@ -15,7 +15,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Holds large replies in the search memory while their coordinators {@link ReplyDownload download}
@@ -48,8 +47,7 @@ final class StoredReplies {
         });
   }
 
-  /** {@code searchId} is null if the request has none. */
-  <T> Reply<T> storeReply(@Nullable Long searchId, T value, Codec<T> codec, long decodedBytes) {
+  <T> Reply<T> storeReply(long searchId, T value, Codec<T> codec, long decodedBytes) {
     MemoryAccount memory = pool.forRequest(searchId).openAccount("sending a node's result", 0);
     BinaryWriter output = new BinaryWriter(0, memory::reserve);
     try {

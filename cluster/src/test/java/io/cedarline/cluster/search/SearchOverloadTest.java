@@ -2,9 +2,7 @@ package io.cedarline.cluster.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.runtime.NodeCounter;
 import io.cedarline.common.runtime.WorkerPool;
 import io.cedarline.common.simulation.KnownIssue;
@@ -22,15 +20,11 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.Parameter;
-import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Saturates simulated nodes, in virtual time. */
-@ParameterizedClass
-@ValueSource(ints = {FeatureLevel.FIRST, FeatureLevel.SECOND})
 class SearchOverloadTest {
   private static final SearchOptions UNCACHED = new SearchOptions(null, false, false, () -> false);
   private static final int ROW_SIZE = 2;
@@ -39,7 +33,6 @@ class SearchOverloadTest {
   /** Searches per second of three rows. */
   private static final int CAPACITY = 300;
 
-  @Parameter int featureLevel;
   private SearchCluster cluster;
   private Window currentWindow;
   private Supplier<String> bodies = () -> "{'size':0}";
@@ -47,7 +40,6 @@ class SearchOverloadTest {
   @BeforeEach
   void startCluster(@TempDir Path directory) {
     cluster = new SearchCluster(1, ROW_SIZE, directory);
-    cluster.nodes.forEach(node -> node.runtime.getFeatureLevel().recordCommitted(featureLevel));
   }
 
   @AfterEach
@@ -175,7 +167,6 @@ class SearchOverloadTest {
 
   @Test
   void stallsUnderOneRepeatedQueryShedNothing() {
-    assumeTrue(featureLevel >= FeatureLevel.SECOND, "level 1 has no reports of queue delays");
     assertStallsShedNothing(6, 800, 5, 2);
   }
 

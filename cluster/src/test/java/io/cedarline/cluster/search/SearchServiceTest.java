@@ -111,7 +111,7 @@ class SearchServiceTest {
     startCluster(1, 2);
     assertThat(searchAndCheckPage().shardCount()).isEqualTo(4);
     assertThat(takeSearchedNodes()).containsExactly(new NodeId("n0"), new NodeId("n1"));
-    assertThat(requests).containsOnlyOnce("search.query n1", "search.fetch n1");
+    assertThat(requests).containsOnlyOnce("search.query n1", "search.fetch_cancellable n1");
   }
 
   @Test
@@ -339,7 +339,7 @@ class SearchServiceTest {
   void searchThatStartedBeforeARevocationIsNeitherJoinedNorCached() {
     startCachingCluster();
     cluster.scheduler.runFor(Duration.ofSeconds(5));
-    cluster.network.setDropFilter(packet -> packet.rpcName().equals("search.fetch"));
+    cluster.network.setDropFilter(packet -> packet.rpcName().equals("search.fetch_cancellable"));
     CompletableFuture<SearchResponse> first =
         cluster.startSearch(coordinator, PAGE, SearchOptions.DEFAULT);
     cluster.scheduler.runFor(Duration.ofMillis(20));
@@ -401,12 +401,12 @@ class SearchServiceTest {
     startCluster(1, 2);
     runOnRequest(
         request -> {
-          if (request.equals("search.fetch n1")) {
+          if (request.equals("search.fetch_cancellable n1")) {
             cluster.nodes.get(1).runtime.pause();
           }
         });
     assertThat(searchAndCheckPage().tookMillis()).isLessThan(50);
-    assertThat(requests).contains("search.fetch n1");
+    assertThat(requests).contains("search.fetch_cancellable n1");
   }
 
   @Test

@@ -41,9 +41,7 @@ public final class AggregationCollector extends RootCollector {
 
   /** Returns the partial result, for {@link Aggregations#render}. */
   public byte[] finish() {
-    NodeResult result =
-        new NodeResult(
-            context.getOptions().isFirstLevel(), context.getFields(), aggregators.buildPartials(0));
+    NodeResult result = new NodeResult(context.getFields(), aggregators.buildPartials(0));
     BinaryWriter output = new BinaryWriter(256, context.getMemory()::reserve);
     result.write(output);
     context.getMemory().reserve(output.size());

@@ -46,7 +46,8 @@ public final class Aggregations {
     return allAggregations.stream().anyMatch(TopHitsAggregation.class::isInstance);
   }
 
-  public boolean dependsOnFeatureLevel() {
+  /** Without them, a node of release 0.3.0 collects these aggregations differently. */
+  public boolean needsInternalOptions() {
     return allAggregations.stream()
         .anyMatch(
             aggregation ->
@@ -113,13 +114,7 @@ public final class Aggregations {
     ObjectNode output = Json.MAPPER.createObjectNode();
     group.render(
         results.stream().map(NodeResult::partials).toList(),
-        new RenderContext(
-            fields,
-            nowMillis,
-            results.stream().anyMatch(NodeResult::isFirstLevel),
-            style,
-            memory,
-            incompleteKeyListener),
+        new RenderContext(fields, nowMillis, style, memory, incompleteKeyListener),
         output);
     return output;
   }

@@ -35,9 +35,7 @@ record CardinalityAggregation(ValueOptions values, int threshold) implements Agg
             context,
             BYTES_PER_COUNTER,
             () -> new DistinctCounter(threshold, context::reserveBytes));
-    boolean convertsDoubles =
-        context.getOptions().hashesNumbersByValue()
-            && source.getFormat().getKind() == ValueKind.DOUBLE;
+    boolean convertsDoubles = source.getFormat().getKind() == ValueKind.DOUBLE;
     return new Aggregator() {
       private final IntLongHashMap termHashesByCode = new IntLongHashMap();
 

@@ -6,19 +6,13 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How all nodes must collect the aggregations of one search. Its coordinator chooses, because nodes
- * of feature level 1 know only {@link #FIRST_LEVEL}.
+ * How all nodes must collect the aggregations of one search.
  *
- * @param hashesNumbersByValue whether {@code cardinality} hashes a whole double like the equal long
  * @param requiredKeys the results of {@link Aggregations#findIncompleteKeys} so far. If it is null,
  *     every reported bucket has its sub-aggregations.
  */
-public record CollectionOptions(boolean hashesNumbersByValue, @Nullable Set<String> requiredKeys) {
-  public static final CollectionOptions FIRST_LEVEL = new CollectionOptions(false, null);
-
-  boolean isFirstLevel() {
-    return equals(FIRST_LEVEL);
-  }
+public record CollectionOptions(@Nullable Set<String> requiredKeys) {
+  public static final CollectionOptions DEFAULT = new CollectionOptions(null);
 
   static String encodeKey(BucketKey key) {
     BinaryWriter output = new BinaryWriter();

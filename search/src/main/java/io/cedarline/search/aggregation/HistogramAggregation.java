@@ -84,22 +84,6 @@ record HistogramAggregation(
     return hardBounds.minimum() != null || hardBounds.maximum() != null;
   }
 
-  /** Below feature level 2, all nodes collect the buckets of release 0.2.0. */
-  private long findFirstCodeAtLevel1(ValueFormat format) {
-    JsonNode minimum = hardBounds.minimum();
-    long code = findBucket(minimum, Long.MIN_VALUE, format);
-    boolean isDropped =
-        minimum != null
-            && rounding instanceof NumberRounding
-            && rounding.getStart(code) < format.parseBound(minimum);
-    return isDropped ? rounding.getNextBucket(code) : code;
-  }
-
-  private long findLastCodeAtLevel1(ValueFormat format) {
-    long code = findBucket(hardBounds.maximum(), Long.MAX_VALUE, format);
-    return rounding instanceof DateRounding ? code - 1 : code;
-  }
-
   /** The bucket that contains a hard bound can be added, even if it collects no documents. */
   private long findFirstExtendedCode(ValueFormat format) {
     long code = findBucket(extendedBounds.minimum(), Long.MAX_VALUE, format);
@@ -120,9 +104,8 @@ record HistogramAggregation(
     ValueSource source = new ValueSource(values, context);
     BucketTable buckets = new BucketTable(context, children);
     ValueFormat format = source.getFormat();
-    boolean isFirstLevel = context.getOptions().isFirstLevel();
-    long firstCode = isFirstLevel ? findFirstCodeAtLevel1(format) : findFirstAllowedCode(format);
-    long lastCode = isFirstLevel ? findLastCodeAtLevel1(format) : findLastAllowedCode(format);
+    long firstCode = findFirstAllowedCode(format);
+    long lastCode = findLastAllowedCode(format);
     return new Aggregator() {
       @Override
       public Leaf openLeaf(LeafReaderContext leaf) throws IOException {
@@ -197,10 +180,6 @@ record HistogramAggregation(
         merged.keySet().stream().mapToLong(HistogramAggregation::getCode).summaryStatistics();
     long first = Math.min(codes.getMin(), findFirstExtendedCode(format));
     long last = Math.max(codes.getMax(), findLastExtendedCode(format));
-    if (context.isFirstLevel()) {
-      first = Math.max(first, findFirstCodeAtLevel1(format));
-      last = Math.min(last, findLastCodeAtLevel1(format));
-    }
     for (long code = first; code <= last; code = rounding.getNextBucket(code)) {
       merged.computeIfAbsent(
           new LongKey(code),

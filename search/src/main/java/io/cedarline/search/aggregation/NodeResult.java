@@ -7,21 +7,18 @@ import java.util.List;
 
 /**
  * The output of one collector. Layout: format version, the list of fields, and the list of
- * partials, one for each top-level aggregation. Version 2 marks a result that was not collected
- * with {@link CollectionOptions#FIRST_LEVEL}.
+ * partials, one for each top-level aggregation. Release 0.3.0 also sends this layout as version 1.
  */
-record NodeResult(boolean isFirstLevel, List<FieldSummary> fields, List<Partial> partials) {
-  private static final int FIRST_LEVEL_VERSION = 1;
+record NodeResult(List<FieldSummary> fields, List<Partial> partials) {
   private static final int FORMAT_VERSION = 2;
 
   /** Reserves the heap of the result, and of merging it, while it decodes {@code bytes}. */
   static NodeResult decode(byte[] bytes, MemoryReservation memory) {
     memory.reserve(2L * bytes.length);
     BinaryReader input = new BinaryReader(bytes);
-    int version = input.readVersion("aggregation result", FIRST_LEVEL_VERSION, FORMAT_VERSION);
+    input.readVersion("aggregation result", 1, FORMAT_VERSION);
     NodeResult result =
         new NodeResult(
-            version == FIRST_LEVEL_VERSION,
             input.readList(FieldSummary::read),
             input.readList(item -> Partial.read(item, 0, memory)));
     input.expectEnd();
@@ -30,7 +27,7 @@ record NodeResult(boolean isFirstLevel, List<FieldSummary> fields, List<Partial>
 
   void write(BinaryWriter output) {
     output
-        .writeByte(isFirstLevel ? FIRST_LEVEL_VERSION : FORMAT_VERSION)
+        .writeByte(FORMAT_VERSION)
         .writeList(fields, FieldSummary::write)
         .writeList(partials, Partial::write);
   }

@@ -13,7 +13,6 @@ final class RenderContext {
 
   private final Map<String, FieldSummary> fields;
   private final long nowMillis;
-  private final boolean isFirstLevel;
   private final ResponseStyle style;
   private final MemoryReservation memory;
   private final Consumer<BucketKey> incompleteKeyListener;
@@ -24,21 +23,14 @@ final class RenderContext {
   RenderContext(
       Map<String, FieldSummary> fields,
       long nowMillis,
-      boolean isFirstLevel,
       ResponseStyle style,
       MemoryReservation memory,
       Consumer<BucketKey> incompleteKeyListener) {
     this.incompleteKeyListener = incompleteKeyListener;
     this.fields = fields;
     this.nowMillis = nowMillis;
-    this.isFirstLevel = isFirstLevel;
     this.style = style;
     this.memory = memory;
-  }
-
-  /** Returns whether the nodes collected with {@link CollectionOptions#FIRST_LEVEL}. */
-  boolean isFirstLevel() {
-    return isFirstLevel;
   }
 
   ResponseStyle getStyle() {

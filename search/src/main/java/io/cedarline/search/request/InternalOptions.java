@@ -12,22 +12,25 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a coordinator adds to the body of a search, from feature level 2. A client cannot send it.
+ * What a coordinator adds to the body of a search. A client cannot send it.
  *
  * @param collapseGroup restricts the query to one group
  */
 public record InternalOptions(
     QueryNode.@Nullable CollapseGroup collapseGroup, CollectionOptions collection) {
   static final String KEY = "_internal";
-  static final InternalOptions NONE = new InternalOptions(null, CollectionOptions.FIRST_LEVEL);
+  static final InternalOptions NONE = new InternalOptions(null, CollectionOptions.DEFAULT);
+
+  /** A node of release 0.3.0 aggregates as at feature level 1 unless this key is true. */
+  private static final String SECOND_LEVEL_KEY = "hash_numbers_by_value";
 
   public static InternalOptions ofCollapseGroup(String field, JsonNode key) {
-    return new InternalOptions(
-        new QueryNode.CollapseGroup(field, key), CollectionOptions.FIRST_LEVEL);
+    return new InternalOptions(new QueryNode.CollapseGroup(field, key), CollectionOptions.DEFAULT);
   }
 
   static InternalOptions parse(JsonNode json) {
     JsonOptions options = new JsonOptions(KEY, json);
+    boolean _ = options.getBoolean(SECOND_LEVEL_KEY, true);
     String field = options.findString("collapse_field");
     InternalOptions result =
         new InternalOptions(
@@ -35,7 +38,6 @@ public record InternalOptions(
                 ? null
                 : new QueryNode.CollapseGroup(field, options.requireScalar("collapse_key")),
             new CollectionOptions(
-                options.getBoolean("hash_numbers_by_value", false),
                 json.has("required_keys")
                     ? new HashSet<>(options.getStrings("required_keys"))
                     : null));
@@ -52,7 +54,7 @@ public record InternalOptions(
     if (requiredKeys != null) {
       requiredKeys.stream().sorted().forEach(json.putArray("required_keys")::add);
     }
-    return json.put("hash_numbers_by_value", collection.hashesNumbersByValue());
+    return json.put(SECOND_LEVEL_KEY, true);
   }
 
   /** The query of a group's search is a {@code bool} with at most one {@code must} clause. */

@@ -39,12 +39,6 @@ class AggregationExamplesTest {
     return nodes.aggregate("{'x': {" + definition + "}}", false).get("x");
   }
 
-  private static JsonNode aggregateAtLevel2(String definition) {
-    return NODES
-        .aggregate("{'x': {" + definition + "}}", false, new CollectionOptions(true, null))
-        .get("x");
-  }
-
   @Test
   void estimatesPercentilesAcrossNodes() {
     TestNodes nodes = new TestNodes();
@@ -199,37 +193,16 @@ class AggregationExamplesTest {
           """)
   void hardBoundsSelectTheBucketsOfOpenSearch(String options, String expectedKeys) {
     JsonNode result =
-        aggregateAtLevel2("'histogram': {'field': 'price', 'interval': 2, %s}".formatted(options));
+        aggregate(NODES, "'histogram': {'field': 'price', 'interval': 2, %s}".formatted(options));
 
     assertThat(result.findValuesAsText("key")).containsExactly(expectedKeys.split(" ", -1));
   }
 
   @Test
-  void hardBoundsSelectTheReleasedBucketsAtLevel1() {
-    JsonNode result =
-        aggregate(
-            NODES,
-            "'histogram': {'field': 'price', 'interval': 2, 'offset': 1, 'hard_bounds': {'min': 1,"
-                + " 'max': 3}}");
-
-    assertThat(result.findValuesAsText("key")).containsExactly("1.0", "3.0");
-  }
-
-  @Test
-  void extendedBoundsAddNoUncollectedBucketAtLevel1() {
-    JsonNode result =
-        aggregate(
-            NODES,
-            "'histogram': {'field': 'price', 'interval': 2, 'offset': 1, 'hard_bounds': {'min': 0,"
-                + " 'max': 8}, 'extended_bounds': {'min': 0, 'max': 8}}");
-
-    assertThat(result.findValuesAsText("key")).containsExactly("1.0", "3.0", "5.0", "7.0");
-  }
-
-  @Test
   void roundsHardDateBoundsWithoutTheOffset() {
     JsonNode result =
-        aggregateAtLevel2(
+        aggregate(
+            NODES,
             "'date_histogram': {'field': 'day', 'calendar_interval': 'day', 'offset': '-1h',"
                 + " 'hard_bounds': {'min': '2020-10-24', 'max': '2020-10-25'}}");
 

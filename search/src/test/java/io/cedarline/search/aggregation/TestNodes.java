@@ -60,7 +60,7 @@ final class TestNodes {
 
   /** Returns the response as a client would parse it. */
   ObjectNode aggregate(String request, boolean typedKeys) {
-    return aggregate(request, typedKeys, CollectionOptions.FIRST_LEVEL);
+    return aggregate(request, typedKeys, CollectionOptions.DEFAULT);
   }
 
   ObjectNode aggregate(String request, boolean typedKeys, CollectionOptions options) {

@@ -78,11 +78,11 @@ class TruncatedTermsTest {
                                   'order': [{'_key': 'asc'}, {'highest': 'asc'}]},
                         'aggs': {'sample': {'top_hits': {}}, 'highest': {'max': {'field': 'brand'}}}}}
             """);
-    Aggregations first = Aggregations.parse(request, 0, new CollectionOptions(true, Set.of()));
+    Aggregations first = Aggregations.parse(request, 0, new CollectionOptions(Set.of()));
 
     Set<String> keys = first.findIncompleteKeys(nodes.collectResults(first), _ -> {});
     List<byte[]> results =
-        nodes.collectResults(Aggregations.parse(request, 0, new CollectionOptions(true, keys)));
+        nodes.collectResults(Aggregations.parse(request, 0, new CollectionOptions(keys)));
 
     assertThat(results).allSatisfy(bytes -> assertThat(bytes.length).isLessThan(20_000));
     assertThat(keys).hasSize(1);

@@ -3,7 +3,6 @@ package io.cedarline.server.search;
 import io.cedarline.cluster.search.SearchResponse;
 import io.cedarline.cluster.search.SearchService;
 import io.cedarline.common.json.JsonMemory;
-import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.runtime.MemoryAccount;
 import io.cedarline.search.aggregation.Aggregations;
 import io.cedarline.search.aggregation.CollectionOptions;
@@ -28,8 +27,7 @@ record AggregationRounds(
   CompletableFuture<SearchResponse> runSearch(SearchRequest request) {
     Aggregations aggregations = request.aggregations();
     if (aggregations == null
-        || searches.getFeatureLevel() < FeatureLevel.SECOND
-        || !(aggregations.dependsOnFeatureLevel() || aggregations.canOmitChildren())) {
+        || !(aggregations.needsInternalOptions() || aggregations.canOmitChildren())) {
       return searcher.apply(request);
     }
     renderer.reservation().reserve(JsonMemory.estimateTreeBytes(request.json()));
@@ -39,7 +37,7 @@ record AggregationRounds(
   private CompletableFuture<SearchResponse> runRound(
       SearchRequest request, Aggregations aggregations, Set<String> requiredKeys, int round) {
     boolean isLast = round == MAX_ROUND_COUNT || !aggregations.canOmitChildren();
-    CollectionOptions options = new CollectionOptions(true, isLast ? null : requiredKeys);
+    CollectionOptions options = new CollectionOptions(isLast ? null : requiredKeys);
     CompletableFuture<SearchResponse> result =
         searcher.apply(request.withInternalOptions(new InternalOptions(null, options)));
     if (isLast) {

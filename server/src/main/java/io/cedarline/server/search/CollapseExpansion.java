@@ -7,7 +7,6 @@ import io.cedarline.cluster.search.SearchResponse.FetchedHit;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.json.Json;
 import io.cedarline.common.json.JsonMemory;
-import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.search.request.Collapse;
 import io.cedarline.search.request.InternalOptions;
 import io.cedarline.search.request.SearchRequest;
@@ -25,7 +24,6 @@ import java.util.function.Function;
 final class CollapseExpansion {
   private final SearchRequest request;
   private final Collapse collapse;
-  private final int featureLevel;
   private final Function<SearchRequest, CompletableFuture<SearchResponse>> searcher;
   private final ObjectNode body;
   private final ResponseRenderer renderer;
@@ -34,14 +32,12 @@ final class CollapseExpansion {
 
   private CollapseExpansion(
       SearchRequest request,
-      int featureLevel,
       Collapse collapse,
       List<FetchedHit> hits,
       ResponseRenderer renderer,
       Function<SearchRequest, CompletableFuture<SearchResponse>> searcher) {
     this.request = request;
     this.collapse = collapse;
-    this.featureLevel = featureLevel;
     this.searcher = searcher;
     this.hits = hits.toArray(FetchedHit[]::new);
     this.renderer = renderer;
@@ -57,7 +53,6 @@ final class CollapseExpansion {
   /** Runs {@code request} with {@code searcher}, followed by the searches of its groups, if any. */
   static CompletableFuture<SearchResponse> search(
       SearchRequest request,
-      int featureLevel,
       ResponseRenderer renderer,
       Function<SearchRequest, CompletableFuture<SearchResponse>> searcher) {
     Collapse collapse = request.collapse();
@@ -66,8 +61,7 @@ final class CollapseExpansion {
         ? result
         : result.thenCompose(
             response ->
-                new CollapseExpansion(
-                        request, featureLevel, collapse, response.hits(), renderer, searcher)
+                new CollapseExpansion(request, collapse, response.hits(), renderer, searcher)
                     .expand(response));
   }
 
@@ -130,13 +124,9 @@ final class CollapseExpansion {
     bool.set("must", body.get("query"));
     if (key.isNull()) {
       bool.putObject("must_not").putObject("exists").put("field", collapse.field());
-    } else if (featureLevel < FeatureLevel.SECOND) {
-      // A term also matches the documents of other groups that have the key as a further value.
-      bool.putObject("filter").putObject("term").set(collapse.field(), key);
-    } else {
-      return SearchRequest.parse(search, request.nowMillis())
-          .withInternalOptions(InternalOptions.ofCollapseGroup(collapse.field(), key));
+      return SearchRequest.parse(search, request.nowMillis());
     }
-    return SearchRequest.parse(search, request.nowMillis());
+    return SearchRequest.parse(search, request.nowMillis())
+        .withInternalOptions(InternalOptions.ofCollapseGroup(collapse.field(), key));
   }
 }

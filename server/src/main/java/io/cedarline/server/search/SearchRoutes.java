@@ -143,7 +143,6 @@ public final class SearchRoutes {
     CompletableFuture<SearchResponse> result =
         CollapseExpansion.search(
             call.request(),
-            searches.getFeatureLevel(),
             responses,
             new AggregationRounds(
                     searches,
