@@ -47,3 +47,5 @@ commits a transaction without events that lists the range as `earlier`. Only suc
 - **Limit.** Brokers before 3.0 cannot show that the cursor's marker is lost, so it gets no confirmation there. None was run.
 - **Rejected on paper.** Requiring `Read` at every start stops all relays with the released minimum of permissions. Copies of unstable
   events do not fit the cursor topic's limit of 1 MiB.
+
+After 0.3.0, [another design](kafka-one-unconfirmed-page.md) replaced this one, and ended the remaining cases.

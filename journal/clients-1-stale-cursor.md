@@ -18,3 +18,5 @@
   `CommitRecoveryIT.aTransactionMustNotIncludeUnknownRecords` tests the first check; both faults together were not run. It costs two requests.
 - **Not fixed.** `Topics.hasRecords` can get a deposed leader's answer. That needs a deleted cursor, and leaders of all partitions that were
   deposed before their first record.
+
+After 0.3.0, [another design](kafka-one-unconfirmed-page.md) replaced this one, and ended the remaining cases.

@@ -14,3 +14,5 @@
   replica has ended: that replica can be a deposed leader with an unreplicated marker. Retrying only while the replicas disagree looks safe,
   but needs a request to each replica, and a rule for those that do not answer.
 - **Test.** `relay_reports_lost_marker_of_deposed_broker.py`, an expected failure.
+
+After 0.3.0, [another design](kafka-one-unconfirmed-page.md) replaced this one, and ended the remaining cases.

@@ -21,3 +21,5 @@
 | Refuse such brokers | Excludes all of Kafka 3. |
 | Write the cursor after the events | The late request then commits events without their cursor, which repeats them. |
 | A new producer for each page | A fenced relay would fence its successor, so each page would have to read the cursor again. |
+
+After 0.3.0, [another design](kafka-one-unconfirmed-page.md) replaced this one, and ended the remaining cases.

@@ -6,3 +6,5 @@
 - **Test.** `KafkaRelayRestartIT.anIdleRelayRecordsThatItsEventsHaveBecomeReadable` and `relay_reports_loss_of_delivered_events.py`.
 - **Cost.** One request for each idle read while there are such events. A relay that stops before that read, and stays down beyond the retention, still reports them.
 - **Planted again.** The Java test fails with the fix disabled.
+
+After 0.3.0, [another design](kafka-one-unconfirmed-page.md) replaced this one, and ended the remaining cases.

@@ -6,3 +6,5 @@
 - **Test.** `KafkaRelayRestartIT.anIdleRelayRecordsThatItsEventsHaveBecomeReadable` and `relay_reports_loss_after_pause.py`.
 - **Cost.** That of clients-68.
 - **Planted again.** The Java test fails with the fix disabled.
+
+After 0.3.0, [another design](kafka-one-unconfirmed-page.md) replaced this one, and ended the remaining cases.

@@ -42,3 +42,5 @@ test broker has the fix.
 
 Not solved here, but [later](J7-lost-commit-marker.md): an abort that follows a lost commit marker in the same partition discards committed records before the relay can
 see them. Not run on a broker: lost commit markers (only `TransactionOutcomeTest`), ACLs, and `transaction.version` below 2.
+
+After 0.3.0, [another design](kafka-one-unconfirmed-page.md) replaced this one, and ended the remaining cases.

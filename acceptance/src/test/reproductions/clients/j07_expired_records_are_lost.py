@@ -1,4 +1,4 @@
-"""J7 (K8): the relay reports that records without a commit marker have expired, but cannot send
+"""J7 (K8): records without a commit marker expire while the relay is down, so it must send
 their events again.
 
 --control omits the relay's kill, and the expiry. Needs KAFKA_CLASSPATH.

@@ -23,7 +23,7 @@ BROKER_PORTS = {1: BASE_PORT + 71, 2: BASE_PORT + 72}
 PROXY_PORTS = {1: BASE_PORT + 81, 2: BASE_PORT + 82}
 
 
-def main(kafka_class=Kafka, kills_relay=False):
+def main():
     fault_is_armed, delayed_frames = threading.Event(), []
 
     def delay_commit(api_key, _, frame, *__):
@@ -41,10 +41,6 @@ def main(kafka_class=Kafka, kills_relay=False):
                     connection.sendall(frame)
                     connection.recv(1024)
             time.sleep(1)
-            if kills_relay:
-                kafka.start_relay(cluster.urls, "events", "events")
-                relay.kill()
-                raise ConnectionResetError
 
     KafkaProxy(PROXY_PORTS[1], BROKER_PORTS[1], delay_commit)
     KafkaProxy(PROXY_PORTS[2], BROKER_PORTS[2], deliver_commit_before_events)
@@ -57,7 +53,7 @@ def main(kafka_class=Kafka, kills_relay=False):
     )
     with (
         Cluster(1, memory="1500mb", cores=2) as cluster,
-        kafka_class(
+        Kafka(
             cluster.directory, 2, settings_by_node=listeners, format_options=format_options
         ) as kafka,
     ):

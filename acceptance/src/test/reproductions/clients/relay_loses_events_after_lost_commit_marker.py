@@ -65,12 +65,12 @@ def main(expires_records=False, accepts_exit=True):
         event_ids = write_documents(url, "listings", 10)
         relay = kafka.start_relay(cluster.urls, "events", "events")
         wait_until(lambda: "find leader endpoint" in kafka.read_log(1), 120, "lost marker")
+        if not CONTROL:
+            kills_relay.set()
         kafka.start_node(2)
         wait_until(
             lambda: kafka.read_log(2).count("Kafka Server started") == 2, 120, "restart of broker 2"
         )
-        if not CONTROL:
-            kills_relay.set()
         event_ids += write_documents(url, "listings", 5)
         if not CONTROL:
             relay.wait(60)

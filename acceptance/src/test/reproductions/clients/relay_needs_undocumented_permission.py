@@ -49,6 +49,11 @@ def main() -> str | None:
             if f"[DescribeConfigs] permission for topic [{topic}]" not in last_line:
                 return f"the relay exited with {relay.returncode}: {last_line}"
             grant_operations(kafka, f"{topic}:DESCRIBE_CONFIGS")
+        relay = kafka.start_relay([url], "events", "events")
+        relay.wait(60)
+        if "[Read] permission for topic [events]" not in relay.log_file.read_text():
+            return f"the relay exited with {relay.returncode}: {relay.log_file.read_text()}"
+        grant_operations(kafka, "events:READ")
         for _ in range(2):
             event_ids += write_documents(url, "listings", 100)
             relay = kafka.start_relay([url], "events", "events")
@@ -58,7 +63,6 @@ def main() -> str | None:
                 return f"the relay exited with {relay.returncode}: {last_line}"
             relay.kill()
             relay.wait()
-        grant_operations(kafka, "events:READ")
         return compare_events(event_ids, kafka.read_events("events"))
 
 

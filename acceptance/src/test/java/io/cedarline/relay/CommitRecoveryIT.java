@@ -1,18 +1,24 @@
 package io.cedarline.relay;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cedarline.acceptance.client.KafkaBroker;
+import io.cedarline.relay.OpenTransactions.OpenTransaction;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.ProducerState;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -26,7 +32,8 @@ class CommitRecoveryIT {
 
   private RelayConfig config;
   private CursorLog cursors;
-  private LostMarkerRecovery markerRecovery;
+  private List<OpenTransaction> reportedTransactions = List.of();
+  @AutoClose private KafkaConnection kafka;
   @AutoClose private Producer<byte[], byte[]> producer;
 
   @BeforeEach
@@ -44,20 +51,23 @@ class CommitRecoveryIT {
         .all()
         .get();
     cursors = new CursorLog(config, "consumer");
-    markerRecovery = new LostMarkerRecovery(admin, new Topics(admin, config), config, "consumer");
+    kafka = new KafkaConnection(config, "consumer");
     producer = KafkaClients.createProducer(config, "consumer", 1 << 20, Duration.ofMinutes(5));
     // These calls wait until the broker knows the topics.
     producer.partitionsFor(topic);
     producer.partitionsFor(config.getCursorTopic());
-    markerRecovery.initTransactions(producer);
+    producer.initTransactions();
     producer.beginTransaction();
     producer.send(cursors.createCursorRecord(CURSOR, CursorLog.NO_OFFSET, 1)).get();
   }
 
   @Test
   void aStaleOpenTransactionDoesNotMakeAnAbortedPageCommitted() throws Exception {
+    ProducerState staleState =
+        new ProducerState(0, 0, 0, 0, OptionalInt.empty(), OptionalLong.of(writeEvent().offset()));
+    reportedTransactions = List.of(new OpenTransaction(getEventPartition(), staleState));
     producer
-        .send(cursors.createOffsetsRecord(EventOffsets.of("id", List.of(), List.of(writeEvent()))))
+        .send(cursors.createOffsetsRecord(EventOffsets.of("id", List.of(writeEvent()), null)))
         .get();
     producer.abortTransaction();
     assertThat(recoverState().cursor()).isNull();
@@ -83,17 +93,40 @@ class CommitRecoveryIT {
   void aTransactionMustNotIncludeUnknownRecords() throws Exception {
     long firstOffset = writeEvent().offset();
     long secondOffset = writeEvent().offset();
-    UnstableRanges ranges =
-        new UnstableRanges(
-            new Topics(broker.getAdmin(), config), cursors, markerRecovery, List.of());
-    ranges.checkCommit(createOffsets(firstOffset));
-    assertThatThrownBy(() -> ranges.checkCommit(createOffsets(secondOffset)))
-        .hasMessageContaining("do not confirm");
+    assertThat(kafka.getTransactions().findEarlierTransactions(createRanges(firstOffset)))
+        .isEmpty();
+    assertThat(kafka.getTransactions().findEarlierTransactions(createRanges(secondOffset)))
+        .containsExactly(getEventPartition());
   }
 
-  private static EventOffsets createOffsets(long offset) {
-    return new EventOffsets(
-        1, "id", List.of(), List.of(new EventOffsets.Range(0, offset, offset + 1)));
+  @Test
+  void findsDiscardedEventsInOffsetsOfVersion1() throws Exception {
+    writeEvent();
+    producer.abortTransaction();
+    producer.beginTransaction();
+    producer.send(cursors.createCursorRecord(CURSOR, CursorLog.NO_OFFSET, 1)).get();
+    String offsets =
+        """
+        {"version":1,"topic_id":"id","earlier":[{"partition":0,"start":0,"end":1}],"current":[]}
+        """;
+    producer
+        .send(
+            new ProducerRecord<>(
+                config.getCursorTopic(),
+                "consumer/offsets".getBytes(UTF_8),
+                offsets.getBytes(UTF_8)))
+        .get();
+    producer.commitTransaction();
+    assertThat(recoverState().undelivered().earlier())
+        .containsExactly(new EventOffsets.Range(0, 0, 1));
+  }
+
+  private Map<TopicPartition, EventOffsets.Range> createRanges(long offset) {
+    return Map.of(getEventPartition(), new EventOffsets.Range(0, offset, offset + 1));
+  }
+
+  private TopicPartition getEventPartition() {
+    return new TopicPartition(config.topic(), 0);
   }
 
   private RecordMetadata writeEvent() throws Exception {
@@ -104,8 +137,13 @@ class CommitRecoveryIT {
     producer.beginTransaction();
     long sessionOffset = producer.send(cursors.createSessionRecord(CURSOR)).get().offset();
     producer.commitTransaction();
-    try (CommitRecovery recovery = new CommitRecovery(config, "id", _ -> true)) {
-      return recovery.recoverState(cursors, sessionOffset);
-    }
+    return new CommitRecovery(
+            config.topic(),
+            "id",
+            cursors,
+            reportedTransactions,
+            kafka.getCommittedReader(),
+            kafka.getUncommittedReader())
+        .recoverState(sessionOffset);
   }
 }

@@ -2,124 +2,146 @@ package io.cedarline.relay;
 
 import io.cedarline.relay.CursorLog.Entry;
 import io.cedarline.relay.EventOffsets.Range;
+import io.cedarline.relay.OpenTransactions.OpenTransaction;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.IsolationLevel;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Finds what earlier sessions have committed. If a partition misses a commit marker, the producer's
- * next abort there also discards the committed records, which may be events or a cursor. They stay
- * in the log, where a {@code read_uncommitted} consumer finds them. One thread owns an instance.
+ * Finds which cursor earlier sessions have committed, and which events before it no reader can see.
+ * A committed record that lacks its marker is open, until an abort discards it. One thread owns an
+ * instance.
  */
-final class CommitRecovery implements AutoCloseable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(CommitRecovery.class);
-
+final class CommitRecovery {
   /**
    * The state from which a session continues.
    *
-   * @param unstableRanges committed events that may still lack their marker
-   * @param discardedEvents committed events that must be written again before any other
+   * @param partitionCount over which keys have been distributed in this topic, or 0
+   * @param undelivered committed events that must be written again before any other
    */
   record State(
       @Nullable CursorRecord cursor,
       long cursorOffset,
       int partitionCount,
-      List<Range> unstableRanges,
-      List<ProducerRecord<byte[], byte[]>> discardedEvents) {}
+      EventOffsets undelivered) {}
 
   private final String topic;
   private final String topicId;
-  private final Predicate<Range> openRangeFilter;
+  private final CursorLog cursors;
+  private final List<OpenTransaction> openEventTransactions;
   private final PartitionReader committedReader;
   private final PartitionReader uncommittedReader;
 
-  /** {@code openRangeFilter} accepts the ranges that a broker has reported as open. */
-  CommitRecovery(RelayConfig config, String topicId, Predicate<Range> openRangeFilter) {
-    topic = config.topic();
+  CommitRecovery(
+      String topic,
+      String topicId,
+      CursorLog cursors,
+      List<OpenTransaction> openEventTransactions,
+      PartitionReader committedReader,
+      PartitionReader uncommittedReader) {
+    this.topic = topic;
     this.topicId = topicId;
-    this.openRangeFilter = openRangeFilter;
-    committedReader = new PartitionReader(config, IsolationLevel.READ_COMMITTED);
-    uncommittedReader = new PartitionReader(config, IsolationLevel.READ_UNCOMMITTED);
+    this.cursors = cursors;
+    this.openEventTransactions = openEventTransactions;
+    this.committedReader = committedReader;
+    this.uncommittedReader = uncommittedReader;
   }
 
-  State recoverState(CursorLog cursors, long sessionOffset) throws RelayException {
+  /**
+   * Makes it safe to abort {@code transaction} in the cursor topic, by confirming its cursor if
+   * readers have seen its events. Returns whether it has a cursor of this consumer.
+   */
+  boolean prepareCursorAbort(OpenTransaction transaction)
+      throws RelayException, InterruptedException {
+    long offset = transaction.getStartOffset();
+    CursorLog.Tail tail =
+        cursors.readTail(offset - 1, uncommittedReader.fetchEndOffset(transaction.partition()));
+    if (tail.entries().isEmpty() || tail.entries().getFirst().cursor().offset() != offset) {
+      return false;
+    }
+    if (tail.committedOffset() < offset) {
+      List<Range> closedRanges =
+          listClosedRanges(tail.entries().getFirst().decodeOffsets(topicId).current());
+      if (!findVisibleRanges(closedRanges).isEmpty()) {
+        cursors.writeConfirmation(offset);
+      } else if (!closedRanges.isEmpty() && copyEvents(closedRanges).isEmpty()) {
+        throw cursors.createLossError(
+            ("Kafka lost the marker of %s, and its events have expired, so nothing shows whether"
+                    + " readers received them")
+                .formatted(transaction));
+      }
+    }
+    return true;
+  }
+
+  State recoverState(long sessionOffset) throws RelayException {
     Entry latest = cursors.readLatest(sessionOffset);
-    CursorLog.Tail tail = cursors.readTail(latest, sessionOffset);
+    CursorLog.Tail tail =
+        cursors.readTail(
+            latest == null ? CursorLog.NO_OFFSET : latest.cursor().offset(), sessionOffset);
     for (Entry entry : tail.entries()) {
       if (entry.cursor().offset() == tail.committedOffset()
-          || (entry.equals(tail.entries().getLast())
-              && isCommitted(entry.decodeOffsets(topicId).current()))) {
+          || (entry.equals(tail.entries().getLast()) && hasVisibleEvents(entry))) {
         latest = entry;
       }
     }
-    if (latest != null && latest.isIncomplete()) {
+    if (latest == null) {
+      return new State(null, CursorLog.NO_OFFSET, 0, EventOffsets.NONE);
+    }
+    if (latest.isIncomplete()) {
       throw cursors.createLossError(
           ("Kafka committed the cursor at offset %d of topic [%s] without the rest of its"
                   + " transaction, as a late commit request can on brokers older than 2.5")
               .formatted(latest.cursor().offset(), latest.cursor().topic()));
     }
-    EventOffsets offsets = latest == null ? EventOffsets.NONE : latest.decodeOffsets(topicId);
-    List<Range> unstableRanges = offsets.listRanges().stream().filter(this::isOpen).toList();
-    List<ProducerRecord<byte[], byte[]>> discardedEvents = List.of();
-    try {
-      discardedEvents = readDiscardedEvents(offsets, cursors);
-    } catch (TopicAuthorizationException _) {
-      if (!offsets.earlier().isEmpty()) {
-        throw cursors.createLossError(
-            offsets.earlier().getFirst(),
-            "may have lost their commit marker; grant the relay [Read] on the topic, so that it can"
-                + " check and repair them");
-      }
-      unstableRanges = offsets.current();
-    }
-    if (!discardedEvents.isEmpty()) {
-      LOGGER.warn(
-          "Kafka discarded {} committed records of topic [{}]; the relay writes them again",
-          discardedEvents.size(),
-          topic);
-    }
-    return latest == null
-        ? new State(null, CursorLog.NO_OFFSET, 0, unstableRanges, discardedEvents)
-        : new State(
-            latest.decodeCursor(),
-            latest.cursor().offset(),
-            latest.getPartitionCount(),
-            unstableRanges,
-            discardedEvents);
+    EventOffsets offsets = latest.decodeOffsets(topicId);
+    return new State(
+        latest.decodeCursor(),
+        latest.cursor().offset(),
+        latest.belongsToDeletedTopic(topicId) ? 0 : latest.getPartitionCount(),
+        offsets.withUndeliveredRanges(findUndeliveredRanges(offsets)));
   }
 
-  private List<ProducerRecord<byte[], byte[]>> readDiscardedEvents(
-      EventOffsets offsets, CursorLog cursors) throws RelayException {
-    List<Range> ranges = new ArrayList<>(offsets.listRanges());
-    ranges.removeIf(this::isOpen);
-    ranges.removeAll(findVisibleRanges(ranges));
-    List<ProducerRecord<byte[], byte[]>> events = new ArrayList<>();
-    for (Range range : ranges) {
-      int previousCount = events.size();
-      copyEvents(range, events);
-      int copiedCount = events.size() - previousCount;
-      if (copiedCount < range.end() - range.start()
-          && (copiedCount > 0 || offsets.earlier().contains(range))) {
-        throw cursors.createLossError(
-            range,
-            "were not readable when the relay last checked, and retention or compaction has removed"
-                + " them since");
-      }
-    }
-    return events;
+  /** A closed range that has expired was delivered, unless a session has recorded its abort. */
+  private List<Range> findUndeliveredRanges(EventOffsets offsets) {
+    List<Range> closedRanges = listClosedRanges(offsets.listRanges());
+    Set<Range> visibleRanges = findVisibleRanges(closedRanges);
+    return offsets.listRanges().stream()
+        .filter(range -> !visibleRanges.contains(range))
+        .filter(
+            range ->
+                !closedRanges.contains(range)
+                    || offsets.earlier().contains(range)
+                    || !copyEvents(List.of(range)).isEmpty())
+        .toList();
   }
 
-  private boolean isOpen(Range range) {
-    return openRangeFilter.test(range);
+  /** Returns the records in {@code ranges}, unless retention or compaction has removed any. */
+  Optional<List<ProducerRecord<byte[], byte[]>>> copyAllEvents(List<Range> ranges) {
+    long expectedCount = ranges.stream().mapToLong(range -> range.end() - range.start()).sum();
+    return Optional.of(copyEvents(ranges)).filter(events -> events.size() == expectedCount);
+  }
+
+  private boolean hasVisibleEvents(Entry entry) throws RelayException {
+    return !findVisibleRanges(listClosedRanges(entry.decodeOffsets(topicId).current())).isEmpty();
+  }
+
+  /** A transaction that starts at one of {@code ranges} includes its partition's later ones. */
+  private List<Range> listClosedRanges(List<Range> ranges) {
+    List<Range> closedRanges = new ArrayList<>(ranges);
+    for (OpenTransaction transaction : openEventTransactions) {
+      if (transaction.startsAtAnyOf(ranges)) {
+        closedRanges.removeIf(
+            range ->
+                range.partition() == transaction.partition().partition()
+                    && range.start() >= transaction.getStartOffset());
+      }
+    }
+    return closedRanges;
   }
 
   /** The records of a range share their outcome, but compaction may have removed some. */
@@ -129,39 +151,15 @@ final class CommitRecovery implements AutoCloseable {
     return visibleRanges;
   }
 
-  /**
-   * {@code ranges} are those of one transaction. Only a visible record proves its commit: a deposed
-   * leader reports an older transaction as open. Open ranges come last, because they can block.
-   */
-  private boolean isCommitted(List<Range> ranges) {
-    try {
-      return !findVisibleRanges(ranges.stream().filter(range -> !isOpen(range)).toList()).isEmpty()
-          || !findVisibleRanges(ranges.stream().filter(this::isOpen).toList()).isEmpty();
-    } catch (TopicAuthorizationException _) {
-      // A committed cursor without its marker has a confirmation.
-      return false;
-    }
-  }
-
-  private void copyEvents(Range range, List<ProducerRecord<byte[], byte[]>> events) {
-    uncommittedReader.readRange(
-        getPartition(range),
-        range.start(),
-        range.end(),
-        record ->
+  private List<ProducerRecord<byte[], byte[]>> copyEvents(List<Range> ranges) {
+    List<ProducerRecord<byte[], byte[]>> events = new ArrayList<>();
+    uncommittedReader.readRanges(
+        topic,
+        ranges,
+        (_, record) ->
             events.add(
                 new ProducerRecord<>(
                     topic, record.partition(), record.key(), record.value(), record.headers())));
-  }
-
-  private TopicPartition getPartition(Range range) {
-    return new TopicPartition(topic, range.partition());
-  }
-
-  @Override
-  public void close() {
-    try (committedReader) {
-      uncommittedReader.close();
-    }
+    return events;
   }
 }

@@ -66,12 +66,20 @@ final class CursorLog {
 
     /** Returns no offsets if they belong to a deleted topic. */
     EventOffsets decodeOffsets(String topicId) throws RelayException {
+      return belongsToDeletedTopic(topicId) ? EventOffsets.NONE : decodeStoredOffsets();
+    }
+
+    boolean belongsToDeletedTopic(String currentTopicId) throws RelayException {
+      String storedId = decodeStoredOffsets().topicId();
+      return !storedId.isEmpty() && !storedId.equals(currentTopicId);
+    }
+
+    private EventOffsets decodeStoredOffsets() throws RelayException {
       if (offsets == null || offsets.value() == null) {
         return EventOffsets.NONE;
       }
       try {
-        EventOffsets decoded = EventOffsets.decode(offsets.value());
-        return topicId.equals(decoded.topicId()) ? decoded : EventOffsets.NONE;
+        return EventOffsets.decode(offsets.value());
       } catch (IOException e) {
         throw createDecodingError(offsets, "a list of offsets", e);
       }
@@ -99,6 +107,10 @@ final class CursorLog {
     sessionKey = (consumerName + "/session").getBytes(UTF_8);
     offsetsKey = (consumerName + "/offsets").getBytes(UTF_8);
     confirmationKey = (consumerName + "/committed").getBytes(UTF_8);
+  }
+
+  TopicPartition getPartition() {
+    return partition;
   }
 
   ProducerRecord<byte[], byte[]> createSessionRecord(CursorRecord owner) {
@@ -183,14 +195,14 @@ final class CursorLog {
     return entries.isEmpty() ? null : entries.getLast();
   }
 
-  Tail readTail(@Nullable Entry latest, long sessionOffset) throws RelayException {
+  /** Reads the records between both offsets, whatever their outcome. */
+  Tail readTail(long latestOffset, long endOffset) throws RelayException {
     List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
-    long latestOffset = latest == null ? NO_OFFSET : latest.cursor().offset();
     try (PartitionReader reader = new PartitionReader(config, IsolationLevel.READ_UNCOMMITTED)) {
       reader.readRange(
           partition,
           latestOffset + 1,
-          sessionOffset,
+          endOffset,
           record -> {
             if (Stream.of(cursorKey, offsetsKey, confirmationKey)
                 .anyMatch(key -> Arrays.equals(key, record.key()))) {

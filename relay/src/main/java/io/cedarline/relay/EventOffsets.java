@@ -10,35 +10,39 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.RecordMetadata;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The offsets of a relay's records in the event topic that may still lack their commit marker. Each
  * transaction stores them as UTF-8 JSON in the cursor topic.
  *
  * @param topicId tells a topic from a later one with its name
- * @param earlier committed records that were not stable once their markers were due, so that an
- *     abort may have discarded them
- * @param current the records of the transaction itself. No event follows them until they are
- *     stable, or are stored as {@code earlier}.
+ * @param earlier committed records that no reader has seen, and that the relay is about to abort.
+ *     In version 1, they were only behind the last stable offset.
+ * @param current the records of the transaction itself
+ * @param page from which the events of both came; null in version 1, and without events
  */
 record EventOffsets(
     int version,
     @JsonProperty("topic_id") String topicId,
     List<Range> earlier,
-    List<Range> current) {
-  private static final int FORMAT_VERSION = 1;
-  static final EventOffsets NONE = new EventOffsets(FORMAT_VERSION, "", List.of(), List.of());
+    List<Range> current,
+    @Nullable PageReference page) {
+  private static final int FORMAT_VERSION = 2;
+  static final EventOffsets NONE = new EventOffsets(FORMAT_VERSION, "", List.of(), List.of(), null);
 
   /** Consecutive offsets of one partition; {@code end} is exclusive. */
   record Range(int partition, long start, long end) {}
 
   EventOffsets {
-    if (version != FORMAT_VERSION) {
-      throw new IllegalArgumentException("format version " + version + " is not " + FORMAT_VERSION);
+    if (version < 1 || version > FORMAT_VERSION) {
+      throw new IllegalArgumentException(
+          "format version " + version + " is not from 1 to " + FORMAT_VERSION);
     }
   }
 
-  static EventOffsets of(String topicId, List<Range> earlier, List<RecordMetadata> records) {
+  static EventOffsets of(
+      String topicId, List<RecordMetadata> records, @Nullable PageReference page) {
     List<Range> ranges = new ArrayList<>();
     for (RecordMetadata record :
         records.stream().sorted(Comparator.comparingInt(RecordMetadata::partition)).toList()) {
@@ -49,7 +53,12 @@ record EventOffsets(
       long start = isAdjacent ? ranges.removeLast().start() : record.offset();
       ranges.add(new Range(record.partition(), start, record.offset() + 1));
     }
-    return new EventOffsets(FORMAT_VERSION, topicId, earlier, ranges);
+    return new EventOffsets(FORMAT_VERSION, topicId, List.of(), ranges, page);
+  }
+
+  EventOffsets withUndeliveredRanges(List<Range> ranges) {
+    return new EventOffsets(
+        FORMAT_VERSION, topicId, ranges, List.of(), ranges.isEmpty() ? null : page);
   }
 
   static EventOffsets decode(byte[] value) throws IOException {

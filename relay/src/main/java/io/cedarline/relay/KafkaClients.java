@@ -86,10 +86,9 @@ final class KafkaClients {
         properties, new ByteArrayDeserializer(), new ByteArrayDeserializer());
   }
 
-  /** Idempotence would need a further permission on brokers older than 2.8. */
   static Producer<byte[], byte[]> createNonTransactionalProducer(RelayConfig config) {
     Map<String, Object> properties = new HashMap<>(config.kafkaProperties());
-    properties.putAll(Map.of("acks", "all", "enable.idempotence", "false"));
+    properties.putAll(PRODUCER_PROPERTIES);
     return new KafkaProducer<>(properties, new ByteArraySerializer(), new ByteArraySerializer());
   }
 

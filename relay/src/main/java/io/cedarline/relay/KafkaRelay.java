@@ -13,9 +13,11 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
-import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.errors.InterruptException;
@@ -59,6 +61,10 @@ public final class KafkaRelay {
   private final IntConsumer eventCountListener;
   private final String relayId = UUID.randomUUID().toString();
   private boolean hasClaimedCursor;
+  private boolean hasConnected;
+
+  /** Whether this relay has created the event topic, and has not claimed the cursor since. */
+  private boolean isTopicNew;
 
   /** The consumers from before a restore whose cursors the cluster still accepts. */
   private List<String> formerConsumerUuids = List.of();
@@ -78,42 +84,33 @@ public final class KafkaRelay {
   public void run() throws IOException, InterruptedException {
     String consumerUuid = fetchConsumerUuid();
     checkReadPermission();
-    Admin admin = createAdmin();
-    try {
-      Topics topics = new Topics(admin, config);
-      CursorLog cursors = new CursorLog(config, consumer.getName());
-      LostMarkerRecovery recovery =
-          new LostMarkerRecovery(admin, topics, config, consumer.getName());
-      ApiException feedFailure = null;
-      TakeoverTimer takeover = new TakeoverTimer();
-      while (true) {
-        try {
-          boolean awaitsTakeover =
-              takeover.isFenced()
-                  && takeover.continueWaiting(recovery.fetchTransactionState(), System.nanoTime());
-          if (isSuperseded(cursors, consumerUuid)) {
-            return;
-          }
-          if (feedFailure != null) {
-            throw feedFailure;
-          }
-          if (awaitsTakeover) {
-            Thread.sleep(RETRY_DELAY);
-          } else {
-            feedFailure = runSession(topics, cursors, recovery, consumerUuid);
-          }
-        } catch (KafkaException e) {
-          checkRetryable(e);
-          LOGGER.warn("{}: {}; retrying", config, describeFailure(e));
-          if (isFencing(e)) {
-            takeover.recordFencing(System.nanoTime());
-          }
-          Thread.sleep(RETRY_DELAY);
+    CursorLog cursors = new CursorLog(config, consumer.getName());
+    ApiException feedFailure = null;
+    TakeoverTimer takeover = new TakeoverTimer();
+    while (true) {
+      try (KafkaConnection kafka = connectToKafka()) {
+        TransactionState state = kafka.getTransactions().fetchTransactionState();
+        boolean awaitsTakeover =
+            takeover.isFenced() && takeover.continueWaiting(state, System.nanoTime());
+        if (isSuperseded(cursors, consumerUuid)) {
+          return;
         }
+        if (feedFailure != null) {
+          throw feedFailure;
+        }
+        if (awaitsTakeover) {
+          Thread.sleep(RETRY_DELAY);
+        } else {
+          feedFailure = runSession(kafka, cursors, consumerUuid);
+        }
+      } catch (KafkaException e) {
+        checkRetryable(e);
+        LOGGER.warn("{}: {}; retrying", config, describeFailure(e));
+        if (isFencing(e)) {
+          takeover.recordFencing(System.nanoTime());
+        }
+        Thread.sleep(RETRY_DELAY);
       }
-    } finally {
-      // Without a timeout, this would wait for the calls to an unreachable broker.
-      admin.close(Duration.ZERO);
     }
   }
 
@@ -139,10 +136,15 @@ public final class KafkaRelay {
     }
   }
 
-  private Admin createAdmin() throws RelayException {
+  private KafkaConnection connectToKafka() throws RelayException {
     try {
-      return KafkaClients.createAdmin(config);
+      KafkaConnection kafka = new KafkaConnection(config, consumer.getName());
+      hasConnected = true;
+      return kafka;
     } catch (KafkaException e) {
+      if (hasConnected) {
+        throw e;
+      }
       throw new RelayException("invalid Kafka configuration: " + describeFailure(e), e);
     }
   }
@@ -154,47 +156,27 @@ public final class KafkaRelay {
   }
 
   /** Returns the cluster's refusal, which a newer relay can cause by releasing history. */
-  private ApiException runSession(
-      Topics topics, CursorLog cursors, LostMarkerRecovery recovery, String consumerUuid)
+  private ApiException runSession(KafkaConnection kafka, CursorLog cursors, String consumerUuid)
       throws IOException, InterruptedException {
-    topics.prepareTopics();
+    Topics topics = kafka.getTopics();
+    isTopicNew |= topics.prepareTopics();
     // A reassignment adds replicas temporarily, which must not stop a running relay.
     if (!hasClaimedCursor) {
       topics.checkCursorReplication();
+    }
+    for (String topic : List.of(config.topic(), config.getCursorTopic())) {
+      kafka.getTransactions().checkReadPermission(topics.listPartitions(topic));
     }
     int maxMessageBytes = topics.fetchMaxMessageBytes();
     Producer<byte[], byte[]> producer =
         KafkaClients.createProducer(
             config, consumer.getName(), maxMessageBytes, limits.getTimeout());
     try {
-      recovery.initTransactions(producer);
-      SessionProducer session = new SessionProducer(producer, config);
-      runStartTransaction(() -> commitSessionRecord(session, cursors, consumerUuid));
-      String topicId = topics.fetchTopicId();
-      CommitRecovery.State state;
-      try (CommitRecovery commits = new CommitRecovery(config, topicId, recovery::wasOpenAtStart)) {
-        state = commits.recoverState(cursors, sessionOffset);
-      }
-      String cursor = findStartCursor(topics, state.cursor(), consumerUuid);
-      TransactionalStore store =
-          new TransactionalStore(
-              consumer.withRetryPolicy(
-                  RetryPolicy.withoutTimeout(problem -> LOGGER.warn("{}; retrying", problem))),
-              session,
-              cursors,
-              recovery,
-              topicId,
-              new UnstableRanges(topics, cursors, recovery, state.unstableRanges()),
-              new EventEncoder(
-                  config,
-                  maxMessageBytes,
-                  () -> checkMessageLimit(topics, maxMessageBytes),
-                  selectPartitionCount(topics, state.partitionCount())),
-              CursorRecord.of(consumerUuid, relayId, cursor),
-              limits,
-              eventCountListener);
-      runStartTransaction(() -> store.claimCursor(state));
+      producer.initTransactions();
+      SessionProducer session = new SessionProducer(producer, config, kafka.getTransactions());
+      TransactionalStore store = openStore(kafka, session, cursors, consumerUuid, maxMessageBytes);
       hasClaimedCursor = true;
+      isTopicNew = false;
       LOGGER.info("relaying consumer [{}] to topic [{}]", consumer.getName(), config.topic());
       new FeedProcessor(
               consumer, () -> ReadOptions.DEFAULT.withMaxEventCount(limits.getMaxEventCount()))
@@ -212,6 +194,48 @@ public final class KafkaRelay {
     } finally {
       producer.close(CLOSE_TIMEOUT);
     }
+  }
+
+  /** Rewrites the cursor under this relay's id, together with the events that Kafka discarded. */
+  private TransactionalStore openStore(
+      KafkaConnection kafka,
+      SessionProducer producer,
+      CursorLog cursors,
+      String consumerUuid,
+      int maxMessageBytes)
+      throws IOException, InterruptedException {
+    Topics topics = kafka.getTopics();
+    String topicId = topics.fetchTopicId();
+    SessionRecovery recovery =
+        new SessionRecovery(kafka, config.topic(), topicId, cursors, producer);
+    runStartTransaction(
+        () ->
+            sessionOffset =
+                recovery.commitSessionRecord(CursorRecord.of(consumerUuid, relayId, null)));
+    CommitRecovery.State state = recovery.recoverState(sessionOffset);
+    CursorRecord cursor = findStartCursor(recovery, state.cursor(), consumerUuid);
+    int partitionCount = selectPartitionCount(topics, state.partitionCount());
+    PageWriter writer =
+        new PageWriter(producer, cursors, topicId, partitionCount, state.cursorOffset());
+    runStartTransaction(() -> recovery.abortOpenTransactions(writer, cursor, state.undelivered()));
+
+    FeedConsumer retryingConsumer =
+        consumer.withRetryPolicy(
+            RetryPolicy.withoutTimeout(problem -> LOGGER.warn("{}; retrying", problem)));
+    IntFunction<EventEncoder> encoderFactory =
+        count ->
+            new EventEncoder(
+                config, maxMessageBytes, () -> checkMessageLimit(topics, maxMessageBytes), count);
+    List<ProducerRecord<byte[], byte[]>> events =
+        recovery.readUndeliveredEvents(state.undelivered(), retryingConsumer, encoderFactory);
+    runStartTransaction(() -> writer.commitEvents(cursor, events, state.undelivered().page()));
+    return new TransactionalStore(
+        retryingConsumer,
+        writer,
+        encoderFactory.apply(partitionCount),
+        CursorRecord.of(consumerUuid, relayId, cursor.cursor()),
+        limits,
+        eventCountListener);
   }
 
   /** Such a transaction cannot shrink, so it gets a longer timeout if it expires. */
@@ -246,8 +270,7 @@ public final class KafkaRelay {
     int currentCount = topics.listPartitions(config.topic()).size();
     if (storedCount == 0
         || storedCount >= currentCount
-        || Objects.equals(config.partitionCount(), currentCount)
-        || !topics.hasRecords()) {
+        || Objects.equals(config.partitionCount(), currentCount)) {
       return currentCount;
     }
     LOGGER.warn(
@@ -260,27 +283,19 @@ public final class KafkaRelay {
     return storedCount;
   }
 
-  private void commitSessionRecord(SessionProducer session, CursorLog cursors, String consumerUuid)
-      throws InterruptedException {
-    CursorRecord owner = CursorRecord.of(consumerUuid, relayId, null);
-    session.beginTransaction();
-    long offset =
-        session.writeRecords(List.of(cursors.createSessionRecord(owner))).getFirst().offset();
-    session.commitTransaction();
-    sessionOffset = offset;
-  }
-
-  private @Nullable String findStartCursor(
-      Topics topics, @Nullable CursorRecord stored, String consumerUuid)
+  private CursorRecord findStartCursor(
+      SessionRecovery recovery, @Nullable CursorRecord stored, String consumerUuid)
       throws RelayException, InterruptedException {
     if (stored != null
         && (stored.consumerUuid().equals(consumerUuid)
             || formerConsumerUuids.contains(stored.consumerUuid()))) {
-      return stored.cursor();
+      // The cursor of a restored consumer's predecessor stays valid if the restore is repeated.
+      return CursorRecord.of(
+          stored.cursor() == null ? consumerUuid : stored.consumerUuid(), relayId, stored.cursor());
     }
     if (consumerUuid.equals(config.acceptedConsumerUuid())
-        || (stored == null && !topics.hasRecords())) {
-      return null;
+        || (stored == null && (isTopicNew || !recovery.hasRecords()))) {
+      return CursorRecord.of(consumerUuid, relayId, null);
     }
     String problem =
         stored == null

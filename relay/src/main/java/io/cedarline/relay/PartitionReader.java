@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.cedarline.relay.EventOffsets.Range;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,15 @@ final class PartitionReader implements AutoCloseable {
   /** A deposed leader answers with an old offset, so the result is only a lower bound. */
   long fetchEndOffset(TopicPartition partition) {
     return consumer.endOffsets(List.of(partition)).values().iterator().next();
+  }
+
+  Map<TopicPartition, Long> fetchEndOffsets(Collection<TopicPartition> partitions) {
+    return consumer.endOffsets(partitions);
+  }
+
+  /** Returns the first offset that retention has left. */
+  long fetchStartOffset(TopicPartition partition) {
+    return consumer.beginningOffsets(List.of(partition)).values().iterator().next();
   }
 
   /** Waits until all records before {@code endOffset} are readable. Deleted ones are skipped. */

@@ -1,22 +1,17 @@
 package io.cedarline.relay;
 
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
-import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.CreateTopicsOptions;
 import org.apache.kafka.clients.admin.CreateTopicsResult;
-import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
-import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
@@ -59,9 +54,13 @@ final class Topics {
     this.config = config;
   }
 
-  /** Creates the topics that are missing, and checks that the cursor cannot expire. */
-  void prepareTopics() throws RelayException, InterruptedException {
-    if (!exists(config.topic())) {
+  /**
+   * Creates the topics that are missing, and checks that the cursor cannot expire. Returns whether
+   * it created the event topic.
+   */
+  boolean prepareTopics() throws RelayException, InterruptedException {
+    boolean createsEventTopic = !exists(config.topic());
+    if (createsEventTopic) {
       Integer partitionCount = config.partitionCount();
       if (partitionCount == null) {
         throw new RelayException(
@@ -87,6 +86,7 @@ final class Topics {
           "[cleanup.policy] of topic [%s] is [%s], so the cursor could expire; set it to [compact]"
               .formatted(cursorTopic, policy));
     }
+    return createsEventTopic;
   }
 
   /** Checks that the cursor survives every failure of brokers that the events survive. */
@@ -106,51 +106,10 @@ final class Topics {
     return Integer.parseInt(fetchSetting(config.topic(), TopicConfig.MAX_MESSAGE_BYTES_CONFIG));
   }
 
-  /** Returns whether the event topic has ever been written. */
-  boolean hasRecords() throws InterruptedException {
-    return fetchEndOffsets().values().stream().anyMatch(offset -> offset > 0);
-  }
-
   List<TopicPartition> listPartitions(String topic) throws InterruptedException {
     return fetchPartitions(topic).stream()
         .map(partition -> new TopicPartition(topic, partition.partition()))
         .toList();
-  }
-
-  /** Returns the high watermark of each partition of the event topic. */
-  Map<Integer, Long> fetchEndOffsets() throws InterruptedException {
-    return fetchOffsets(
-        fetchPartitions(config.topic()).stream().map(TopicPartitionInfo::partition).toList(),
-        OffsetSpec.latest(),
-        IsolationLevel.READ_UNCOMMITTED);
-  }
-
-  /** Returns the last stable offsets of {@code partitions} of the event topic. */
-  Map<Integer, Long> fetchStableOffsets(Collection<Integer> partitions)
-      throws InterruptedException {
-    return fetchOffsets(partitions, OffsetSpec.latest(), IsolationLevel.READ_COMMITTED);
-  }
-
-  /** Returns the first offsets that retention has left in {@code partitions} of the event topic. */
-  Map<Integer, Long> fetchStartOffsets(Collection<Integer> partitions) throws InterruptedException {
-    return fetchOffsets(partitions, OffsetSpec.earliest(), IsolationLevel.READ_UNCOMMITTED);
-  }
-
-  private Map<Integer, Long> fetchOffsets(
-      Collection<Integer> partitions, OffsetSpec spec, IsolationLevel isolationLevel)
-      throws InterruptedException {
-    if (partitions.isEmpty()) {
-      return Map.of();
-    }
-    Map<TopicPartition, OffsetSpec> request = new HashMap<>();
-    partitions.forEach(
-        partition -> request.put(new TopicPartition(config.topic(), partition), spec));
-    return await(admin.listOffsets(request, new ListOffsetsOptions(isolationLevel)).all())
-        .entrySet()
-        .stream()
-        .collect(
-            Collectors.toMap(
-                result -> result.getKey().partition(), result -> result.getValue().offset()));
   }
 
   private boolean exists(String topic) throws InterruptedException {

@@ -8,11 +8,15 @@ import io.cedarline.acceptance.client.EditLoad.Edit;
 import io.cedarline.acceptance.fixture.CommandProcess;
 import io.cedarline.acceptance.fixture.Polling;
 import io.cedarline.acceptance.fixture.TestCluster;
+import io.cedarline.client.Write;
+import io.cedarline.client.WriteResult;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -48,66 +52,76 @@ class KafkaLostCommitIT {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "events, events, true",
-    "cursor, cursor.cursors, true",
-    "denied, denied.cursors, false"
-  })
-  void anAbortAfterALostCommitMarkerLosesAndRepeatsNothing(
-      String name, String failingTopic, boolean canRead) throws Exception {
-    loseCommitMarker(name, failingTopic, canRead);
-    killRelayBeforeCommit(name);
+  @CsvSource({"idle, idle, false", "killed, killed.cursors, true"})
+  void repairsALostCommitMarkerWithoutFurtherEdits(
+      String name, String failingTopic, boolean killsRelay) throws Exception {
+    loseCommitMarker(name, failingTopic);
+    if (killsRelay) {
+      killRelayAndStartBroker(failingTopic);
+      fixture.startRelay();
+    } else {
+      failingBroker = broker.startNode(FAILING_BROKER_ID);
+    }
+    fixture.checkTopic(edits);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"events, events", "cursor, cursor.cursors"})
+  void anAbortAfterALostCommitMarkerLosesAndRepeatsNothing(String name, String failingTopic)
+      throws Exception {
+    loseCommitMarker(name, failingTopic);
+    killRelayAndStartBroker(failingTopic);
+    killNextRelayInTransaction(failingTopic);
+    broker.setReadPermission(name, false);
+    assertExit(fixture.startRelay(), 1, "[Read] permission for topic [" + name + "]");
+    broker.setReadPermission(name, true);
     awaitSession(fixture.startRelay(), 1).kill();
     awaitSession(fixture.startRelay(), 1);
-    broker.setReadPermission(name, true);
     fixture.checkTopic(edits);
   }
 
   @ParameterizedTest
   @CsvSource({"discarded, true", "open, false"})
-  void stopsIfUnreadableRecordsHaveExpired(String name, boolean aborts) throws Exception {
-    loseCommitMarker(name, name, true);
+  void resendsExpiredRecordsFromTheFeed(String name, boolean aborts) throws Exception {
+    loseCommitMarker(name, name);
+    killRelayAndStartBroker(name);
     if (aborts) {
-      killRelayBeforeCommit(name);
-    } else {
-      relay.kill();
-      edits.add(fixture.writeEdit(3));
+      killNextRelayInTransaction(name);
     }
+    edits.add(fixture.writeEdit(3));
     broker.deleteRecords(name);
-    for (int i = 0; i < 2; i++) {
-      assertExit(fixture.startRelay(), 1, "offsets 2 to 2 of partition [" + name + "-0]");
-    }
-    broker.writeTombstone(name + ".cursors", name + "/offsets");
-    awaitSession(fixture.startRelay(), 1);
-    fixture.checkTopic(List.of(edits.getLast()));
-  }
-
-  @Test
-  void stopsUntilItMayReadDiscardedRecords() throws Exception {
-    String name = "unreadable";
-    loseCommitMarker(name, name, false);
-    killRelayBeforeCommit(name);
-    assertExit(fixture.startRelay(), 1, "grant the relay [Read]");
-    broker.setReadPermission(name, true);
+    assertThat(broker.readTopic(name, "read_committed")).as("the other partition").isNotEmpty();
     awaitSession(fixture.startRelay(), 1);
     fixture.checkTopic(edits);
   }
 
-  private void loseCommitMarker(String name, String failingTopic, boolean canRead)
-      throws Exception {
+  @Test
+  void stopsIfTheEventsOfAnOpenCursorHaveExpired() throws Exception {
+    String name = "unknown";
+    loseCommitMarker(name, name + ".cursors");
+    killRelayAndStartBroker(name + ".cursors");
+    broker.deleteRecords(name);
+    for (int i = 0; i < 2; i++) {
+      assertExit(fixture.startRelay(), 1, "nothing shows whether readers received them");
+    }
+    broker.writeTombstone(name + ".cursors", name + "/offsets");
+    awaitSession(fixture.startRelay(), 1);
+    fixture.checkTopic(edits);
+  }
+
+  /** Leaves the broker stopped. If the event topic fails, its second partition gets the marker. */
+  private void loseCommitMarker(String name, String failingTopic) throws Exception {
     // No timeout may end the transaction while the proxy delays its commit.
     Path properties =
         Files.writeString(directory.resolve("kafka.properties"), "transaction.timeout.ms=600000");
     fixture = new RelayFixture(cluster, broker, directory, name);
-    boolean losesEventMarker = failingTopic.equals(name);
-    fixture.createTopics(
-        losesEventMarker ? FAILING_BROKER_ID : 1, losesEventMarker ? 1 : FAILING_BROKER_ID);
-    broker.setReadPermission(name, canRead);
+    if (failingTopic.equals(name)) {
+      fixture.createTopics(Map.of(0, List.of(FAILING_BROKER_ID), 1, List.of(1)), 1);
+    } else {
+      fixture.createTopics(1, FAILING_BROKER_ID);
+    }
     relay = awaitSession(fixture.startRelay("--kafka-config=" + properties), 1);
-    edits.add(fixture.writeEdit(1));
-    Polling.waitUntil("the first event has its marker", () -> broker.fetchEndOffset(name) == 2);
-
-    interceptCommitOfEvents(
+    interceptEndOfWrites(
         name,
         request -> {
           failingBroker.close();
@@ -115,7 +129,14 @@ class KafkaLostCommitIT {
           broker.getProxy().removeInterceptors();
           return request;
         });
-    edits.add(fixture.writeEdit(2));
+    List<Write> writes =
+        IntStream.range(0, 200)
+            .mapToObj(i -> Write.upsert(name, "L" + i, "{\"price\":1}"))
+            .toList();
+    for (WriteResult result : fixture.getClient().writeBulk(writes)) {
+      WriteResult.Saved saved = (WriteResult.Saved) result;
+      edits.add(new Edit(saved.id(), saved.eventId(), saved.seqNo(), 1));
+    }
     Polling.waitUntil(
         "the coordinator has dropped the marker",
         () ->
@@ -126,26 +147,28 @@ class KafkaLostCommitIT {
                     line ->
                         line.contains("find leader endpoint")
                             && line.contains(failingTopic + "-0")));
-    failingBroker = broker.startNode(FAILING_BROKER_ID);
-    if (canRead || !losesEventMarker) {
-      assertThat(broker.hasOpenTransaction(failingTopic)).as("the marker is lost").isTrue();
-    }
   }
 
-  private void killRelayBeforeCommit(String name) throws Exception {
-    interceptCommitOfEvents(
-        name,
+  private void killRelayAndStartBroker(String failingTopic) throws Exception {
+    relay.kill();
+    failingBroker = broker.startNode(FAILING_BROKER_ID);
+    assertThat(broker.hasOpenTransaction(failingTopic)).as("the marker is lost").isTrue();
+  }
+
+  private void killNextRelayInTransaction(String topic) throws Exception {
+    interceptEndOfWrites(
+        topic,
         _ -> {
           broker.getProxy().removeInterceptors();
           relay.kill();
           throw new IOException("the request is dropped");
         });
-    edits.add(fixture.writeEdit(3));
+    relay = fixture.startRelay();
     Polling.waitUntil("the relay is killed", () -> !relay.process().isAlive());
   }
 
-  /** Forwards the commits of transactions without events. */
-  private static void interceptCommitOfEvents(String topic, KafkaProxy.Interceptor interceptor)
+  /** Forwards the ends of transactions that have not written to the first partition of topic. */
+  private static void interceptEndOfWrites(String topic, KafkaProxy.Interceptor interceptor)
       throws Exception {
     long endOffset = broker.fetchEndOffset(topic);
     broker

@@ -1,6 +1,5 @@
 package io.cedarline.acceptance.client;
 
-import static io.cedarline.acceptance.client.RelayFixture.assertExit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
@@ -28,7 +27,7 @@ class KafkaLostMarkerIT {
 
   /** The three cases share one broker outage, which has to outlast the transaction timeout. */
   @Test
-  void writesLostAbortMarkersAndStopsIfTheOutcomeIsUnknown() throws Exception {
+  void repairsLostAbortMarkersEvenIfTheCoordinatorHasForgottenTheOutcome() throws Exception {
     broker.createTransactionLog();
     CommandProcess failingBroker = broker.addBroker(FAILING_BROKER_ID);
     try (RelayFixture both = createFixture("both", FAILING_BROKER_ID);
@@ -53,7 +52,7 @@ class KafkaLostMarkerIT {
       failingBroker.kill();
       List<Edit> bothEdits = bothLoad.stopAndGetEdits();
       List<Edit> eventsEdits = eventsLoad.stopAndGetEdits();
-      unknownLoad.stopAndGetEdits();
+      List<Edit> unknownEdits = unknownLoad.stopAndGetEdits();
       // A new epoch aborts the transaction, and erases its outcome from the coordinator.
       startProducerEpoch("unknown");
       awaitAbort("both");
@@ -65,11 +64,11 @@ class KafkaLostMarkerIT {
 
       bothRelay.resume();
       eventsRelay.resume();
-      CommandProcess restarted = unknown.startRelay();
+      unknown.startRelay();
       assertAll(
           () -> events.checkTopic(eventsEdits),
           () -> both.checkTopic(bothEdits),
-          () -> assertExit(restarted, 1, "partition [unknown-0], whose outcome is [UNKNOWN]"));
+          () -> unknown.checkTopic(unknownEdits));
     }
   }
 

@@ -23,8 +23,6 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The start of a session after a kill, a takeover, an outage or a restore. */
 class KafkaRelayRestartIT {
@@ -138,10 +136,9 @@ class KafkaRelayRestartIT {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void anIdleRelayRecordsThatItsEventsHaveBecomeReadable(boolean pauses) throws Exception {
-    String name = "shared-" + pauses;
+  @Test
+  void eventsBehindAnotherTransactionAreNeitherLostNorRepeatedOnceTheyExpire() throws Exception {
+    String name = "shared";
     try (RelayFixture fixture = new RelayFixture(cluster, broker, directory, name);
         Producer<String, String> producer = broker.createProducer("other")) {
       CommandProcess relay = awaitSession(fixture.startRelay("--partitions=1"), 1);
@@ -149,25 +146,19 @@ class KafkaRelayRestartIT {
       producer.beginTransaction();
       producer.send(new ProducerRecord<>(name, "key", "value")).get();
       fixture.writeEdit(1);
-      Polling.waitUntil("the event is recorded as unstable", () -> hasUnstableEvents(name));
-      if (pauses) {
-        cluster.getClient().send("POST", "/_feed/" + name + "/_pause", null).requireSuccess();
-        // The read in progress ends meanwhile.
-        Thread.sleep(Duration.ofSeconds(2));
-      }
-      producer.abortTransaction();
-      Polling.waitUntil("the event is recorded as stable", () -> !hasUnstableEvents(name));
+      Polling.waitUntil(
+          "the event is committed",
+          () ->
+              fixture.getClient().getConsumer(name).fetchStatus().path("lag_events").asInt(-1)
+                  == 0);
       relay.kill();
+      producer.abortTransaction();
+      Polling.waitUntil(
+          "the event is readable", () -> broker.readTopic(name, "read_committed").size() == 1);
       broker.deleteRecords(name);
       awaitSession(fixture.startRelay(), 1);
+      fixture.checkTopic(List.of(fixture.writeEdit(2)));
     }
-  }
-
-  private static boolean hasUnstableEvents(String name) throws Exception {
-    return broker.readTopic(name + ".cursors", "read_committed").reversed().stream()
-        .filter(record -> record.key().equals(name + "/offsets"))
-        .limit(1)
-        .anyMatch(record -> record.value().contains("\"earlier\":[{"));
   }
 
   @Test

@@ -78,7 +78,7 @@ class KafkaStaleRequestIT {
 
       broker
           .getProxy()
-          .setInterceptor(ApiKeys.LIST_OFFSETS, KafkaStaleRequestIT::askForEarliestCursorOffset);
+          .setInterceptor(ApiKeys.LIST_OFFSETS, request -> askForEarliestOffset(request, true));
       assertThat(broker.readTopic("stale.cursors", "read_uncommitted")).isEmpty();
       awaitSession(fixture.startRelay(), 1);
       edits.add(fixture.writeEdit(2));
@@ -86,11 +86,24 @@ class KafkaStaleRequestIT {
     }
   }
 
+  @Test
+  void anOldEndOffsetOfTheEventTopicDoesNotHideItsRecords() throws Exception {
+    try (RelayFixture fixture = new RelayFixture(cluster, broker, directory, "hidden")) {
+      fixture.createTopics(1, 1);
+      broker.writeTombstone("hidden", "earlier");
+      broker
+          .getProxy()
+          .setInterceptor(ApiKeys.LIST_OFFSETS, request -> askForEarliestOffset(request, false));
+      assertThat(broker.fetchEndOffset("hidden")).isZero();
+      RelayFixture.assertExit(fixture.startRelay(), 1, "--accept-consumer");
+    }
+  }
+
   /** The broker then answers like a leader that was deposed before the first record. */
-  private static byte[] askForEarliestCursorOffset(byte[] request) {
+  private static byte[] askForEarliestOffset(byte[] request, boolean isCursorTopic) {
     String text = new String(request, ISO_8859_1);
     int latestTimestampIndex = text.lastIndexOf(Character.toString(0xff).repeat(Long.BYTES) + "\0");
-    if (text.contains(".cursors") && latestTimestampIndex >= 0) {
+    if (text.contains(".cursors") == isCursorTopic && latestTimestampIndex >= 0) {
       ByteBuffer.wrap(request).putLong(latestTimestampIndex, ListOffsetsRequest.EARLIEST_TIMESTAMP);
     }
     return request;

@@ -45,7 +45,12 @@ final class RelayFixture implements AutoCloseable {
 
   /** Creates both topics with one partition and one replica. */
   void createTopics(int eventBrokerId, int cursorBrokerId) throws Exception {
-    NewTopic eventTopic = new NewTopic(name, Map.of(0, List.of(eventBrokerId)));
+    createTopics(Map.of(0, List.of(eventBrokerId)), cursorBrokerId);
+  }
+
+  void createTopics(Map<Integer, List<Integer>> eventReplicas, int cursorBrokerId)
+      throws Exception {
+    NewTopic eventTopic = new NewTopic(name, eventReplicas);
     NewTopic cursorTopic =
         new NewTopic(name + ".cursors", Map.of(0, List.of(cursorBrokerId)))
             .configs(Map.of("cleanup.policy", "compact"));

@@ -62,15 +62,12 @@ public final class FeedProcessor {
       while (true) {
         FeedPage page = awaitPage(nextPage, committer);
         if (page == null) {
-          store.handleIdleRead();
           continue;
         }
         nextPage = threads.submit(() -> readPage(page.endCursor()));
         if (page.hasAdvanced()) {
           store.storePage(page);
           uncommittedCursor.set(page.endCursor());
-        } else {
-          store.handleIdleRead();
         }
       }
     } finally {

@@ -16,9 +16,4 @@ public interface FeedStore<E extends Exception> {
    * throw unless the stored cursor is the page's start cursor: that fences a second process.
    */
   void storePage(FeedPage page) throws E;
-
-  /**
-   * Called after each read that has left the cursor unchanged, and periodically during a long one.
-   */
-  default void handleIdleRead() throws E {}
 }

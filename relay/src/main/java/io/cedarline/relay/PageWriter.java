@@ -1,0 +1,64 @@
+package io.cedarline.relay;
+
+import java.util.List;
+import java.util.Set;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes the transactions that have a cursor. A call returns only if every partition has the commit
+ * marker, so only the latest page can be undelivered, and the feed still retains it. The relay's
+ * thread owns an instance.
+ */
+final class PageWriter {
+  private final SessionProducer producer;
+  private final CursorLog cursors;
+  private final String topicId;
+  private final int partitionCount;
+  private long cursorOffset;
+
+  PageWriter(
+      SessionProducer producer,
+      CursorLog cursors,
+      String topicId,
+      int partitionCount,
+      long cursorOffset) {
+    this.producer = producer;
+    this.cursors = cursors;
+    this.topicId = topicId;
+    this.partitionCount = partitionCount;
+    this.cursorOffset = cursorOffset;
+  }
+
+  /** {@code events} are all those of {@code page} that belong to their partitions. */
+  void commitEvents(
+      CursorRecord cursor,
+      List<ProducerRecord<byte[], byte[]>> events,
+      @Nullable PageReference page)
+      throws InterruptedException {
+    beginTransaction(cursor);
+    commitTransaction(EventOffsets.of(topicId, producer.writeRecords(events), page));
+  }
+
+  /** Commits {@code offsets} without writing to the event topic. */
+  void commitOffsets(CursorRecord cursor, EventOffsets offsets) throws InterruptedException {
+    beginTransaction(cursor);
+    commitTransaction(offsets);
+  }
+
+  private void beginTransaction(CursorRecord cursor) throws InterruptedException {
+    producer.beginTransaction();
+    cursorOffset =
+        producer.writeRecord(cursors.createCursorRecord(cursor, cursorOffset, partitionCount));
+  }
+
+  private void commitTransaction(EventOffsets offsets) throws InterruptedException {
+    producer.writeRecord(cursors.createOffsetsRecord(offsets));
+    Set<TopicPartition> unmarkedPartitions = producer.commitTransaction();
+    if (unmarkedPartitions.contains(cursors.getPartition())) {
+      cursors.writeConfirmation(cursorOffset);
+    }
+    SessionProducer.requireMarkers(unmarkedPartitions);
+  }
+}
