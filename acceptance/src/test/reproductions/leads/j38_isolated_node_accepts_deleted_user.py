@@ -33,8 +33,12 @@ def main():
             if not CONTROL:
                 cluster.restart(cluster.nodes[2])
             wait_until(lambda: get_status("/"), 120, "open HTTP port of n2")
-            if served_paths := [path for path in PATHS if get_status(path) == 200]:
+            if served_paths := [path for path in PATHS[1:] if get_status(path) == 200]:
                 return f"the deleted user gets 200 for {served_paths}"
+            path = "/_cluster/health?level=indices"
+            health = cluster.send_request(2, "GET", path, login=f"alice:{PASSWORD}")[1]
+            if health["status"] != "red" or "listings" in str(health):
+                return f"the deleted user gets more than the status and counts: {health}"
 
 
 run_reproduction(main)

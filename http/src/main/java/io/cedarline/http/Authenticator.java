@@ -13,10 +13,14 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Maps an {@code Authorization} header to a principal. No error quotes the header. Thread-safe. */
 record Authenticator(Map<String, Principal> configuredKeys, CredentialVerifier verifier) {
+  /** Keeps health and metrics within the timeouts of load balancers and scrapers. */
+  private static final long CONFIRMATION_TIMEOUT_MILLIS = 1000;
+
   /** Completes with the principal, or fails with a 401, or with the verifier's error. */
   CompletableFuture<Authentication> authenticate(@Nullable String header, InetAddress client) {
     if (header == null) {
@@ -44,11 +48,25 @@ record Authenticator(Map<String, Principal> configuredKeys, CredentialVerifier v
     if (request.getRoute().skipsCredentialConfirmation()) {
       return handler.handle(request).whenComplete((_, _) -> request.checkCredential());
     }
-    return (request.isAdministrativeChange()
-            ? verifier.awaitLatestCredentials()
-            : verifier.awaitAcknowledgedCredentials())
-        .thenRun(request::checkCredential)
-        .thenComposeAsync(_ -> handler.handle(request), request.getExecutor());
+    CompletableFuture<RestHandler> selection =
+        (request.isAdministrativeChange()
+                ? verifier.awaitLatestCredentials()
+                : verifier.awaitAcknowledgedCredentials())
+            .thenApply(_ -> handler);
+    RestHandler unconfirmedHandler = request.getRoute().unconfirmedHandler();
+    if (unconfirmedHandler != null) {
+      selection =
+          selection
+              .exceptionally(_ -> unconfirmedHandler)
+              .completeOnTimeout(
+                  unconfirmedHandler, CONFIRMATION_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+    }
+    return selection.thenComposeAsync(
+        selected -> {
+          request.checkCredential();
+          return selected.handle(request);
+        },
+        request.getExecutor());
   }
 
   private CompletableFuture<Authentication> verifyApiKey(String key) {

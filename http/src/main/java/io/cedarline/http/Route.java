@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An endpoint.
@@ -23,6 +24,7 @@ import java.util.function.Consumer;
  *
  * @param name the first method and the first path template, for metrics
  * @param role what a client needs for this route; there is no default
+ * @param unconfirmedHandler answers instead of a 503 if the credential cannot be confirmed
  * @param overloadListener receives the path parameters of a request that gets a 429 before its
  *     handler has returned
  */
@@ -35,6 +37,7 @@ public record Route(
     Set<String> parameters,
     boolean acceptsBody,
     boolean skipsCredentialConfirmation,
+    @Nullable RestHandler unconfirmedHandler,
     Consumer<Map<String, String>> overloadListener,
     RestHandler handler) {
 
@@ -56,6 +59,7 @@ public record Route(
     private final Set<String> parameters = new HashSet<>(ResponseFormat.PARAMETERS);
     private boolean acceptsBody;
     private boolean skipsCredentialConfirmation;
+    private @Nullable RestHandler unconfirmedHandler;
     private Consumer<Map<String, String>> overloadListener = _ -> {};
 
     private Builder(Role role, boolean isPublic, List<Method> methods) {
@@ -87,11 +91,20 @@ public record Route(
     }
 
     /**
-     * Declares a read that does not wait for a confirmation of its credential: one that a fence
-     * refuses after a change to a credential, or one that must answer without a quorum.
+     * Declares a read that does not wait for a confirmation of its credential, because a fence
+     * refuses it after a change to a credential.
      */
     public Builder withoutCredentialConfirmation() {
       skipsCredentialConfirmation = true;
+      return this;
+    }
+
+    /**
+     * Declares a read that must answer without a quorum. A deleted credential can reach {@code
+     * handler}.
+     */
+    public Builder withUnconfirmedHandler(RestHandler handler) {
+      unconfirmedHandler = handler;
       return this;
     }
 
@@ -112,6 +125,7 @@ public record Route(
           Set.copyOf(parameters),
           acceptsBody,
           skipsCredentialConfirmation,
+          unconfirmedHandler,
           overloadListener,
           handler);
     }

@@ -2,8 +2,10 @@ package io.cedarline.acceptance.security;
 
 import static io.cedarline.acceptance.fixture.ApiAssertions.assertError;
 import static io.cedarline.acceptance.fixture.ApiAssertions.assertStatus;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.acceptance.fixture.TestCluster;
 import io.cedarline.cli.launcher.ManagedProcess;
 import io.cedarline.client.http.ApiClient;
@@ -134,7 +136,13 @@ class FenceIT {
     ManagedProcess staleNode = cluster.getNode(2);
     ApiClient client = revokeKeyAndIsolateNode(staleNode, "/offers/_mapping");
     try {
-      assertThat(client.get("/_metrics").status()).isEqualTo(200);
+      assertThat(client.get("/_metrics").body())
+          .asString(UTF_8)
+          .contains("cedarline_shards{", "cedarline_replicas{")
+          .doesNotContain("cedarline_disk_usable_bytes");
+      JsonNode health = assertStatus(client.get("/_cluster/health?level=indices"), 200);
+      assertThat(health.path("status").asText()).isEqualTo("red");
+      assertThat(health.toString()).doesNotContain("offers");
       for (String path : List.of("/_tasks", "/offers/_mapping?local=true")) {
         assertError(client.get(path), 503, "no_quorum_exception");
         assertThat(staleNode.getClient().get(path).status()).isEqualTo(200);

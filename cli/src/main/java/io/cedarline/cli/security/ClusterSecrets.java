@@ -4,6 +4,7 @@ import static io.cedarline.cli.security.SecurityDirectory.AUTHORITY_FILE;
 import static io.cedarline.cli.security.SecurityDirectory.CERTIFICATE_FILE;
 import static io.cedarline.cli.security.SecurityDirectory.KEY_FILE;
 import static io.cedarline.cli.security.SecurityDirectory.KEY_TABLE_FILE;
+import static io.cedarline.cli.security.SecurityDirectory.SINK_KEY_FILE;
 
 import io.cedarline.cli.support.TextFiles;
 import io.cedarline.common.security.ApiKeys;
@@ -15,9 +16,11 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import javax.crypto.KeyGenerator;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 
 /**
@@ -74,6 +77,8 @@ public record ClusterSecrets(Path directory) {
             getNodeDirectory(node.name()),
             authority.issue(node.name(), node.hosts(), purposes, validity),
             List.of(ADMIN));
+        TextFiles.writePrivateText(
+            getNodeDirectory(node.name()).resolve(SINK_KEY_FILE), readOrCreateSinkKey());
       }
       // No node name has a blank, so a queue's certificate cannot pass for a node's.
       for (CertificateSubject queue : queues) {
@@ -106,6 +111,17 @@ public record ClusterSecrets(Path directory) {
     TextFiles.writePrivateText(keyFile, PemFiles.formatPrivateKey(authority.key()));
     Files.writeString(getAuthorityFile(), PemFiles.formatCertificate(authority.certificate()));
     return authority;
+  }
+
+  private String readOrCreateSinkKey() throws GeneralSecurityException, IOException {
+    Path file = directory.resolve(SINK_KEY_FILE);
+    if (!Files.exists(file)) {
+      KeyGenerator generator = KeyGenerator.getInstance("AES");
+      generator.init(256);
+      TextFiles.writePrivateText(
+          file, HexFormat.of().formatHex(generator.generateKey().getEncoded()) + "\n");
+    }
+    return TextFiles.readText(file);
   }
 
   private void writeProcessFiles(

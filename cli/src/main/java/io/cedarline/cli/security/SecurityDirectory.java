@@ -1,8 +1,10 @@
 package io.cedarline.cli.security;
 
+import io.cedarline.cli.support.TextFiles;
 import io.cedarline.common.security.TlsIdentity;
 import io.cedarline.http.ServerSecurity;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
@@ -12,8 +14,12 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.PKIXParameters;
 import java.security.cert.TrustAnchor;
 import java.security.cert.X509Certificate;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Collectors;
+import javax.crypto.SecretKey;
+import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
 
 /** The files that secure one node or queue. Reading them finds what would fail every handshake. */
 public record SecurityDirectory(Path path) {
@@ -21,6 +27,7 @@ public record SecurityDirectory(Path path) {
   static final String CERTIFICATE_FILE = "tls.crt";
   static final String KEY_FILE = "tls.key";
   static final String KEY_TABLE_FILE = "api-keys.txt";
+  static final String SINK_KEY_FILE = "sink-credentials.key";
 
   public ServerSecurity read() throws IOException {
     TlsIdentity identity =
@@ -34,7 +41,19 @@ public record SecurityDirectory(Path path) {
         identity.chain().getFirst(),
         path.resolve(CERTIFICATE_FILE));
     checkChain(identity);
-    return new ServerSecurity(identity, KeyTable.read(path.resolve(KEY_TABLE_FILE)));
+    return new ServerSecurity(identity, KeyTable.read(path.resolve(KEY_TABLE_FILE)), readSinkKey());
+  }
+
+  private @Nullable SecretKey readSinkKey() throws IOException {
+    Path file = path.resolve(SINK_KEY_FILE);
+    if (!Files.exists(file)) {
+      return null;
+    }
+    String digits = TextFiles.readText(file).strip();
+    if (!digits.matches("\\p{XDigit}{64}")) {
+      throw new IOException("[" + file + "] must contain 64 hexadecimal digits and nothing else");
+    }
+    return new SecretKeySpec(HexFormat.of().parseHex(digits), "AES");
   }
 
   /** Throws unless {@code key} is the private key of {@code certificate}. */

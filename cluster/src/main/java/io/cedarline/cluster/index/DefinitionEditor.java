@@ -7,6 +7,7 @@ import io.cedarline.cluster.metadata.MetadataCommand;
 import io.cedarline.cluster.routing.Deadline;
 import io.cedarline.cluster.routing.Failures;
 import io.cedarline.cluster.state.ClusterState;
+import io.cedarline.common.runtime.RequestAge;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -19,8 +20,7 @@ import java.util.function.Function;
 public record DefinitionEditor(MetadataClient metadata, Executor executor) {
   public CompletableFuture<ClusterState> submitDerived(
       Function<ClusterState, MetadataCommand> derivation, Deadline deadline) {
-    Deadline resubmissionDeadline =
-        Deadline.after(deadline.clock(), MetadataClient.MAX_RESUBMISSION_DELAY);
+    long startNanos = deadline.clock().getNanoTime();
     return metadata
         .submitPrepared(
             metadata.readLatestState(deadline.getRemaining()).thenApplyAsync(derivation, executor),
@@ -30,9 +30,8 @@ public record DefinitionEditor(MetadataClient metadata, Executor executor) {
               if (!Failures.hasType(failure, ReplaceDefinitions.OUTDATED) || deadline.hasPassed()) {
                 return failedFuture(failure);
               }
-              return resubmissionDeadline.hasPassed()
-                  ? failedFuture(MetadataClient.createSupersededError())
-                  : submitDerived(derivation, deadline);
+              return RequestAge.callRetry(
+                  deadline.clock(), startNanos, () -> submitDerived(derivation, deadline));
             });
   }
 }

@@ -26,6 +26,7 @@ import io.cedarline.common.json.Json;
 import io.cedarline.common.runtime.Clock;
 import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.runtime.Futures;
+import io.cedarline.common.runtime.RequestAge;
 import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.search.parse.JsonOptions;
 import io.cedarline.shard.command.ShardCommand;
@@ -74,39 +75,33 @@ public final class MetadataIndexAdministration implements IndexAdministration {
   @Override
   public CompletableFuture<Boolean> createIndex(String name, ObjectNode body, Duration timeout) {
     Deadline deadline = Deadline.after(clock, timeout);
-    return CompletableFuture.supplyAsync(() -> parseCreation(name, body), editor.executor())
+    CompletableFuture<CreateIndex> command =
+        CompletableFuture.supplyAsync(() -> parseCreation(name, body), editor.executor());
+    return submitCreation(name, command, deadline)
         .thenCompose(
-            command ->
-                submitCreation(command, deadline)
-                    .thenCompose(
-                        _ ->
-                            logInShards(command.definition(), deadline)
-                                .handle((_, failure) -> failure == null)));
+            _ ->
+                logInShards(command.join().definition(), deadline)
+                    .handle((_, failure) -> failure == null));
   }
 
   /** Waits while the index that had this name before may still accept writes. */
-  private CompletableFuture<ClusterState> submitCreation(CreateIndex command, Deadline deadline) {
-    return submitCreation(command, completedFuture(null), deadline);
-  }
-
   private CompletableFuture<ClusterState> submitCreation(
-      CreateIndex command, CompletableFuture<?> precondition, Deadline deadline) {
-    String name = command.definition().name();
+      String name, CompletableFuture<CreateIndex> command, Deadline deadline) {
+    long startNanos = clock.getNanoTime();
     return metadata
-        .submitPrepared(precondition.thenApply(_ -> command), deadline.getRemaining())
+        .submitPrepared(command.thenApply(Function.identity()), deadline.getRemaining())
         .exceptionallyCompose(
             failure -> {
-              if (precondition.isCompletedExceptionally()
+              if (command.isCompletedExceptionally()
                   || !Failures.hasType(failure, FenceWaiter.PENDING)) {
                 return failedFuture(failure);
               }
-              return submitCreation(
-                  command,
+              CompletableFuture<CreateIndex> fencedCommand =
                   fenceWaiter
                       .awaitFenced(change -> change.redirectsWrites(name), deadline)
-                      .thenCompose(
-                          fenced -> fenced ? completedFuture(null) : failedFuture(failure)),
-                  deadline);
+                      .thenCompose(fenced -> fenced ? command : failedFuture(failure));
+              return RequestAge.callRetry(
+                  clock, startNanos, () -> submitCreation(name, fencedCommand, deadline));
             });
   }
 
@@ -132,12 +127,11 @@ public final class MetadataIndexAdministration implements IndexAdministration {
 
   /** Starts again if the name existed when the command was applied, but has been deleted since. */
   private CompletableFuture<ClusterState> createWithDefaults(String name, Deadline deadline) {
-    return CompletableFuture.supplyAsync(
-            () -> parseCreation(name, Json.MAPPER.createObjectNode()), editor.executor())
-        .thenCompose(
-            command ->
-                submitCreation(command, deadline)
-                    .exceptionallyCompose(failure -> ignoreExistingName(name, failure)))
+    CompletableFuture<CreateIndex> command =
+        CompletableFuture.supplyAsync(
+            () -> parseCreation(name, Json.MAPPER.createObjectNode()), editor.executor());
+    return submitCreation(name, command, deadline)
+        .exceptionallyCompose(failure -> ignoreExistingName(name, failure))
         .thenCompose(
             state ->
                 state.containsName(name)

@@ -84,6 +84,7 @@ public final class RoutedMetadataClient implements MetadataClient {
   private CompletableFuture<ClusterState> submitBeforeDeadline(
       CompletableFuture<MetadataCommand> preparation, Deadline deadline) {
     // No attempt starts after the deadline, so each carries a version that was read before it.
+    long startNanos = clock.getNanoTime();
     StateVersion initial = StateVersion.of(getState());
     Deadline resubmissionDeadline = Deadline.after(clock, deadline.limit(MAX_RESUBMISSION_DELAY));
     if (RequestAge.getCurrent().compareTo(MAX_RESUBMISSION_DELAY) > 0) {
@@ -109,7 +110,10 @@ public final class RoutedMetadataClient implements MetadataClient {
                   : stored.thenCompose(
                       _ ->
                           Rejection.isSuperseded(rejection) && !resubmissionDeadline.hasPassed()
-                              ? submitBeforeDeadline(preparation, deadline)
+                              ? RequestAge.callRetry(
+                                  clock,
+                                  startNanos,
+                                  () -> submitBeforeDeadline(preparation, deadline))
                               : failedFuture(rejection.toException()));
             });
   }

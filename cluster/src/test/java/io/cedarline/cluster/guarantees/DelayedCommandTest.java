@@ -86,6 +86,21 @@ class DelayedCommandTest {
     assertThat(deliverDelayedCommands().indices()).containsKey(GuaranteeFixture.INDEX);
   }
 
+  @Test
+  void creationThatWasPausedBeforeItsParsingChangesNothing() {
+    CompletableFuture<Boolean> creation =
+        RequestAge.callHandler(
+            () -> Duration.ofSeconds(10),
+            () ->
+                delayedNode
+                    .getProcess()
+                    .getIndices()
+                    .createIndex("drafts", SimulatedCluster.parseJson("{}"), TIMEOUT));
+
+    assertFailure(creation, MetadataClient.SUPERSEDED);
+    assertThat(deliverDelayedCommands().indices()).doesNotContainKey("drafts");
+  }
+
   private void assertFailure(CompletableFuture<?> result, ErrorType expected) {
     assertThatThrownBy(() -> cluster.await(result))
         .matches(failure -> Failures.hasType(failure, expected));

@@ -9,9 +9,23 @@ public final class RequestAge {
 
   private RequestAge() {}
 
-  /** The age does not extend to asynchronous steps of {@code handler}. */
+  /**
+   * The age does not extend to asynchronous steps, so {@code handler} must begin its metadata
+   * change before it returns, or use {@link #bindCurrent}.
+   */
   public static <T> T callHandler(Supplier<Duration> age, Supplier<T> handler) {
     return ScopedValue.where(AGE, age).call(handler::get);
+  }
+
+  /** Calls {@code retry} with the age of the attempt that began at {@code attemptNanos}. */
+  public static <T> T callRetry(Clock clock, long attemptNanos, Supplier<T> retry) {
+    return callHandler(() -> Duration.ofNanos(clock.getNanoTime() - attemptNanos), retry);
+  }
+
+  /** Returns {@code step} bound to the current request, for a call on any thread. */
+  public static <T> Supplier<T> bindCurrent(Supplier<T> step) {
+    Supplier<Duration> age = AGE.get();
+    return () -> callHandler(age, step);
   }
 
   /** Returns zero outside {@link #callHandler}. */

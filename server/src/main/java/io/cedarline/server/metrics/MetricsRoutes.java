@@ -25,12 +25,16 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** Serves {@code GET /_metrics}. Thread-safe. */
 public final class MetricsRoutes {
+  private static final Set<String> QUORUM_METRICS =
+      Set.of("cedarline_shards", "cedarline_replicas", "cedarline_suspect_replicas");
+
   private final ClusterNode node;
   private final PrometheusRegistry registry = new PrometheusRegistry();
   private final RequestMetrics requests = new RequestMetrics(registry);
@@ -63,7 +67,7 @@ public final class MetricsRoutes {
     router.add(
         Route.of(Role.MONITOR, Method.GET)
             .at("/_metrics")
-            .withoutCredentialConfirmation()
+            .withUnconfirmedHandler(_ -> renderQuorumMetrics().toFuture())
             .handledBy(_ -> joinScrape()));
   }
 
@@ -91,6 +95,19 @@ public final class MetricsRoutes {
     ConsumerMetrics.collect(consumers, gauges);
     List<MetricSnapshot> snapshots = new ArrayList<>(gauges.getSnapshots());
     registry.scrape().forEach(snapshots::add);
+    return renderSnapshots(snapshots);
+  }
+
+  private RestResponse renderQuorumMetrics() {
+    Gauges gauges = new Gauges();
+    ReplicaMetrics.collect(node, gauges);
+    return renderSnapshots(
+        gauges.getSnapshots().stream()
+            .filter(snapshot -> QUORUM_METRICS.contains(snapshot.getMetadata().getName()))
+            .toList());
+  }
+
+  private static RestResponse renderSnapshots(List<MetricSnapshot> snapshots) {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     try {
       PrometheusTextFormatWriter.create().write(output, new MetricSnapshots(snapshots));

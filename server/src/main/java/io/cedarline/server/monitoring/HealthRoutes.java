@@ -17,12 +17,17 @@ import io.cedarline.http.Route;
 import io.cedarline.http.Router;
 import io.cedarline.server.index.IndexChangeRoutes;
 import io.cedarline.server.index.IndexSelection;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
 /** The {@code _cluster/health} endpoint. */
 public final class HealthRoutes {
+  private static final String UNCONFIRMED_PROBLEM =
+      "this node reaches no leader that can confirm the credential, so it shows its other problems"
+          + " and its indices only to a key from [api-keys.txt]";
+
   private final String clusterName;
   private final HealthService healthService;
 
@@ -35,14 +40,15 @@ public final class HealthRoutes {
     router.add(
         Route.of(Role.MONITOR, GET)
             .at("/_cluster/health", "/_cluster/health/{index}")
-            .withoutCredentialConfirmation()
+            .withUnconfirmedHandler(request -> getHealth(request, false))
             .withParameters(HealthCondition.PARAMETERS)
             .withParameters(IndexChangeRoutes.TIMEOUT_PARAMETERS)
             .withParameters("level", "local", "expand_wildcards", "wait_for_events")
-            .handledBy(this::getHealth));
+            .handledBy(request -> getHealth(request, true)));
   }
 
-  private CompletableFuture<RestResponse> getHealth(RestRequest request) {
+  private CompletableFuture<RestResponse> getHealth(
+      RestRequest request, boolean isCredentialConfirmed) {
     String level = request.getParameters().getChoice("level", "cluster", "indices", "shards");
     Predicate<ClusterHealth> condition = HealthCondition.parse(request.getParameters());
     // Metadata changes are applied before they are acknowledged, so no event is ever queued.
@@ -60,7 +66,10 @@ public final class HealthRoutes {
         health -> {
           boolean timedOut = !condition.test(health);
           ObjectNode body = renderCluster(health, timedOut);
-          if (!level.equals("cluster")) {
+          ArrayNode problems = body.putArray("problems");
+          (isCredentialConfirmed ? listProblems(health) : List.of(UNCONFIRMED_PROBLEM))
+              .forEach(problems::add);
+          if (isCredentialConfirmed && !level.equals("cluster")) {
             putIndices(body.putObject("indices"), health, level.equals("shards"));
           }
           return RestResponse.ofJson(timedOut ? 408 : 200, body);
@@ -86,10 +95,13 @@ public final class HealthRoutes {
         .put("number_of_pending_tasks", 0)
         .put("number_of_in_flight_fetch", 0)
         .put("task_max_waiting_in_queue_millis", 0);
-    ArrayNode problems = body.putArray("problems");
-    health.listProblems().forEach(problems::add);
-    DrainStatus.listProblems(health.state(), health.listLeaderlessShards()).forEach(problems::add);
     return body;
+  }
+
+  private static List<String> listProblems(ClusterHealth health) {
+    List<String> problems = new ArrayList<>(health.listProblems());
+    problems.addAll(DrainStatus.listProblems(health.state(), health.listLeaderlessShards()));
+    return problems;
   }
 
   private static void putIndices(ObjectNode target, ClusterHealth health, boolean includesShards) {

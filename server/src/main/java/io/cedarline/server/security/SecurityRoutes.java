@@ -89,9 +89,7 @@ public record SecurityRoutes(
             : credentials
                 .hashPassword(password)
                 .thenApply(hash -> new PutCredential(new Credential(Kind.USER, principal, hash)));
-    return command
-        .thenCompose(change -> submitChange(request, change))
-        .thenApply(RestResponse::ofAcknowledged);
+    return submitChange(request, command).thenApply(RestResponse::ofAcknowledged);
   }
 
   private CompletableFuture<RestResponse> createApiKey(RestRequest request) {
@@ -100,7 +98,7 @@ public record SecurityRoutes(
     body.rejectUnreadKeys();
     String key = ApiKeys.generateKey();
     Credential credential = new Credential(Kind.API_KEY, principal, ApiKeys.computeDigest(key));
-    return submitChange(request, new PutCredential(credential))
+    return submitChange(request, CompletableFuture.completedFuture(new PutCredential(credential)))
         .thenApply(
             _ ->
                 RestResponse.ofJson(200, renderPrincipal(principal).put("api_key", key))
@@ -120,21 +118,25 @@ public record SecurityRoutes(
   }
 
   private CompletableFuture<RestResponse> deleteCredential(RestRequest request, Kind kind) {
-    return submitChange(request, new DeleteCredential(kind, request.getPathParameter("name")))
+    return submitChange(
+            request,
+            CompletableFuture.completedFuture(
+                new DeleteCredential(kind, request.getPathParameter("name"))))
         .thenApply(RestResponse::ofAcknowledged);
   }
 
-  private CompletableFuture<Boolean> submitChange(RestRequest request, MetadataCommand command) {
+  private CompletableFuture<Boolean> submitChange(
+      RestRequest request, CompletableFuture<MetadataCommand> command) {
     String name = request.getPathParameter("name");
     Deadline deadline =
         Deadline.after(
             clock, request.getParameters().getDuration("timeout", MetadataClient.DEFAULT_TIMEOUT));
     return metadata
-        .submit(command, deadline.getRemaining())
+        .submitPrepared(command, deadline.getRemaining())
         .thenRun(
             () ->
                 logger.info(
-                    "[{}] changed a credential: {}", request.getPrincipal().name(), command))
+                    "[{}] changed a credential: {}", request.getPrincipal().name(), command.join()))
         .thenCompose(
             _ ->
                 fenceWaiter.awaitFenced(
