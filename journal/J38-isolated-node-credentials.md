@@ -30,3 +30,8 @@ whether or not the key was deleted, so no implementation keeps both promises. Mo
 ## Cost and limits
 
 On an isolated node, the console, `_cat` and `_tasks` need a key from `api-keys.txt`.
+
+## After 0.3.0
+
+The choice between all and nothing was false. If the confirmation fails or takes over a second, health now has only its status and counts, and
+the metrics only the three gauges of the quorum. The rest is a limit: the node cannot learn of the deletion.

@@ -22,3 +22,16 @@ them; their [directories are private](limits-11-private-data-directories.md) now
 ## Cost and limits
 
 An operator reads the sink's reason in the consumer's status instead.
+
+## After 0.3.0: encrypted credentials
+
+The key need not be stored beside the data: a secured node has a security directory. `certificates` now writes one `sink-credentials.key` to all of them.
+
+| Option | Decision |
+|---|---|
+| Derive the key from the admin key's digest | No new file, but replacing that key would stop every sink. |
+| Encrypt to each node's certificate | A new node or a renewed certificate could not decrypt. |
+| AES-GCM with a random nonce | A repeated `PUT` of a consumer would differ from the stored one, and get a 409. |
+| AES key wrap with padding | Chosen: authenticated, deterministic, and in the JDK. It reveals only that two sinks have equal credentials. |
+
+Stored credentials are not rewritten, because the old log entries would keep them; they must be replaced. Tests: `SinkCipherTest`, `SinkAuthorityIT`.

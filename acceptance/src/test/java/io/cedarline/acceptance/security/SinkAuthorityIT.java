@@ -1,5 +1,6 @@
 package io.cedarline.acceptance.security;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarline.acceptance.fixture.CommandProcess;
@@ -50,6 +51,8 @@ class SinkAuthorityIT {
         send(client, "POST", "/_cluster/bootstrap", "{}");
         send(client, "PUT", "/listings", null);
         send(client, "PUT", "/_feed/audit", consumer);
+        // A repetition must equal the stored, encrypted configuration.
+        send(client, "PUT", "/_feed/audit", consumer);
         send(client, "PUT", "/listings/_doc/L1", "{}");
         Polling.waitUntil(
             "the node refuses the certificate of the sink",
@@ -61,6 +64,10 @@ class SinkAuthorityIT {
                     .asText()
                     .contains("SSLHandshakeException"));
       }
+      assertThat(directory.resolve("data/metadata/cluster-state"))
+          .content(ISO_8859_1)
+          .contains(sinkCluster.getQueue().getUrl().toString())
+          .doesNotContain(sinkCluster.getAccess().queueApiKey());
       String trustOption = "--sink-ca-certificate=" + sinkCluster.getSecrets().getAuthorityFile();
       try (CommandProcess _ = startNode(port, secrets, List.of(trustOption))) {
         assertThat(FeedReader.ofTopic(sinkCluster, "audit").awaitEvents(1))

@@ -8,6 +8,7 @@ import io.cedarline.common.sink.AppendRequest;
 import io.cedarline.common.sink.AppendRequestJson;
 import io.cedarline.common.sink.AppendResponseJson;
 import io.cedarline.common.sink.BatchResult;
+import io.cedarline.feed.SinkCipher;
 import io.cedarline.feed.SinkClient;
 import io.cedarline.feed.SinkConfig;
 import io.netty.buffer.Unpooled;
@@ -44,6 +45,7 @@ public final class HttpSinkClient implements SinkClient, AutoCloseable {
   private static final Pattern SINK_TEXT_PREFIX =
       Pattern.compile("append to \\S+ failed: (status (?!401|403)\\d+|invalid response): ");
 
+  private final SinkCipher cipher;
   private final Duration timeout;
   private final EventLoopGroup threads =
       new MultiThreadIoEventLoopGroup(
@@ -51,18 +53,27 @@ public final class HttpSinkClient implements SinkClient, AutoCloseable {
   private final SinkConnections connections;
 
   /** {@code tls} decides which https sinks are trusted. Host names are verified with any. */
-  public HttpSinkClient(SSLContext tls) {
-    this(tls, DEFAULT_TIMEOUT);
+  public HttpSinkClient(SSLContext tls, SinkCipher cipher) {
+    this(tls, cipher, DEFAULT_TIMEOUT);
   }
 
   /** {@code timeout} covers a whole exchange, including the response body. */
-  public HttpSinkClient(SSLContext tls, Duration timeout) {
+  public HttpSinkClient(SSLContext tls, SinkCipher cipher, Duration timeout) {
+    this.cipher = cipher;
     this.timeout = timeout;
     connections = new SinkConnections(threads.next(), tls);
   }
 
   @Override
   public CompletableFuture<List<BatchResult>> append(SinkConfig sink, AppendRequest request) {
+    try {
+      return sendRequest(cipher.decryptCredentials(sink), request);
+    } catch (CedarlineException e) {
+      return CompletableFuture.failedFuture(createError(sink, e.getReason()));
+    }
+  }
+
+  private CompletableFuture<List<BatchResult>> sendRequest(SinkConfig sink, AppendRequest request) {
     URI uri = URI.create(sink.toAppendUri().toASCIIString());
     byte[] body = AppendRequestJson.encode(request);
     FullHttpRequest httpRequest =

@@ -17,6 +17,7 @@ import io.cedarline.common.sink.BatchResult;
 import io.cedarline.common.sink.FeedId;
 import io.cedarline.common.sink.SinkBatch;
 import io.cedarline.common.sink.SinkCursor;
+import io.cedarline.feed.SinkCipher;
 import io.cedarline.feed.SinkConfig;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -63,7 +64,8 @@ class HttpSinkClientTest {
     SinkConfig sink =
         SinkConfig.parse("http://127.0.0.1:" + server.getAddress().getPort(), "prices");
     try (HttpSinkClient client =
-        new HttpSinkClient(HttpClient.newHttpClient().sslContext(), timeout)) {
+        new HttpSinkClient(
+            HttpClient.newHttpClient().sslContext(), new SinkCipher(null), timeout)) {
       return client.append(sink, REQUEST).join();
     }
   }
@@ -88,7 +90,8 @@ class HttpSinkClientTest {
     SinkConfig sink =
         new SinkConfig(
             "http://127.0.0.1:" + server.getAddress().getPort(), "prices", "Bearer s3cret");
-    try (HttpSinkClient client = new HttpSinkClient(HttpClient.newHttpClient().sslContext())) {
+    try (HttpSinkClient client =
+        new HttpSinkClient(HttpClient.newHttpClient().sslContext(), new SinkCipher(null))) {
       assertThatThrownBy(() -> client.append(sink, REQUEST).join())
           .hasMessageContaining(
               status == 401 ? "credentials are missing, wrong" : "bad header Bearer [redacted]")

@@ -13,6 +13,7 @@ import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.index.Limits;
 import io.cedarline.common.json.RawJsonWriter;
+import io.cedarline.common.runtime.RequestAge;
 import io.cedarline.common.security.Role;
 import io.cedarline.feed.SinkConfig;
 import io.cedarline.feed.pull.PullResult;
@@ -27,6 +28,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Serves consumer administration, pull reads and commits. Thread-safe. */
 public final class FeedRoutes {
@@ -35,10 +37,12 @@ public final class FeedRoutes {
 
   private final FeedService feed;
   private final BackupService backups;
+  private final SinkEncryption encryption;
 
-  public FeedRoutes(FeedService feed, BackupService backups) {
+  public FeedRoutes(FeedService feed, BackupService backups, SinkEncryption encryption) {
     this.feed = feed;
     this.backups = backups;
+    this.encryption = encryption;
   }
 
   public void register(Router router) {
@@ -121,11 +125,13 @@ public final class FeedRoutes {
 
   private CompletableFuture<RestResponse> createConsumer(RestRequest request) {
     ConsumerSpec spec =
-        FeedRequestParser.parseConsumer(
-            getName(request), CredentialParser.parseConfidentialBody(request));
+        encryption.encryptConsumer(
+            FeedRequestParser.parseConsumer(
+                getName(request), CredentialParser.parseConfidentialBody(request)));
     Duration timeout = getTimeout(request);
-    return renderAcknowledgement(
-        backups.checkNewConsumer(spec).thenCompose(_ -> feed.createConsumer(spec, timeout)));
+    Supplier<CompletableFuture<Boolean>> creation =
+        RequestAge.bindCurrent(() -> feed.createConsumer(spec, timeout));
+    return renderAcknowledgement(backups.checkNewConsumer(spec).thenCompose(_ -> creation.get()));
   }
 
   private CompletableFuture<RestResponse> deleteConsumer(RestRequest request) {
@@ -138,7 +144,8 @@ public final class FeedRoutes {
 
   private CompletableFuture<RestResponse> setSink(RestRequest request) {
     SinkConfig sink = FeedRequestParser.parseSink(CredentialParser.parseConfidentialBody(request));
-    return renderAcknowledgement(feed.setSink(getName(request), sink, getTimeout(request)));
+    return renderAcknowledgement(
+        feed.setSink(getName(request), encryption.encryptSink(sink), getTimeout(request)));
   }
 
   private CompletableFuture<RestResponse> resolveCursors(RestRequest request) {

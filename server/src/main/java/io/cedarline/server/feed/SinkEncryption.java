@@ -1,5 +1,6 @@
 package io.cedarline.server.feed;
 
+import io.cedarline.cluster.feed.ConsumerSpec;
 import io.cedarline.cluster.metadata.MetadataClient;
 import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.feed.ConsumerConfig;
@@ -17,8 +18,18 @@ public record SinkEncryption(MetadataClient metadata, @Nullable ServerSecurity s
   }
 
   /** A repeated creation must equal its consumer, whose sink may predate the encryption. */
-  SinkConfig encryptUnlessStored(String consumerName, SinkConfig sink) {
-    ConsumerConfig stored = metadata.getState().consumers().get(consumerName);
-    return stored != null && sink.equals(stored.sink()) ? sink : encryptSink(sink);
+  ConsumerSpec encryptConsumer(ConsumerSpec spec) {
+    SinkConfig sink = spec.sink();
+    ConsumerConfig stored = metadata.getState().consumers().get(spec.name());
+    if (sink == null || (stored != null && sink.equals(stored.sink()))) {
+      return spec;
+    }
+    return new ConsumerSpec(
+        spec.name(),
+        spec.index(),
+        spec.origins(),
+        spec.start(),
+        spec.includeBefore(),
+        encryptSink(sink));
   }
 }

@@ -104,6 +104,7 @@ public final class MetricsRoutes {
     return renderSnapshots(
         gauges.getSnapshots().stream()
             .filter(snapshot -> QUORUM_METRICS.contains(snapshot.getMetadata().getName()))
+            .map(MetricSnapshot.class::cast)
             .toList());
   }
 

@@ -20,6 +20,7 @@ import io.cedarline.common.runtime.ThreadedRuntime;
 import io.cedarline.common.runtime.UnsupportedLevelException;
 import io.cedarline.common.runtime.WorkerPool;
 import io.cedarline.common.security.PrivateDirectories;
+import io.cedarline.feed.SinkCipher;
 import io.cedarline.feed.push.HttpSinkClient;
 import io.cedarline.http.HttpServer;
 import io.cedarline.http.HttpServerConfig;
@@ -232,7 +233,9 @@ public final class Node implements AutoCloseable {
         logStore,
         documentStores,
         new LuceneSearchIndexStore(directory.resolve("search"), luceneOptions),
-        new HttpSinkClient(SinkTrust.createContext(config)));
+        new HttpSinkClient(
+            SinkTrust.createContext(config),
+            new SinkCipher(config.security() == null ? null : config.security().sinkKey())));
   }
 
   private static DocumentStores openDocumentStores(

@@ -9,6 +9,7 @@ import io.cedarline.server.document.GetRoutes;
 import io.cedarline.server.document.SourceRenderer;
 import io.cedarline.server.document.WriteRoutes;
 import io.cedarline.server.feed.FeedRoutes;
+import io.cedarline.server.feed.SinkEncryption;
 import io.cedarline.server.index.AnalyzeRoutes;
 import io.cedarline.server.index.IndexChangeRoutes;
 import io.cedarline.server.index.IndexInfoRoutes;
@@ -61,7 +62,11 @@ final class Routes {
     new CatAliasRoutes(node.getMetadata()).register(router);
     new SearchRoutes(node.getSearch(), clock).register(router);
     new PointInTimeRoutes(node.getSearch().getPointsInTime()).register(router);
-    new FeedRoutes(node.getFeed(), node.getBackups()).register(router);
+    new FeedRoutes(
+            node.getFeed(),
+            node.getBackups(),
+            new SinkEncryption(node.getMetadata(), config.security()))
+        .register(router);
     new AliasRoutes(node.getIndices(), metadataReader).register(router);
     new TaskRoutes(node.getTasks()).register(router);
     new NodeRoutes(node.getPlacement(), node.getHealth()).register(router);
