@@ -84,7 +84,6 @@ class MutualTlsTest {
   void tunnelAuthenticatesItsEnds(Lane lane) throws Exception {
     Rpc<String, String> echo = new Rpc<>("echo", lane, TEXT, TEXT);
     NodeId intermediary = new NodeId("n2");
-    featureLevel.recordCommitted(FeatureLevel.SECOND);
     for (NodeId node : List.of(CLIENT, intermediary, SERVER)) {
       NettyTransport transport = createTransport(node, readIdentity(node.name()));
       transport.register(echo, (sender, request) -> completedFuture(sender + ":" + request));

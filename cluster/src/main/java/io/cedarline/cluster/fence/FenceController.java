@@ -10,7 +10,6 @@ import io.cedarline.common.id.HashRange;
 import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.common.runtime.Clock;
 import io.cedarline.common.runtime.EventLoop;
-import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.runtime.Futures;
 import io.cedarline.shard.command.ShardCommand;
 import java.time.Duration;
@@ -95,8 +94,7 @@ public final class FenceController {
     if (fence.changes().stream().noneMatch(PendingFence.Change::awaitsSearchLeases)) {
       return logged;
     }
-    if (!fence.changes().stream().allMatch(PendingFence.Change::awaitsSearchLeases)
-        && metadata.getState().featureLevel() >= FeatureLevel.SECOND) {
+    if (!fence.changes().stream().allMatch(PendingFence.Change::awaitsSearchLeases)) {
       var completion = new FenceCommands.CompleteLoggedChanges(index.uuid(), fence.getVersion());
       CompletableFuture.allOf(barrier, logged)
           .thenCompose(_ -> metadata.submit(completion, TIMEOUT));

@@ -3,7 +3,6 @@ package io.cedarline.cluster.health;
 import io.cedarline.cluster.state.ClusterState;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.id.ShardId;
-import io.cedarline.common.runtime.FeatureLevel;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -68,14 +67,11 @@ public record ClusterHealth(
   }
 
   ClusterHealth withSettingProblems() {
-    boolean hasOldNodes =
-        state.nodes().values().stream()
-            .anyMatch(node -> node.info().release().levels().newest() < FeatureLevel.SECOND);
     Stream<String> problems =
         state.indices().values().stream()
             .flatMap(
                 index ->
-                    index.parseSettings().describeAmbiguousDurations(hasOldNodes).stream()
+                    index.parseSettings().describeAmbiguousDurations().stream()
                         .map(problem -> "[" + index.name() + "]: " + problem));
     return withIndexProblems(shards, Stream.concat(indexProblems.stream(), problems).toList());
   }

@@ -13,7 +13,6 @@ import io.cedarline.cluster.state.IndexNames;
 import io.cedarline.cluster.state.NodeMetadata;
 import io.cedarline.common.runtime.Clock;
 import io.cedarline.common.runtime.EventLoop;
-import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.runtime.Futures;
 import io.cedarline.common.transport.Transport;
 import java.time.Duration;
@@ -51,11 +50,7 @@ public final class PollingHealthService implements HealthService {
         (_, _) ->
             completedFuture(
                 new HealthReport(
-                    reportSupplier.get(),
-                    progress.getSummary(),
-                    metadata.getState().featureLevel() >= FeatureLevel.SECOND
-                        ? problemSupplier.get()
-                        : List.of())));
+                    reportSupplier.get(), progress.getSummary(), problemSupplier.get())));
   }
 
   @Override

@@ -4,7 +4,6 @@ import io.cedarline.cluster.state.Alias;
 import io.cedarline.cluster.state.ClusterState;
 import io.cedarline.cluster.state.ClusterStateBuilder;
 import io.cedarline.common.error.CedarlineException;
-import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.feed.ConsumerConfig;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -91,9 +90,6 @@ public final class AliasConsumers {
   /** {@code before} counts too, because the alias may have moved below feature level 2. */
   private static ConsumerConfig recordMissedAlias(
       ClusterState before, ClusterState after, ConsumerConfig consumer) {
-    if (after.featureLevel() < FeatureLevel.SECOND) {
-      return consumer;
-    }
     return consumer
         .findAlias()
         .filter(

@@ -8,7 +8,6 @@ import io.cedarline.cluster.state.IndexNames;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.index.IndexDefinition;
-import io.cedarline.common.runtime.FeatureLevel;
 import java.util.List;
 import java.util.UUID;
 
@@ -49,9 +48,7 @@ public record ReplaceDefinitions(List<IndexDefinition> definitions, boolean cove
               .isPresent();
       // A field that only the active generation gains could get another type in the pending one.
       boolean needsAllGenerations =
-          coversAllGenerations
-              || (state.featureLevel() >= FeatureLevel.SECOND
-                  && definition.generation() == index.definition().generation());
+          coversAllGenerations || definition.generation() == index.definition().generation();
       if (!succeedsStored
           || (needsAllGenerations
               && countDefinitions(index.uuid()) < index.getDefinitions().size())) {

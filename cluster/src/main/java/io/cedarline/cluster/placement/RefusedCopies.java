@@ -9,7 +9,6 @@ import io.cedarline.common.codec.Empty;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.runtime.Clock;
-import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.runtime.Futures;
 import io.cedarline.common.transport.Lane;
 import io.cedarline.common.transport.Rpc;
@@ -68,9 +67,6 @@ final class RefusedCopies {
 
   /** Yields any node's refusal of a group that has a voter on {@code node}. Never fails. */
   CompletableFuture<Optional<Refusal>> findRefusal(ClusterState state, NodeId node) {
-    if (state.featureLevel() < FeatureLevel.SECOND) {
-      return CompletableFuture.completedFuture(Optional.empty());
-    }
     List<ShardId> groups =
         state.routes().values().stream()
             .filter(route -> route.getVoterNodes().contains(node))

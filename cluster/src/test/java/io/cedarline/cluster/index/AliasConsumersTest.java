@@ -11,7 +11,6 @@ import io.cedarline.cluster.state.ClusterState;
 import io.cedarline.cluster.state.IndexMetadata;
 import io.cedarline.common.id.RangePositions;
 import io.cedarline.common.json.Json;
-import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.sink.FeedId;
 import io.cedarline.feed.ConsumerConfig;
 import io.cedarline.feed.SinkConfig;
@@ -159,7 +158,6 @@ class AliasConsumersTest {
     setWriteIndex("items");
 
     assertThat(isLeftBehind()).isFalse();
-    // A node of feature level 1 refuses an unknown field.
     assertThat(Json.toBytes(state.consumers().get("pricing")))
         .asString()
         .doesNotContain("missedAlias");
@@ -167,9 +165,12 @@ class AliasConsumersTest {
 
   @Test
   void consumerStaysLeftBehindAfterTheDeletionOfAWriteIndexFromLevelOne() {
-    state = state.toBuilder().setFeatureLevel(FeatureLevel.FIRST).build();
     setWriteIndex("other");
-    state = state.toBuilder().setFeatureLevel(FeatureLevel.SECOND).build();
+    // Feature level 1 did not record the alias.
+    state =
+        state.toBuilder()
+            .putConsumer(state.consumers().get("pricing").withMissedAlias(null))
+            .build();
     state = new DeleteIndices("other", false).apply(state, 0);
     setWriteIndex("items");
 

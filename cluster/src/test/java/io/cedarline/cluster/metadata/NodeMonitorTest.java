@@ -7,6 +7,7 @@ import io.cedarline.cluster.state.ClusterState;
 import io.cedarline.cluster.state.NodeInfo;
 import io.cedarline.cluster.state.Release;
 import io.cedarline.common.id.NodeId;
+import io.cedarline.common.runtime.LevelRange;
 import io.cedarline.common.simulation.SimulatedRuntime;
 import io.cedarline.common.simulation.SimulatedScheduler;
 import io.cedarline.replication.DiskIncarnation;
@@ -27,7 +28,8 @@ class NodeMonitorTest {
         new DiskIncarnation(new UUID(0, diskNumber), new UUID(0, 0), new UUID(0, 0));
     monitor.recordReport(
         new NodeReport(
-            new NodeInfo(NODE, address, "", null, incarnation, Release.UNREPORTED),
+            new NodeInfo(
+                NODE, address, "", null, incarnation, new Release("test", LevelRange.SUPPORTED)),
             List.of(),
             List.of(),
             false));

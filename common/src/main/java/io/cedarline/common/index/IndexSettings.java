@@ -306,16 +306,8 @@ public final class IndexSettings {
     return TimeValues.isAmbiguous(flatSettings.path(durationKey).asText());
   }
 
-  /**
-   * Describes each duration that an earlier release stored with the unit {@code M}.
-   *
-   * @param hasOldNodes whether a node runs a release that reads that unit as minutes in expiry
-   */
-  public List<String> describeAmbiguousDurations(boolean hasOldNodes) {
-    String expiryEffect =
-        hasOldNodes
-            ? "nodes of 0.2.0 count it as minutes and delete documents"
-            : "no document expires";
+  /** Describes each duration that an earlier release stored with the unit {@code M}. */
+  public List<String> describeAmbiguousDurations() {
     return DURATION_KEYS.stream()
         .filter(this::isAmbiguous)
         .map(
@@ -324,7 +316,9 @@ public final class IndexSettings {
                     .formatted(
                         key,
                         flatSettings.path(key).asText(),
-                        key.equals(EXPIRY_AFTER.key()) ? expiryEffect : "it counts as minutes"))
+                        key.equals(EXPIRY_AFTER.key())
+                            ? "no document expires"
+                            : "it counts as minutes"))
         .toList();
   }
 

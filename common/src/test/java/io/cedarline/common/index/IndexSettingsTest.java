@@ -118,10 +118,7 @@ class IndexSettingsTest {
 
     assertThat(stored.findEnabledExpiryField()).isEmpty();
     assertThat(stored.getIdempotencyRetention()).hasMinutes(30);
-    assertThat(stored.describeAmbiguousDurations(true))
-        .anyMatch(text -> text.contains("count it as minutes and delete documents"))
-        .noneMatch(text -> text.contains("no document expires"));
-    assertThat(stored.describeAmbiguousDurations(false))
+    assertThat(stored.describeAmbiguousDurations())
         .hasSize(2)
         .anyMatch(
             text ->

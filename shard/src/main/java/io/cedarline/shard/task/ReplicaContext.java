@@ -2,7 +2,6 @@ package io.cedarline.shard.task;
 
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.runtime.Clock;
-import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.runtime.NodeRuntime;
 import io.cedarline.replication.ReplicatedGroup;
 import io.cedarline.shard.ShardOptions;
@@ -45,15 +44,9 @@ public record ReplicaContext(
     return new TaskScope(runtime, group);
   }
 
-  /**
-   * Returns whether no reachable majority of the voters has the disk space for writes. Below
-   * feature level 2 each voter needs it, because health cannot report a full disk that stops no
-   * write.
-   */
+  /** Returns whether no reachable majority of the voters has the disk space for writes. */
   public boolean isQuorumDiskFull() {
-    return runtime.getFeatureLevel().getCommitted() < FeatureLevel.SECOND
-        ? isDiskFull()
-        : group.getQuorumUsableDiskBytes() < options.minUsableDiskBytes();
+    return group.getQuorumUsableDiskBytes() < options.minUsableDiskBytes();
   }
 
   /** Returns whether any voter has less than {@code minUsableDiskBytes}. */
