@@ -306,7 +306,7 @@ class BackupIT {
         List.of(
             client.get("/copy/_doc/d1"),
             client.get("/copy/_search"),
-            client.get("/copy/_backup"),
+            client.get("/copy/_backup?include_histories=false"),
             client.send("PUT", "/copy/_doc/d1", "{}"),
             client.send("POST", "/copy/_reshard", "{\"number_of_shards\":2}"))) {
       assertError(response, 409, "index_restoring_exception");
@@ -353,13 +353,13 @@ class BackupIT {
         copy -> {
           Path manifest = copy.resolve("manifest.json");
           String oldDigest = DigestUtils.sha256Hex(Files.readAllBytes(manifest));
-          replaceText(manifest, "\"format_version\" : 2", "\"format_version\" : 3");
+          replaceText(manifest, "\"format_version\" : 3", "\"format_version\" : 4");
           replaceText(
               copy.resolve("SHA256SUMS"),
               oldDigest,
               DigestUtils.sha256Hex(Files.readAllBytes(manifest)));
         },
-        "format version 3");
+        "format version 4");
     assertThat(runCommand(source, "backup", backup.toString()).output()).contains("is not empty");
   }
 

@@ -249,7 +249,10 @@ class RestoreIT {
     proxy.createContext(
         "/",
         exchange -> {
-          if (exchange.getRequestURI().toString().equals("/sellers-2/_backup")) {
+          if (exchange
+              .getRequestURI()
+              .toString()
+              .equals("/sellers-2/_backup?include_histories=false")) {
             send(source, "DELETE", "/_feed/moved", null).checkSuccess();
             send(
                     source,
@@ -369,7 +372,14 @@ class RestoreIT {
           Files.readAllLines(checksums).stream()
               .filter(line -> hasAliasFile || !line.endsWith("aliases.json"))
               .toList());
-      runCommand(target, "restore", index);
+      if (hasAliasFile || index.endsWith("-1")) {
+        runCommand(target, "restore", index);
+      } else {
+        assertThatThrownBy(() -> runCommand(target, "restore", index))
+            .hasMessageContaining("--alias " + alias + "=add");
+        assertStatus(target.getClient().get("/" + index), 404);
+        runCommand(target, "restore", index, "--alias=" + alias + "=add");
+      }
     }
 
     assertThat(writeToTarget(alias)).isEqualTo(alias + "-2");
@@ -404,6 +414,13 @@ class RestoreIT {
 
     assertThat(writeToTarget("lots")).isEqualTo("lots-2");
     assertStatus(target.getClient().get("/lots-1/_alias/lots"), 200);
+  }
+
+  @Test
+  void firstRequestOfAnEarlierBackupCommandIsRefused() throws Exception {
+    putInSource("/outdated", "{}");
+
+    assertError(source.getClient().get("/outdated/_backup"), 400, "illegal_argument_exception");
   }
 
   @Test

@@ -220,7 +220,9 @@ abstract class UpgradeIT {
         backlog);
   }
 
+  /** Follows the raise, which the adoption of a sink's cursor from level 1 needs. */
   @Test
+  @Order(Integer.MAX_VALUE - 2)
   void appendsTheBacklogToTheQueueExactlyOnce() throws Exception {
     FeedReader topic = FeedReader.ofTopic(cluster, "pushed");
     assertThat(topic.readAvailableEvents()).isEqualTo(readExpectedEvents("delivered"));
@@ -230,6 +232,9 @@ abstract class UpgradeIT {
     sink.put("api_key", Files.readString(cluster.getSecrets().getQueueWriterKeyFile()).strip());
     sendRequest("PUT", "/_feed/pushed/_sink", sink.toString());
     sendRequest("POST", "/_feed/pushed/_resume", "");
+    if (storedLevel == FeatureLevel.FIRST) {
+      sendRequest("POST", "/_feed/pushed/_resolve?action=adopt", "");
+    }
 
     assertEvents(topic, readExpectedEvents("all"));
   }
@@ -264,7 +269,7 @@ abstract class UpgradeIT {
   }
 
   @Test
-  @Order(Integer.MAX_VALUE - 1)
+  @Order(Integer.MAX_VALUE - 3)
   void keepsEverythingThroughARaiseOfTheLevelAndARestart() throws Exception {
     int level = LevelRange.SUPPORTED.newest();
     sendRequest("PUT", "/_cluster/feature_level?level=" + level, "");
@@ -280,9 +285,9 @@ abstract class UpgradeIT {
     assertCursors();
   }
 
-  /** Runs last, because it adds events. */
+  /** Runs late, because it adds events. */
   @Test
-  @Order(Integer.MAX_VALUE)
+  @Order(Integer.MAX_VALUE - 1)
   void updatesAndExpiresStoredDocuments() throws Exception {
     FeedReader feed = FeedReader.ofPullConsumer(cluster, "uncommitted", "{}");
     int storedCount = feed.awaitEvents(readExpectedEvents("all").size()).size();
@@ -295,5 +300,37 @@ abstract class UpgradeIT {
         .map(event -> event.get("origin").asText() + " " + event.get("id").asText())
         .containsExactlyInAnyOrder(
             "client parent-1", "expiry parent-5", "expiry child-5", "expiry unflushed-5");
+  }
+
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void restoresTheDefinitionAndThePausedConsumers() throws Exception {
+    for (String path : List.of("/_feed/committed", "/_feed/uncommitted", "/_feed/pushed")) {
+      sendRequest("DELETE", path, "");
+    }
+    sendRequest("DELETE", "/items", "");
+
+    runCommand("restore", "backup");
+
+    assertThat(sendRequest("GET", "/catalog/_count", "").get("count").asInt()).isEqualTo(12);
+    assertThat(
+            sendRequest("GET", "/items/_settings", "")
+                .at("/items/settings/index/expiry/field")
+                .asText())
+        .isEqualTo("listed_at");
+    assertThat(sendRequest("GET", "/_feed", "").findValuesAsText("state"))
+        .hasSize(3)
+        .containsOnly("paused");
+    sendRequest("POST", "/_feed/committed/_resume", "");
+    if (storedLevel == FeatureLevel.FIRST) {
+      assertThat(sendRequest("GET", "/_feed/committed", "").get("last_error").asText())
+          .contains("lacks the events that were undelivered");
+      sendRequest("POST", "/_feed/committed/_resolve?action=skip", "");
+      assertThat(sendRequest("GET", "/_feed/committed", "").hasNonNull("last_error")).isFalse();
+    } else {
+      sendRequest("POST", "/_feed/committed/_resolve?action=replay", "");
+      assertEvents(
+          FeedReader.ofPullConsumer(cluster, "committed", "{}"), readExpectedEvents("backlog"));
+    }
   }
 }

@@ -33,6 +33,8 @@ import org.jspecify.annotations.Nullable;
  *     empty in the binary form
  * @param resolution null until an operator sets it, which needs feature level 3. Shards need only
  *     {@code SKIP}, so the binary form omits any other.
+ * @param lacksBacklog whether it was restored from a backup without its undelivered events, and no
+ *     resolution has followed; false below feature level 3, and in the binary form
  */
 public record ConsumerConfig(
     ConsumerRegistration registration,
@@ -46,7 +48,8 @@ public record ConsumerConfig(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String missedAlias,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<KeyedFeed> formerFeeds,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable CursorResolution resolution) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable CursorResolution resolution,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean lacksBacklog) {
   private static final int PAUSED_FLAG = 1;
   private static final int SKIP_FLAG = 2;
 
@@ -92,7 +95,8 @@ public record ConsumerConfig(
         input.readNullableString(),
         null,
         List.of(),
-        (flags & SKIP_FLAG) == 0 ? null : new CursorResolution(Action.SKIP, RangePositions.EMPTY));
+        (flags & SKIP_FLAG) == 0 ? null : new CursorResolution(Action.SKIP, RangePositions.EMPTY),
+        false);
   }
 
   public void write(BinaryWriter output) {
@@ -144,7 +148,8 @@ public record ConsumerConfig(
         requestedName,
         missedAlias,
         formerFeeds,
-        resolution);
+        resolution,
+        lacksBacklog);
   }
 
   public ConsumerConfig withSink(SinkConfig newSink) {
@@ -159,7 +164,8 @@ public record ConsumerConfig(
         requestedName,
         missedAlias,
         formerFeeds,
-        resolution);
+        resolution,
+        lacksBacklog);
   }
 
   public ConsumerConfig withStart(ConsumerStart start) {
@@ -174,7 +180,8 @@ public record ConsumerConfig(
         requestedName,
         missedAlias,
         formerFeeds,
-        resolution);
+        resolution,
+        lacksBacklog);
   }
 
   public ConsumerConfig withRequestedName(@Nullable String newName) {
@@ -202,10 +209,21 @@ public record ConsumerConfig(
         name,
         alias,
         feeds,
-        resolution);
+        resolution,
+        lacksBacklog);
   }
 
+  /** Also clears {@code lacksBacklog}. */
   public ConsumerConfig withResolution(@Nullable CursorResolution newResolution) {
+    return withBacklogStatus(newResolution, false);
+  }
+
+  public ConsumerConfig withLacksBacklog(boolean newLacksBacklog) {
+    return withBacklogStatus(resolution, newLacksBacklog);
+  }
+
+  private ConsumerConfig withBacklogStatus(
+      @Nullable CursorResolution newResolution, boolean newLacksBacklog) {
     return new ConsumerConfig(
         registration,
         indexUuid,
@@ -217,11 +235,21 @@ public record ConsumerConfig(
         requestedName,
         missedAlias,
         formerFeeds,
-        newResolution);
+        newResolution,
+        newLacksBacklog);
   }
 
   public @Nullable Action findResolutionAction() {
     return resolution == null ? null : resolution.action();
+  }
+
+  public Optional<String> describeMissingBacklog() {
+    return lacksBacklog
+        ? Optional.of(
+            "the consumer lacks the events that were undelivered at the backup from which it was"
+                + " restored; reconcile its data, then send "
+                + Action.SKIP.formatRequest(name()))
+        : Optional.empty();
   }
 
   /** Returns the alias through which the consumer was created. */

@@ -24,6 +24,7 @@ public final class TestConsumers {
         "listings",
         null,
         List.of(),
-        null);
+        null,
+        false);
   }
 }

@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.common.json.Json;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +33,8 @@ final class AliasRestore {
   /**
    * @param allMembers the result of {@link BackupDirectory#readAliases}
    * @param currentAliases the response of {@code GET /_alias} before the restore
+   * @param choices by alias, the operator's {@code add} or {@code skip}
+   * @throws IOException if an alias is ambiguous and has no choice
    */
   AliasRestore(
       Transfer transfer,
@@ -41,8 +42,13 @@ final class AliasRestore {
       @Nullable ObjectNode allMembers,
       List<String> restoredNames,
       JsonNode currentAliases,
-      List<String> consumerNames)
+      List<String> consumerNames,
+      Map<String, String> choices)
       throws IOException {
+    if (!Set.of("add", "skip").containsAll(choices.values())) {
+      throw new IllegalArgumentException(
+          "[--alias] is " + choices + ", expected NAME=add or NAME=skip");
+    }
     this.consumerNames = consumerNames;
     this.currentAliases = currentAliases;
     otherConsumers =
@@ -70,18 +76,18 @@ final class AliasRestore {
         boolean hasChanged =
             stored.isMissingNode()
                 || stored.path("is_write_index").asBoolean()
-                    != alias.getValue().path("is_write_index").asBoolean();
-        // The only member of an alias takes its writes without a flag, until another is added.
-        if (findWriteFlag(alias.getValue()).isEmpty()
-            && countMembers(alias.getKey()) == 1
-            && !restoredNames.contains(index.getKey())) {
-          Optional<JsonNode> openIndex = transfer.findOpenIndex(index.getKey());
-          hasChanged =
-              (allMembers == null && stored.isMissingNode())
-                  ? openIndex
-                      .filter(description -> !isFromOlderBackup(description, manifest))
-                      .isPresent()
-                  : hasChanged || openIndex.isPresent();
+                    != alias.getValue().path("is_write_index").asBoolean()
+                // The only member takes the writes without a flag, until another is added.
+                || (findWriteFlag(alias.getValue()).isEmpty()
+                    && countMembers(alias.getKey()) == 1
+                    && !restoredNames.contains(index.getKey())
+                    && !transfer.isRestoring(index.getKey()));
+        if (choices.containsKey(alias.getKey())) {
+          hasChanged = "skip".equals(choices.get(alias.getKey()));
+        } else if (allMembers == null && !storedAliases.has(index.getKey())) {
+          throw new IOException(
+              "alias [%1$s] names index [%2$s] now, and the backup does not record whether it did then. Nothing is restored. If both indices were its members, pass --alias %1$s=add. If it has moved since the backup, pass --alias %1$s=skip."
+                  .formatted(alias.getKey(), index.getKey()));
         }
         if (hasChanged) {
           indicesByChangedAlias.put(alias.getKey(), index.getKey());
@@ -92,12 +98,6 @@ final class AliasRestore {
 
   private long countMembers(String alias) {
     return currentAliases.valueStream().filter(index -> index.path("aliases").has(alias)).count();
-  }
-
-  /** If backups do not list the other members of an alias, the latest one decides. */
-  private static boolean isFromOlderBackup(JsonNode description, Manifest manifest) {
-    return description.path("source_backup_millis").asLong(Long.MAX_VALUE)
-        < Instant.parse(manifest.startTime()).toEpochMilli();
   }
 
   private static Optional<JsonNode> findWriteFlag(JsonNode options) {

@@ -2,7 +2,7 @@ package io.cedarline.cli.backup;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.cluster.state.IndexNames;
-import io.cedarline.common.runtime.FeatureLevel;
+import io.cedarline.common.runtime.LevelRange;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -52,12 +52,12 @@ public final class BackupCommand implements Callable<Integer> {
       consumersByIndex.put(index.getKey(), transfer.listConsumers(index.getKey()));
     }
     BackupDirectory directory = BackupDirectory.create(outputDirectory);
-    int formatVersion = Manifest.OLDEST_FORMAT_VERSION;
+    int formatVersion = LevelRange.SUPPORTED.oldest();
     List<Manifest.Index> indices = new ArrayList<>();
     for (Map.Entry<String, JsonNode> index : aliasesByIndex.properties()) {
       if (IndexNames.isPattern(indexExpression)
           && !indexExpression.contains(",")
-          && transfer.findOpenIndex(index.getKey()).isEmpty()) {
+          && transfer.isRestoring(index.getKey())) {
         command
             .commandLine()
             .getOut()
@@ -75,9 +75,7 @@ public final class BackupCommand implements Callable<Integer> {
               indices.size(),
               command.commandLine().getErr());
       indices.add(result.entry());
-      if (result.featureLevel() >= FeatureLevel.SECOND) {
-        formatVersion = Manifest.FORMAT_VERSION;
-      }
+      formatVersion = Math.max(formatVersion, result.featureLevel());
     }
     directory.complete(
         new Manifest(formatVersion, startTime.toString(), Instant.now().toString(), indices),

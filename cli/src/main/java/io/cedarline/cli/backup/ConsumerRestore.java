@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.client.http.ApiClient;
 import io.cedarline.client.http.ApiException;
 import io.cedarline.common.json.Json;
+import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.feed.FeedErrors;
 import io.cedarline.shard.consumer.CursorResolution.Action;
 import java.io.IOException;
@@ -90,11 +91,11 @@ record ConsumerRestore(Transfer transfer, Manifest.Index index, List<JsonNode> c
   }
 
   /** Returns the index or alias, and the start, with which each consumer was first created. */
-  List<ObjectNode> listOriginalRequests() {
+  List<ObjectNode> listOriginalRequests(int featureLevel) {
     return consumers.stream()
         .map(
             consumer ->
-                createFeedReferences(consumer)
+                createFeedReferences(consumer, featureLevel)
                     .put("name", getName(consumer))
                     .put(
                         "start",
@@ -104,12 +105,16 @@ record ConsumerRestore(Transfer transfer, Manifest.Index index, List<JsonNode> c
         .toList();
   }
 
-  private ObjectNode createFeedReferences(JsonNode consumer) {
+  private ObjectNode createFeedReferences(JsonNode consumer, int featureLevel) {
     JsonNode feed = index.findFeed(consumer);
     ObjectNode references = Json.MAPPER.createObjectNode();
     // Release 0.1.0 did not record the name, so such a consumer guards every alias of its index.
-    if (!feed.path("requested_name").isNull()) {
+    // Without a feed entry, only a recorded alias rules that out.
+    if (feed.isMissingNode() ? consumer.has("alias") : !feed.path("requested_name").isNull()) {
       references.put("index", consumer.path("alias").asText(index.name()));
+    }
+    if ((feed.isMissingNode() || feed.has("lacks_backlog")) && featureLevel >= FeatureLevel.THIRD) {
+      references.put("lacks_backlog", true);
     }
     if (feed.hasNonNull("missed_alias")) {
       references.set("missed_alias", feed.get("missed_alias"));

@@ -7,6 +7,7 @@ import io.cedarline.client.http.ApiClient;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.json.Json;
 import io.cedarline.common.runtime.FeatureLevel;
+import io.cedarline.common.runtime.LevelRange;
 import io.cedarline.shard.backup.BackupRows;
 import io.cedarline.storage.disk.Checksums;
 import java.io.IOException;
@@ -61,24 +62,32 @@ final class IndexBackup {
     try (ProgressBar progress = new ProgressBar(progressOutput, "backup " + name, FULL_PERCENT)) {
       IndexBackup backup = new IndexBackup(transfer, name, progress);
       JsonNode description = backup.describeIndex(false);
+      // A load that completes after this may lack rows in the pages, so it must stay incomplete.
+      JsonNode loads =
+          description.path("feature_level").asInt() < FeatureLevel.THIRD
+              ? null
+              : transfer
+                  .sendRequest("GET", "/" + ApiClient.encodeComponent(name) + "/_loads", null)
+                  .get("loads");
       JsonNode cursors = description.path("cursors");
       transfer.runParts(
           cursors.size(),
           part ->
               directory.writePart(
                   indexNumber, part, backup.new PartReader(cursors.get(part).asText())));
-      return backup.createEntry(description, aliases, consumers, directory, indexNumber);
+      return backup.createEntry(description, aliases, loads, consumers, directory, indexNumber);
     }
   }
 
   private JsonNode describeIndex(boolean includesHistories) throws IOException {
-    return transfer.sendRequest(
-        "GET",
-        "/"
-            + ApiClient.encodeComponent(name)
-            + "/_backup"
-            + (includesHistories ? "?include_histories=true" : ""),
-        null);
+    JsonNode description = transfer.describeIndex(name, includesHistories);
+    int level = description.path("feature_level").asInt(FeatureLevel.FIRST);
+    if (!LevelRange.SUPPORTED.contains(level)) {
+      throw new IOException(
+          "the cluster is at feature level %d, but this command supports %s; use [cedarline backup] of the cluster's release"
+              .formatted(level, LevelRange.SUPPORTED));
+    }
+    return description;
   }
 
   private synchronized void addPage(JsonNode page) throws IOException {
@@ -106,17 +115,15 @@ final class IndexBackup {
   private synchronized Result createEntry(
       JsonNode firstDescription,
       JsonNode aliases,
+      @Nullable JsonNode loads,
       List<JsonNode> consumers,
       BackupDirectory directory,
       int indexNumber)
       throws IOException, InterruptedException {
     String uuid = firstDescription.path("uuid").asText();
-    boolean includesHistories =
-        firstDescription.path("feature_level").asInt() >= FeatureLevel.SECOND;
     int partCount = firstDescription.path("cursors").size();
-    ObjectNode backlogs =
-        includesHistories ? writeBacklogs(consumers, directory, indexNumber, partCount) : null;
-    JsonNode description = awaitFinalDescription(uuid, includesHistories);
+    ObjectNode backlogs = writeBacklogs(consumers, directory, indexNumber, partCount);
+    JsonNode description = awaitFinalDescription(uuid);
     String indexName = description.path("name").asText();
     Manifest.Index entry =
         new Manifest.Index(
@@ -126,7 +133,8 @@ final class IndexBackup {
             description.withObjectProperty("definition").set("aliases", aliases),
             description.get("mapping_history"),
             description.get("write_histories"),
-            backlogs == null ? null : joinFeeds(backlogs, description.withObjectProperty("feeds")),
+            joinFeeds(backlogs, description.withObjectProperty("feeds")),
+            loads,
             updateStatuses(consumers, indexName),
             documentCount,
             partCount,
@@ -199,10 +207,9 @@ final class IndexBackup {
   }
 
   /** Within a generation fields are only added, so the last mappings fit every page. */
-  private JsonNode awaitFinalDescription(String uuid, boolean includesHistories)
-      throws IOException, InterruptedException {
+  private JsonNode awaitFinalDescription(String uuid) throws IOException, InterruptedException {
     for (int i = 0; i < MAX_DESCRIPTION_ATTEMPT_COUNT; i++) {
-      JsonNode description = describeIndex(includesHistories);
+      JsonNode description = describeIndex(true);
       if (!description.path("uuid").asText().equals(uuid)
           || !generations.equals(Set.of(description.path("generation").asInt()))) {
         throw new IOException(

@@ -3,8 +3,11 @@ package io.cedarline.cli.backup;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.cli.support.ProgressBar;
+import io.cedarline.client.http.ApiException;
+import io.cedarline.cluster.backup.BackupService;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.time.Instant;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -41,25 +44,45 @@ record IndexRestore(
           "the backup is damaged: index [%s] has %d pages, expected %d"
               .formatted(index.name(), pageCount.get(), index.pageCount()));
     }
+    JsonNode loads = index.loads();
+    if (loads != null && !loads.isEmpty()) {
+      transfer.sendRequest("POST", "/_loads/" + uuid, Map.of("loads", loads));
+    }
   }
 
-  /** Needs feature level 2, the consumers, and the pages of every index of the restore. */
-  void restoreReferences() throws IOException {
+  /** Needs the consumers, and the pages of every index of the restore. */
+  void restoreReferences(Instant backupTime, int featureLevel) throws IOException {
     sendStep(
         "_references",
         Map.of(
             "write_histories",
-            Objects.requireNonNullElse(index.writeHistories(), Map.of()),
+            Objects.requireNonNullElseGet(
+                index.writeHistories(),
+                () -> MissingHistories.createWriteHistories(index, backupTime, Instant.now())),
             "consumers",
-            consumers.listOriginalRequests()));
+            consumers.listOriginalRequests(featureLevel)));
   }
 
   void openIndex(PrintWriter output) throws IOException {
-    sendStep("_finish", null);
+    awaitFinish();
     output.printf(
         Locale.ROOT, "Index [%s] is restored, with %,d documents.%n", name, index.documentCount());
     consumers.printReport(output);
     output.flush();
+  }
+
+  /** Indexing can lag the import by more than the retry timeout of one request. */
+  private void awaitFinish() throws IOException {
+    while (true) {
+      try {
+        sendStep("_finish", null);
+        return;
+      } catch (ApiException e) {
+        if (!e.getErrorType().equals(BackupService.NOT_SEARCHABLE.name())) {
+          throw e;
+        }
+      }
+    }
   }
 
   private void sendStep(String step, @Nullable Object body) throws IOException {

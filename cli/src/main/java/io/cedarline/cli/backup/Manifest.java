@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies.SnakeCaseStrategy
 import com.fasterxml.jackson.databind.annotation.JsonNaming;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.common.json.Json;
+import io.cedarline.common.runtime.LevelRange;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
@@ -15,15 +16,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * The content of {@code manifest.json}.
  *
+ * @param formatVersion the feature level after the last page, which a restoring cluster needs
  * @param startTime every write that was acknowledged before this instant is in the backup
  * @param endTime no write that was sent after this instant is in the backup
  */
 @JsonNaming(SnakeCaseStrategy.class)
 record Manifest(int formatVersion, String startTime, String endTime, List<Index> indices) {
-  /** Has no histories. A backup that ends at feature level 1 has this version. */
-  static final int OLDEST_FORMAT_VERSION = 1;
+  /** Has no histories and no events. */
+  private static final int OLDEST_FORMAT_VERSION = 1;
 
-  static final int FORMAT_VERSION = 2;
+  static final int FORMAT_VERSION = LevelRange.SUPPORTED.newest();
 
   static Manifest parse(ObjectNode json) throws IOException {
     int version = json.path("format_version").asInt();
@@ -64,6 +66,7 @@ record Manifest(int formatVersion, String startTime, String endTime, List<Index>
         json.get("mapping_history"),
         json.get("write_histories"),
         json.get("feeds"),
+        json.get("loads"),
         json.required("consumers").valueStream().toList(),
         json.required("document_count").asLong(),
         json.required("part_count").asInt(),
@@ -80,6 +83,7 @@ record Manifest(int formatVersion, String startTime, String endTime, List<Index>
    * @param mappingHistory the replaced definitions under which its documents are indexed
    * @param writeHistories by alias, the former write indices that may hold the outcome of a retry
    * @param feeds by consumer UUID, the part with its undelivered events, and what its status omits
+   * @param loads the records of loaded files before the first page; null below feature level 3
    * @param consumers those of the backup's start, each with its status after the index's last page
    * @param nextSequence above every sequence number in the backup
    * @param keyWatermark the outcome of an idempotency key dated below this may be missing
@@ -93,12 +97,17 @@ record Manifest(int formatVersion, String startTime, String endTime, List<Index>
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable JsonNode mappingHistory,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable JsonNode writeHistories,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable JsonNode feeds,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable JsonNode loads,
       List<JsonNode> consumers,
       long documentCount,
       int partCount,
       long pageCount,
       long nextSequence,
       long keyWatermark) {
+    boolean hasHistories() {
+      return mappingHistory != null;
+    }
+
     List<JsonNode> listPeriods() {
       return mappingHistory == null ? List.of() : mappingHistory.valueStream().toList();
     }

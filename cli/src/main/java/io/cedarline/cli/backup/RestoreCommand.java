@@ -6,13 +6,14 @@ import io.cedarline.cli.support.ProgressBar;
 import io.cedarline.client.http.ApiClient;
 import io.cedarline.cluster.backup.BackupService;
 import io.cedarline.common.json.Json;
-import io.cedarline.common.runtime.FeatureLevel;
+import io.cedarline.common.runtime.LevelRange;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -33,8 +34,8 @@ import picocli.CommandLine.Spec;
     name = "restore",
     description = {
       "Verifies a backup, and creates its indices in a cluster of any size.",
-      "An index refuses clients until it is complete. Its consumers are paused, and keep their"
-          + " undelivered events. The same command replaces an unfinished restore."
+      "An index refuses clients until it is complete and searchable. Its consumers are paused, and"
+          + " keep their undelivered events. The same command replaces an unfinished restore."
     })
 public final class RestoreCommand implements Callable<Integer> {
   @Spec private CommandSpec command;
@@ -70,6 +71,19 @@ public final class RestoreCommand implements Callable<Integer> {
 
   @Option(names = "--no-consumers", description = "Creates no consumers.")
   private boolean skipsConsumers;
+
+  @Option(
+      names = "--alias",
+      paramLabel = "NAME=add|skip",
+      split = ",",
+      description = "Whether the restored indices get an alias that also names other indices now.")
+  private Map<String, String> aliasChoices = new HashMap<>();
+
+  @Option(
+      names = "--accept-latest-mappings",
+      description =
+          "Restores a backup from feature level 1 even if searches then miss some values.")
+  private boolean acceptsLatestMappings;
 
   @Option(names = "--verify-only", description = "Checks the files, and contacts no cluster.")
   private boolean verifiesOnly;
@@ -143,7 +157,7 @@ public final class RestoreCommand implements Callable<Integer> {
       SortedMap<Integer, Manifest.Index> indices)
       throws IOException {
 
-    boolean supportsHistories = checkFeatureLevel(manifest);
+    int featureLevel = checkFeatureLevel(manifest);
     List<String> consumerNames = new ArrayList<>();
     for (Manifest.Index index : indices.values()) {
       ConsumerRestore consumers = planConsumers(manifest, index);
@@ -160,7 +174,13 @@ public final class RestoreCommand implements Callable<Integer> {
                 ? indices.values().stream().map(Manifest.Index::name).toList()
                 : List.of(),
             currentAliases,
-            consumerNames);
+            consumerNames,
+            aliasChoices);
+    for (Map.Entry<Integer, Manifest.Index> entry : indices.entrySet()) {
+      if (!entry.getValue().hasHistories() && !acceptsLatestMappings) {
+        checkDocuments(directory, entry.getKey(), entry.getValue());
+      }
+    }
     List<IndexRestore> restores = new ArrayList<>();
     // An existing index comes first, so that its refusal leaves no new index unfinished.
     for (Map.Entry<Integer, Manifest.Index> entry :
@@ -170,8 +190,7 @@ public final class RestoreCommand implements Callable<Integer> {
       Manifest.Index index = entry.getValue();
       String name = Objects.requireNonNullElse(newName, index.name());
       ObjectNode request =
-          createRequest(manifest, index, supportsHistories)
-              .set("definition", adaptDefinition(index, aliases));
+          createRequest(manifest, index).set("definition", adaptDefinition(index, aliases));
       JsonNode response =
           transfer.sendRequest("PUT", "/" + ApiClient.encodeComponent(name) + "/_restore", request);
       restores.add(
@@ -188,8 +207,8 @@ public final class RestoreCommand implements Callable<Integer> {
     }
     for (IndexRestore restore : restores) {
       restore.consumers().createConsumers();
-      if (supportsHistories && newName == null) {
-        restore.restoreReferences();
+      if (newName == null) {
+        restore.restoreReferences(Instant.parse(manifest.endTime()), featureLevel);
         restore.consumers().importEvents(directory, restore.number(), restore.uuid());
       }
     }
@@ -198,22 +217,32 @@ public final class RestoreCommand implements Callable<Integer> {
     }
   }
 
-  /**
-   * Returns whether the cluster can restore histories. Fails for a backup from a later feature
-   * level, whose outcomes lie under ids that this cluster does not derive for a retry.
-   */
-  private boolean checkFeatureLevel(Manifest manifest) throws IOException {
+  /** Returns the cluster's level. A cluster cannot read the outcomes of a later one. */
+  private int checkFeatureLevel(Manifest manifest) throws IOException {
     int level = transfer.sendRequest("GET", "/_cluster/feature_level", null).path("level").asInt();
-    if (level < FeatureLevel.SECOND && manifest.formatVersion() > Manifest.OLDEST_FORMAT_VERSION) {
+    int requiredLevel = Math.max(manifest.formatVersion(), LevelRange.SUPPORTED.oldest());
+    if (level < requiredLevel) {
       throw new IOException(
-          "the backup needs feature level %d, but the cluster is at level %d; raise it with [cedarline cluster feature-level]"
-              .formatted(FeatureLevel.SECOND, level));
+          "the restore needs feature level %d, but the cluster is at level %d; raise it with [cedarline cluster feature-level]"
+              .formatted(requiredLevel, level));
     }
-    return level >= FeatureLevel.SECOND;
+    return level;
   }
 
-  private static ObjectNode createRequest(
-      Manifest manifest, Manifest.Index index, boolean supportsHistories) {
+  private void checkDocuments(BackupDirectory directory, int number, Manifest.Index index)
+      throws IOException {
+    MissingHistories histories = new MissingHistories(index);
+    try (ProgressBar progress = createProgressBar("check " + index.name(), index.partCount())) {
+      transfer.runParts(
+          index.partCount(),
+          part -> {
+            directory.readPart(number, part, histories::checkPage);
+            progress.advance(1);
+          });
+    }
+  }
+
+  private static ObjectNode createRequest(Manifest manifest, Manifest.Index index) {
     Instant backupTime = Instant.parse(manifest.endTime());
     // The source and earlier restores may have logged events for as long as the backup has existed.
     long ageMillis = Math.max(0, Duration.between(backupTime, Instant.now()).toMillis());
@@ -224,20 +253,18 @@ public final class RestoreCommand implements Callable<Integer> {
                 "next_sequence",
                 index.nextSequence() + ageMillis * BackupService.SEQUENCES_PER_MILLI)
             .put("key_watermark", index.keyWatermark());
-    return supportsHistories
-        ? request
-            .put("request_id", UUID.randomUUID().toString())
-            .put("period_count", index.listPeriods().size())
-            .putPOJO(
-                "source",
-                Map.of(
-                    "uuid",
-                    index.uuid(),
-                    "original_uuid",
-                    Objects.requireNonNullElse(index.originalUuid(), index.uuid()),
-                    "backup_millis",
-                    Instant.parse(manifest.startTime()).toEpochMilli()))
-        : request;
+    return request
+        .put("request_id", UUID.randomUUID().toString())
+        .put("period_count", index.listPeriods().size())
+        .putPOJO(
+            "source",
+            Map.of(
+                "uuid",
+                index.uuid(),
+                "original_uuid",
+                Objects.requireNonNullElse(index.originalUuid(), index.uuid()),
+                "backup_millis",
+                Instant.parse(manifest.startTime()).toEpochMilli()));
   }
 
   private ObjectNode adaptDefinition(Manifest.Index index, AliasRestore aliases) {
@@ -247,6 +274,13 @@ public final class RestoreCommand implements Callable<Integer> {
     } else {
       aliases.adaptAliases(
           index.name(), definition.withObjectProperty("aliases"), command.commandLine().getOut());
+    }
+    if (!index.hasHistories()) {
+      new MissingHistories(index)
+          .adaptDefinition(
+              Objects.requireNonNullElse(newName, index.name()),
+              definition,
+              command.commandLine().getOut());
     }
     if (shardCount != null) {
       definition.withObjectProperty("settings").put("index.number_of_shards", shardCount);

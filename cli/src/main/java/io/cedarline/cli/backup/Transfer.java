@@ -15,7 +15,6 @@ import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
@@ -72,14 +71,18 @@ final class Transfer {
     return client;
   }
 
-  /** Returns the response of {@code GET /{index}/_backup}, or empty during the index's restore. */
-  Optional<JsonNode> findOpenIndex(String indexName) throws IOException {
+  JsonNode describeIndex(String indexName, boolean includesHistories) throws IOException {
+    String path = "/" + ApiClient.encodeComponent(indexName) + "/_backup";
+    return sendRequest("GET", path + "?include_histories=" + includesHistories, null);
+  }
+
+  boolean isRestoring(String indexName) throws IOException {
     try {
-      return Optional.of(
-          sendRequest("GET", "/" + ApiClient.encodeComponent(indexName) + "/_backup", null));
+      describeIndex(indexName, false);
+      return false;
     } catch (ApiException e) {
       if (e.getErrorType().equals("index_restoring_exception")) {
-        return Optional.empty();
+        return true;
       }
       throw e;
     }

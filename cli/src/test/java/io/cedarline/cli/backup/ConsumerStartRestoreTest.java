@@ -21,7 +21,8 @@ class ConsumerStartRestoreTest {
     Manifest.Index index =
         Manifest.parse((ObjectNode) Json.MAPPER.readTree(manifest)).indices().getFirst();
 
-    assertThat(new ConsumerRestore(new Transfer(), index, index.consumers()).listOriginalRequests())
+    assertThat(
+            new ConsumerRestore(new Transfer(), index, index.consumers()).listOriginalRequests(3))
         .map(request -> request.path("start").asText())
         .containsExactly("snapshot", "now");
   }

@@ -29,7 +29,6 @@ import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.runtime.NodeRuntime;
 import io.cedarline.common.runtime.WorkerPool;
 import io.cedarline.common.transport.Lane;
-import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.shard.ShardReplica;
 import io.cedarline.shard.backup.BackupRows;
 import io.cedarline.shard.backup.ExportCursor;
@@ -51,6 +50,10 @@ import java.util.stream.Stream;
 
 /** Routes the steps of backups and restores. Each can be repeated. Thread-safe; none blocks. */
 public final class BackupService {
+  /** A shard is still indexing the restored documents, so the last step must be repeated. */
+  public static final ErrorType NOT_SEARCHABLE =
+      new ErrorType(503, "restore_not_searchable_exception");
+
   /** The largest integer that every JSON parser reads exactly. */
   public static final long MAX_SEQUENCE = 1L << 53;
 
@@ -61,6 +64,7 @@ public final class BackupService {
   private static final long MIN_SEQUENCE_GAP = 1L << 40;
 
   static final Duration TIMEOUT = Duration.ofSeconds(30);
+
   private static final ShardRpc<ExportCursor, ExportPage> EXPORT =
       new ShardRpc<>("backup.export", Lane.COPY, ExportCursor.CODEC, ExportPage.CODEC);
   private static final ShardRpc<List<Row>, Empty> IMPORT =
@@ -122,7 +126,6 @@ public final class BackupService {
    * indexed. Call it after the last page.
    */
   public CompletableFuture<List<RangePeriod>> exportMappings(Resolved<IndexMetadata> index) {
-    requireSecondLevel(index.state(), "include_histories");
     return collectPeriods(index.value().definition(), 0, List.of());
   }
 
@@ -147,11 +150,7 @@ public final class BackupService {
   /** Logs a replaced definition in every shard. It must precede the first page. */
   public CompletableFuture<Void> importPeriod(UUID indexUuid, RestoreSpec.Period period) {
     return metadata
-        .resolve(
-            state -> {
-              requireSecondLevel(state, "_mappings");
-              return RestoreCommands.getIndex(state, indexUuid);
-            })
+        .resolve(state -> RestoreCommands.getIndex(state, indexUuid))
         .thenApplyAsync(
             index ->
                 period.definition().toIndexDefinition(index.name(), indexUuid, period.number()),
@@ -175,27 +174,11 @@ public final class BackupService {
 
   /** All attempts of a request with an id get one UUID, so that none replaces another's index. */
   private UUID selectUuid(ClusterState state, RestoreSpec spec) {
-    if (spec.periodCount() > 0) {
-      requireSecondLevel(state, "period_count");
-    }
-    if (spec.source() != null) {
-      requireSecondLevel(state, "source");
-    }
     if (spec.requestId() == null) {
       return metadata.generateUuid();
     }
-    requireSecondLevel(state, "request_id");
     return UUID.nameUUIDFromBytes(
         (state.clusterUuid() + "/" + spec.name() + "/" + spec.requestId()).getBytes(UTF_8));
-  }
-
-  static void requireSecondLevel(ClusterState state, String feature) {
-    if (state.featureLevel() < FeatureLevel.SECOND) {
-      throw new CedarlineException(
-          ErrorType.ILLEGAL_ARGUMENT,
-          "[%s] needs feature level %d, but the cluster is at level %d"
-              .formatted(feature, FeatureLevel.SECOND, state.featureLevel()));
-    }
   }
 
   private CompletableFuture<?> createIndex(RestoreSpec spec, UUID indexUuid) {
@@ -207,10 +190,6 @@ public final class BackupService {
             ? Math.max(clockSequence, MIN_SEQUENCE_GAP)
             : spec.nextSequence() + MIN_SEQUENCE_GAP;
     IndexDefinition definition = spec.createDefinition(indexUuid);
-    if (metadata.getState().featureLevel() < FeatureLevel.SECOND) {
-      // A definition with a defect stops a node of release 0.2.0.
-      IndexSchema.of(definition).requireUsable();
-    }
     return metadata
         .submit(
             new BeginRestore(new CreateIndex(definition, spec.aliases()), spec.source()), TIMEOUT)
@@ -258,8 +237,17 @@ public final class BackupService {
   public CompletableFuture<Void> restoreReferences(RestoreReferences references) {
     return metadata
         .readLatestState(TIMEOUT)
-        .thenAccept(state -> requireSecondLevel(state, "_references"))
-        .thenCompose(_ -> metadata.submit(references, TIMEOUT))
+        .thenCompose(
+            state -> {
+              if (state.featureLevel() < FeatureLevel.THIRD
+                  && references.consumers().stream()
+                      .anyMatch(RestoreReferences.ConsumerRequest::lacksBacklog)) {
+                throw new CedarlineException(
+                    ErrorType.ILLEGAL_ARGUMENT,
+                    "[lacks_backlog] needs feature level " + FeatureLevel.THIRD);
+              }
+              return metadata.submit(references, TIMEOUT);
+            })
         .thenAccept(_ -> {});
   }
 

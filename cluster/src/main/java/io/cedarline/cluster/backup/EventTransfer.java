@@ -124,7 +124,6 @@ public final class EventTransfer {
   }
 
   private static ConsumerConfig getConsumer(ClusterState state, UUID indexUuid, UUID consumerUuid) {
-    BackupService.requireSecondLevel(state, "_events");
     return state.getConsumers(indexUuid).stream()
         .filter(consumer -> consumer.uuid().equals(consumerUuid))
         .findFirst()

@@ -14,7 +14,6 @@ import io.cedarline.cluster.state.ClusterStateBuilder;
 import io.cedarline.cluster.state.IndexMetadata;
 import io.cedarline.cluster.state.NodeInfo;
 import io.cedarline.common.index.IndexDefinition;
-import io.cedarline.common.runtime.FeatureLevel;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -62,16 +61,13 @@ public final class RestoreCommands {
       ClusterState created =
           new CreateIndex(definition, List.of(), creation.respondingNodes())
               .apply(builder.build(), epochMillis);
-      if (state.featureLevel() >= FeatureLevel.SECOND) {
-        // The backup may hold outcomes of any feature level.
-        IndexMetadata.LegacyIds legacyIds = new IndexMetadata.LegacyIds(0, state.version() + 1);
-        created =
-            created.toBuilder()
-                .putIndex(getIndex(created, definition.uuid()).withLegacyIds(legacyIds))
-                .build();
-      }
+      // The backup may hold outcomes of any feature level.
+      IndexMetadata.LegacyIds legacyIds = new IndexMetadata.LegacyIds(0, state.version() + 1);
       return UpdateAliases.addAll(created, creation.aliases()).toBuilder()
-          .putIndex(getIndex(created, definition.uuid()).withRestore(true, source))
+          .putIndex(
+              getIndex(created, definition.uuid())
+                  .withLegacyIds(legacyIds)
+                  .withRestore(true, source))
           .build();
     }
   }

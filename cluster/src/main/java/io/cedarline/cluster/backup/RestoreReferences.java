@@ -1,5 +1,6 @@
 package io.cedarline.cluster.backup;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.cedarline.cluster.metadata.CommandTarget;
 import io.cedarline.cluster.metadata.MetadataCommand;
 import io.cedarline.cluster.state.ClusterState;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Restores the parts of an index's aliases and consumers that no other request can set. It changes
- * nothing once the index is open. Needs feature level 2.
+ * nothing once the index is open.
  *
  * @param writeHistories by alias, with the index UUIDs of the backup's source
  */
@@ -33,7 +34,8 @@ public record RestoreReferences(
       @Nullable String requestedName,
       ConsumerStart start,
       @Nullable String missedAlias,
-      List<ConsumerConfig.KeyedFeed> formerFeeds) {}
+      List<ConsumerConfig.KeyedFeed> formerFeeds,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean lacksBacklog) {}
 
   @Override
   public List<CommandTarget> listTargets(ClusterState state) {
@@ -60,7 +62,8 @@ public record RestoreReferences(
                 .withStart(request.start)
                 .withMissedAlias(
                     request.missedAlias == null ? consumer.missedAlias() : request.missedAlias)
-                .withFormerFeeds(request.formerFeeds));
+                .withFormerFeeds(request.formerFeeds)
+                .withLacksBacklog(request.lacksBacklog));
       }
     }
     return builder.build();

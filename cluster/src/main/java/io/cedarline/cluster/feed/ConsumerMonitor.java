@@ -108,7 +108,10 @@ final class ConsumerMonitor {
 
   private ConsumerStatus summarize(ConsumerConfig consumer, List<ShardReport> reports) {
     ClusterState clusterState = metadata.getState();
-    String gap = AliasConsumers.describeGap(clusterState, consumer).orElse(null);
+    String gap =
+        AliasConsumers.describeGap(clusterState, consumer)
+            .or(consumer::describeMissingBacklog)
+            .orElse(null);
     State lowestState =
         AliasConsumers.isLeftBehind(clusterState, consumer) ? State.LEFT_BEHIND : State.RUNNING;
     ShardReport total =

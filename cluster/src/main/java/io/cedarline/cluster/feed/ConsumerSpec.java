@@ -39,7 +39,8 @@ public record ConsumerSpec(
         index,
         null,
         List.of(),
-        null);
+        null,
+        false);
   }
 
   /**

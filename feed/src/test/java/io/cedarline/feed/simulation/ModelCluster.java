@@ -155,7 +155,8 @@ final class ModelCluster {
             "listings",
             null,
             List.of(),
-            null);
+            null,
+            false);
     startIndexByConsumer.put(name, committedEvents.size());
     updateConsumer(consumer);
     for (ModelReplica leader : leaders.values()) {

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A string indexed as one term, with {@code SORTED_SET} doc values. */
 public final class KeywordFieldType extends StringFieldType {
+  static final int DYNAMIC_IGNORE_ABOVE = 256;
+
   private static final Analyzer KEYWORD_ANALYZER = new KeywordAnalyzer();
   private static final Map<String, IndexOptions> INDEX_OPTIONS =
       Map.of("docs", IndexOptions.DOCS, "freqs", IndexOptions.DOCS_AND_FREQS);
@@ -113,7 +115,12 @@ public final class KeywordFieldType extends StringFieldType {
     }
   }
 
-  boolean isWithinLimit(String text) {
+  /** Returns whether {@code ignore_above} is set, and differs from that of a dynamic mapping. */
+  public boolean hasCustomLimit() {
+    return ignoreAbove != Integer.MAX_VALUE && ignoreAbove != DYNAMIC_IGNORE_ABOVE;
+  }
+
+  public boolean isWithinLimit(String text) {
     return text.length() <= ignoreAbove;
   }
 

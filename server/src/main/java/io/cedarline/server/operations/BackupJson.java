@@ -108,6 +108,9 @@ final class BackupJson {
     for (ConsumerConfig consumer : consumers) {
       ObjectNode body = rendered.putObject(consumer.uuid().toString());
       body.put("requested_name", consumer.requestedName());
+      if (consumer.lacksBacklog()) {
+        body.put("lacks_backlog", true);
+      }
       ArrayNode feeds = body.put("missed_alias", consumer.missedAlias()).putArray("former_feeds");
       for (ConsumerConfig.KeyedFeed feed : consumer.listFeeds()) {
         feeds
@@ -244,7 +247,8 @@ final class BackupJson {
             options.findString("index"),
             FeedRequestParser.parseStart(options),
             options.findString("missed_alias"),
-            options.getList("former_feeds", BackupJson::parseFormerFeed));
+            options.getList("former_feeds", BackupJson::parseFormerFeed),
+            options.getBoolean("lacks_backlog", false));
     options.rejectUnreadKeys();
     return consumer;
   }

@@ -83,6 +83,13 @@ public record BackupRoutes(BackupService backups, Fences fences) {
 
   private CompletableFuture<RestResponse> describeIndex(RestRequest request) {
     String name = request.getPathParameter("index");
+    if (!request.getParameters().contains("include_histories")) {
+      // The commands of earlier releases omit it in their first request.
+      throw new CedarlineException(
+          ErrorType.ILLEGAL_ARGUMENT,
+          "parameter [include_histories] is required; use [cedarline backup] of release 0.4.0 or"
+              + " later, because an earlier one can write an incomplete backup of this cluster");
+    }
     boolean includesHistories = request.getParameters().getBoolean("include_histories", false);
     return fences
         .resolveIndex(state -> IndexNames.resolveSingle(state, name))
@@ -119,7 +126,6 @@ public record BackupRoutes(BackupService backups, Fences fences) {
     ObjectNode creation = BackupJson.renderDefinition(definition);
     body.put("feature_level", state.featureLevel()).set("definition", creation);
     if (index.restoreSource() != null) {
-      body.put("source_backup_millis", index.restoreSource().backupMillis());
       body.put("original_uuid", index.restoreSource().originalUuid().toString());
     }
     ObjectNode aliases = creation.putObject("aliases");
