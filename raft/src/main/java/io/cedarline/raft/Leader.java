@@ -100,8 +100,7 @@ final class Leader implements Role {
   long changeMembership(Membership next) {
     MembershipRules.checkChange(log.getMembership(), next, state.id);
     Membership current = log.getMembership();
-    Membership firstStep =
-        MembershipRules.createFirstStep(current, next, !state.jointShrinkUnsupported);
+    Membership firstStep = MembershipRules.createFirstStep(current, next);
     long index = appendMembership(firstStep);
     if (state.isOnlyElector(current) && !state.isOnlyElector(next)) {
       secondVoterIndex = index;

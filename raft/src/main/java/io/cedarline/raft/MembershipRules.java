@@ -11,17 +11,15 @@ final class MembershipRules {
    * voters, a majority of the three can share a single replica with the two, and that one may have
    * an old disk. Such a change therefore passes through joint consensus.
    *
-   * <p>With {@code allowsJointShrink}, so does a change from two voters to one. The removed voter
-   * then knows of the change before the other commits alone, and never takes its own log for
-   * complete.
+   * <p>So does a change from two voters to one. The removed voter then knows of the change before
+   * the other commits alone, and never takes its own log for complete.
    */
-  static Membership createFirstStep(
-      Membership current, Membership next, boolean allowsJointShrink) {
+  static Membership createFirstStep(Membership current, Membership next) {
     int currentCount = current.voters().size();
     int nextCount = next.voters().size();
     boolean needsJointStep =
         (Math.min(currentCount, nextCount) == 2 && Math.max(currentCount, nextCount) == 3)
-            || (allowsJointShrink && currentCount == 2 && nextCount == 1);
+            || (currentCount == 2 && nextCount == 1);
     return needsJointStep ? next.withPreviousVoters(current.voters()) : next;
   }
 

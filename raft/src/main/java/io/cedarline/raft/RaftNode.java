@@ -245,14 +245,6 @@ public final class RaftNode {
     state.membershipUnconfirmed = unconfirmed;
   }
 
-  /**
-   * Reports whether a member may run a release that cannot complete a joint step from two voters to
-   * one. That change is then logged directly.
-   */
-  public void setJointShrinkUnsupported(boolean unsupported) {
-    state.jointShrinkUnsupported = unsupported;
-  }
-
   public RoleType getRole() {
     return role.getType();
   }

@@ -25,9 +25,6 @@ final class ReplicaState {
   /** See {@link RaftNode#setMembershipUnconfirmed}. */
   boolean membershipUnconfirmed;
 
-  /** See {@link RaftNode#setJointShrinkUnsupported}. */
-  boolean jointShrinkUnsupported;
-
   /** The last position of the latest log that recovery found, if that log has other voters. */
   @Nullable LogPosition otherVotersPosition;
 

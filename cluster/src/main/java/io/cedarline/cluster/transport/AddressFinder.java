@@ -3,7 +3,6 @@ package io.cedarline.cluster.transport;
 import io.cedarline.common.codec.BinaryReader;
 import io.cedarline.common.codec.Codec;
 import io.cedarline.common.id.NodeId;
-import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.transport.Lane;
 import io.cedarline.common.transport.Rpc;
 import io.cedarline.common.transport.Transport;
@@ -39,8 +38,7 @@ record AddressFinder(Transport transport, Supplier<PeerAdmission> admission) {
   CompletableFuture<List<HostAndPort>> findAddresses(NodeId node) {
     List<NodeId> sources =
         transport.listKnownNodes().stream()
-            .filter(
-                source -> transport.findNegotiatedLevel(source).orElse(0) >= FeatureLevel.SECOND)
+            .filter(source -> transport.findNegotiatedLevel(source).isPresent())
             .toList();
     if (sources.isEmpty() || admission.get().getClusterUuid() == null) {
       return CompletableFuture.completedFuture(List.of());

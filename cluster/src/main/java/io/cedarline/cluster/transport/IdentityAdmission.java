@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.cedarline.cluster.state.ClusterState;
 import io.cedarline.cluster.state.NodeMetadata;
 import io.cedarline.common.id.NodeId;
-import io.cedarline.common.runtime.FeatureLevel;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -124,20 +123,18 @@ final class IdentityAdmission implements PeerAdmission {
 
   @Override
   public boolean isAdmitted(NodeId peer, @Nullable PeerIdentity identity) {
-    if (identity == null) {
-      return local.runtime().getFeatureLevel().getCommitted() == FeatureLevel.FIRST;
-    }
     NodeRun admitted = registry.findRun(peer);
-    return admitted != null && admitted.id().equals(identity.run().id()) && !isForeign(identity);
+    return identity != null
+        && admitted != null
+        && admitted.id().equals(identity.run().id())
+        && !isForeign(identity);
   }
 
   @Override
   public synchronized CompletableFuture<Optional<Refusal>> admitPeer(
       NodeId peer, @Nullable PeerIdentity identity) {
     if (identity == null) {
-      return isAdmitted(peer, null)
-          ? completedFuture(Optional.empty())
-          : refusePeer(Refusal.Kind.MISMATCH, "node [" + peer + "] sent no identity");
+      return refusePeer(Refusal.Kind.MISMATCH, "node [" + peer + "] sent no identity");
     }
     if (isForeign(identity)) {
       return refusePeer(

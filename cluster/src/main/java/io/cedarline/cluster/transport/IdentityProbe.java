@@ -19,7 +19,7 @@ final class IdentityProbe {
   private static final long TIMEOUT_MILLIS = 3_000;
   private static final long RETRY_DELAY_MILLIS = 50;
 
-  /** {@code identity} is null if a release of feature level 1 has answered. */
+  /** {@code identity} is null if the process verifies no identities. */
   record Answer(HostAndPort address, @Nullable PeerIdentity identity) {}
 
   private final PeerRoute route;

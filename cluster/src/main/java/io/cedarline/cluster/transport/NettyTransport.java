@@ -217,9 +217,6 @@ public final class NettyTransport implements Transport, AutoCloseable {
   }
 
   private List<PeerConnector> listIntermediaries() {
-    if (versions.featureLevel().getCommitted() < FeatureLevel.SECOND) {
-      return List.of();
-    }
     return peers.values().stream()
         .filter(peer -> !peer.getRoute().isTunnel() && peer.findNegotiatedLevel().isPresent())
         .map(PeerLink::getConnector)

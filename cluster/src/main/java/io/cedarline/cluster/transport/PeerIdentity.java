@@ -7,8 +7,7 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a process states in a handshake, besides its name. Layout: the components in order. It
- * follows the fields that a release of feature level 1 knows, which ignores it and sends none.
+ * What a process states in a handshake, besides its name. Layout: the components in order.
  *
  * @param clusterUuid null until the node has joined a cluster
  * @param supersededIds the latest continuity ids, of any node, that the sender knows as superseded

@@ -4,8 +4,8 @@ import io.cedarline.common.codec.BinaryReader;
 import io.cedarline.common.codec.BinaryWriter;
 
 /**
- * Why a node refuses a handshake. Layout: the reason and the name of the kind, as strings. A
- * release of feature level 1 sends and reads only the reason.
+ * Why a node refuses a handshake. Layout: the reason and the name of the kind, as strings. Release
+ * 0.2.0 sends only the reason, when it refuses this protocol version.
  */
 record Refusal(String reason, Kind kind) {
   enum Kind {

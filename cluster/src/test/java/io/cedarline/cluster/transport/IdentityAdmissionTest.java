@@ -10,7 +10,6 @@ import io.cedarline.cluster.state.NodeMetadata;
 import io.cedarline.cluster.state.Release;
 import io.cedarline.common.codec.Codec;
 import io.cedarline.common.id.NodeId;
-import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.runtime.ThreadedRuntime;
 import io.cedarline.common.transport.Lane;
 import io.cedarline.common.transport.Rpc;
@@ -208,7 +207,6 @@ class IdentityAdmissionTest {
     TestProcess holder = new TestProcess("n2", 1, 1);
     HostAndPort cutAddress = new HostAndPort("127.0.0.2", holder.run.address().port());
     holder.presentRun(new NodeRun(holder.run.continuityId(), 1, holder.run.id(), cutAddress));
-    witness.runtime.getFeatureLevel().recordCommitted(FeatureLevel.SECOND);
     intermediary.sendText(holder, "direct");
     witness.sendText(intermediary, "direct");
     holder.sendText(witness, "published");
@@ -308,13 +306,7 @@ class IdentityAdmissionTest {
   }
 
   @Test
-  void peerWithoutAnIdentityIsAdmittedOnlyAtTheFirstLevel() throws IOException {
-    TestProcess previousRelease = new TestProcess("n1", 1, 1);
-    previousRelease.sendText(witness, "first level");
-    witness.sendText(previousRelease, "first level");
-
-    witness.runtime.getFeatureLevel().recordCommitted(FeatureLevel.SECOND);
-
+  void peerWithoutAnIdentityIsRefused() throws IOException {
     assertRefused(new TestProcess("n2", 2, 1), witness, "sent no identity");
   }
 

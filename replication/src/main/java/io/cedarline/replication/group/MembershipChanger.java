@@ -4,7 +4,6 @@ import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.id.ReplicaId;
-import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.raft.Membership;
 import io.cedarline.raft.RaftNode;
 import java.util.concurrent.CompletableFuture;
@@ -65,7 +64,6 @@ final class MembershipChanger {
     require(replica.getGroup().canPropose(), "this replica is not its leader");
     require(!blocked, "a split is pending");
     require(pendingChange == null && raft.canChangeMembership(), "another change is pending");
-    raft.setJointShrinkUnsupported(replica.getFeatureLevel() < FeatureLevel.SECOND);
     PendingChange change =
         new PendingChange(raft.proposeMembership(updated), new CompletableFuture<>());
     pendingChange = change;

@@ -398,10 +398,6 @@ public final class Replica {
     return !stopped && runner != null && runner.isLeading();
   }
 
-  int getFeatureLevel() {
-    return context.runtime().getFeatureLevel().getCommitted();
-  }
-
   boolean isLogOverloaded() {
     return context.logStore().isOverloaded();
   }
