@@ -6,6 +6,7 @@ import io.cedarline.common.id.ShardId;
 import io.cedarline.common.runtime.NodeRuntime;
 import io.cedarline.raft.HardState;
 import io.cedarline.raft.Membership;
+import io.cedarline.storage.disk.AtomicFile;
 import io.cedarline.storage.disk.Disk;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -87,25 +88,38 @@ public final class DurableLogStore implements LogStore {
 
   /**
    * Throws {@link CorruptDataException} if {@code directory} lacks its manifest or write-ahead log
-   * although one of {@code stateDirectories} has content. Call it before {@link #open}, which would
-   * create an empty file, after which the original no longer restores the data. Changes no file.
+   * although one of {@code stateDirectories} has content, or if that log was erased after its first
+   * batch. Call it before {@link #open}, after which the original file no longer restores the data.
+   * Changes no file.
    */
   public static void requireLogForState(Disk disk, Path directory, List<Path> stateDirectories) {
     LogDirectory logDirectory = new LogDirectory(disk, directory);
-    for (Path file : List.of(logDirectory.getManifestFile().path(), logDirectory.getWalPath())) {
-      for (Path stateDirectory : stateDirectories) {
-        if (!disk.exists(file) && hasContent(disk, stateDirectory)) {
-          throw new CorruptDataException(
-              "[%s] is missing, but [%s] holds data".formatted(file, stateDirectory));
-        }
+    AtomicFile<Manifest> manifestFile = logDirectory.getManifestFile();
+    Path walPath = logDirectory.getWalPath();
+    // The root of a new file system holds only lost+found.
+    List<Path> statePaths =
+        stateDirectories.stream()
+            .filter(disk::exists)
+            .flatMap(stateDirectory -> disk.list(stateDirectory).stream())
+            .filter(path -> !path.endsWith("lost+found"))
+            .toList();
+    for (Path file : List.of(manifestFile.path(), walPath)) {
+      if (!disk.exists(file) && !statePaths.isEmpty()) {
+        throw new CorruptDataException(
+            "[%s] is missing, but [%s] holds data"
+                .formatted(file, statePaths.getFirst().getParent()));
       }
     }
-  }
-
-  /** The root of a new file system holds only {@code lost+found}. */
-  private static boolean hasContent(Disk disk, Path directory) {
-    return disk.exists(directory)
-        && disk.list(directory).stream().anyMatch(path -> !path.endsWith("lost+found"));
+    // Up to release 0.3.0, a node that had logged nothing had no frame, and only a native library
+    // in its state directory.
+    boolean hasLoggedBatch =
+        (manifestFile.exists() && manifestFile.read().sequence() > 0)
+            || statePaths.stream().anyMatch(disk::isDirectory);
+    if (hasLoggedBatch && !(disk.exists(walPath) && WriteAheadLog.hasFrame(logDirectory))) {
+      throw new CorruptDataException(
+          "[%s] was emptied or overwritten, and may have held acknowledged writes"
+              .formatted(walPath));
+    }
   }
 
   private void checkSpace() {

@@ -9,12 +9,14 @@ import io.cedarline.storage.disk.DiskFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 
 /**
  * One preallocated file, used as a ring of frames. A frame holds one batch and has its own fsync,
@@ -28,6 +30,9 @@ import java.util.function.Consumer;
  * Frames are padded to whole sectors, so that a torn write cannot damage an earlier frame. Stale
  * frames have another incarnation or an old sequence number. No document can imitate a header,
  * because the incarnation is random.
+ *
+ * <p>A file that has been opened always holds a frame, if only a stale one without records. That
+ * distinguishes it from an erased file.
  */
 final class WriteAheadLog implements AutoCloseable {
   static final int SECTOR_BYTES = 512;
@@ -71,10 +76,21 @@ final class WriteAheadLog implements AutoCloseable {
     try (DiskFile file = disk.exists(path) ? disk.open(path) : disk.create(path)) {
       file.truncate(capacity);
       file.preallocate(capacity);
+      file.write(capacity - SECTOR_BYTES, encodeStaleFrame());
       file.force();
     }
     disk.syncDirectory(directory.path());
     return new WriteAheadLog(disk.open(path), capacity, incarnationId);
+  }
+
+  /** Returns whether the file holds a valid frame header of any incarnation. */
+  static boolean hasFrame(LogDirectory directory) {
+    try (DiskFile file = directory.disk().open(directory.getWalPath())) {
+      SectorReader reader = new SectorReader(file);
+      return LongStream.range(0, file.getSize() / SECTOR_BYTES)
+          .mapToObj(sector -> reader.readBytes(sector * SECTOR_BYTES, HEADER_BYTES))
+          .anyMatch(header -> Checksums.isValid(header, 0, HEADER_BYTES));
+    }
   }
 
   /** Passes the records of the batches after {@code manifest} to {@code consumer}, in order. */
@@ -132,8 +148,8 @@ final class WriteAheadLog implements AutoCloseable {
     try (DiskFile file = directory.disk().open(directory.getWalPath())) {
       for (long start :
           offsets.stream().map(offset -> offset - offset % SCAN_BUFFER_BYTES).distinct().toList()) {
-        file.write(
-            start, ByteBuffer.allocate((int) Math.min(SCAN_BUFFER_BYTES, file.getSize() - start)));
+        int byteCount = (int) Math.min(SCAN_BUFFER_BYTES, file.getSize() - start);
+        file.write(start, ByteBuffer.wrap(Arrays.copyOf(encodeStaleFrame().array(), byteCount)));
       }
       file.force();
     }
@@ -167,7 +183,7 @@ final class WriteAheadLog implements AutoCloseable {
     while (!liveFrames.isEmpty() && liveFrames.element().sequence() <= checkpointSequence) {
       liveFrames.remove();
     }
-    ByteBuffer frame = encodeFrame(sequence, records);
+    ByteBuffer frame = encodeFrame(incarnationId, sequence, records);
     int length = frame.remaining();
     long bytesToEnd = capacity - nextPosition % capacity;
     long position = length <= bytesToEnd ? nextPosition : nextPosition + bytesToEnd;
@@ -182,7 +198,12 @@ final class WriteAheadLog implements AutoCloseable {
     return true;
   }
 
-  private ByteBuffer encodeFrame(long sequence, List<LogRecord> records) {
+  private static ByteBuffer encodeStaleFrame() {
+    return encodeFrame(new UUID(0, 0), 0, List.of());
+  }
+
+  private static ByteBuffer encodeFrame(
+      UUID incarnationId, long sequence, List<LogRecord> records) {
     long estimate = records.stream().mapToLong(LogRecord::estimateByteCount).sum();
     BinaryWriter bodyOutput = new BinaryWriter(Math.toIntExact(estimate));
     ByteBuffer body = Checksums.appendChecksum(bodyOutput.writeList(records, LogRecord::write));
