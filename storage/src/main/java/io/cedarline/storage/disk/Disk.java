@@ -61,8 +61,9 @@ public interface Disk {
   }
 
   /**
-   * Returns an id of {@code path} that survives a rename and a reboot, but differs in a copy and on
-   * another machine. A write may change it. Empty if this disk has no such ids.
+   * Returns an id of {@code path} that survives a reboot, a rename of its directory and one right
+   * after its creation, but differs in a copy and on another machine. A write may change it. Empty
+   * if this disk has no such ids.
    */
   default Optional<UUID> findFileId(Path path) {
     return Optional.empty();

@@ -16,6 +16,8 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -26,6 +28,9 @@ import java.util.stream.Stream;
 public final class FileSystemDisk implements Disk {
   /** The JDK copies a heap buffer through a cached direct buffer of the same size per thread. */
   private static final int MAX_TRANSFER_BYTES = 1 << 20;
+
+  /** The time in which a new file gets its final name, with timestamps of whole seconds. */
+  private static final long MAX_CREATION_MILLIS = 1000;
 
   private static final Path MACHINE_ID_FILE = Path.of("/etc/machine-id");
 
@@ -97,11 +102,24 @@ public final class FileSystemDisk implements Disk {
           String attributes =
               "%s %s %s"
                   .formatted(
-                      machineId,
-                      Files.getAttribute(path, "unix:ino"),
-                      Files.getAttribute(path, "creationTime"));
+                      machineId, Files.getAttribute(path, "unix:ino"), readCreationTime(path));
           return Optional.of(UUID.nameUUIDFromBytes(attributes.getBytes(UTF_8)));
         });
+  }
+
+  /**
+   * If the file system stores no birth time, the JDK returns the modification time, which a copy
+   * can keep; the parent directory then has equal times. A later change of the inode counts as a
+   * creation there.
+   */
+  private static FileTime readCreationTime(Path path) throws IOException {
+    BasicFileAttributes parent = Files.readAttributes(getParent(path), BasicFileAttributes.class);
+    FileTime creationTime = (FileTime) Files.getAttribute(path, "creationTime");
+    FileTime changeTime = (FileTime) Files.getAttribute(path, "unix:ctime");
+    return parent.creationTime().equals(parent.lastModifiedTime())
+            && changeTime.toMillis() - creationTime.toMillis() > MAX_CREATION_MILLIS
+        ? changeTime
+        : creationTime;
   }
 
   @Override

@@ -58,6 +58,8 @@ public final class RocksEngine implements AutoCloseable {
    */
   public RocksEngine(Path libraryDirectory, long memoryBytes, int threadCount) {
     loadNativeLibrary(libraryDirectory);
+    // NativeGuard classifies errors by their English text.
+    MessageLocale.setLocale("C");
     Env.getDefault()
         .setBackgroundThreads(threadCount, Priority.LOW)
         .setBackgroundThreads(threadCount, Priority.HIGH);

@@ -2,6 +2,7 @@ package io.cedarline.storage.document;
 
 import static io.cedarline.storage.document.DocumentStoreContract.WHOLE;
 import static io.cedarline.storage.document.DocumentStoreContract.createKey;
+import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
@@ -24,6 +26,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.ThrowingSupplier;
 import org.junit.jupiter.api.io.TempDir;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
@@ -79,6 +82,27 @@ class UnreadableTableTest {
   void lackOfFileDescriptorsIsNotCorruption() {
     assertThat(NativeGuard.translateReadException(createIoError("1.sst: Too many open files")))
         .isInstanceOf(UncheckedIOException.class);
+  }
+
+  @Test
+  @SuppressWarnings("restricted")
+  void engineDisablesTheTranslationOfErrorTexts() throws Throwable {
+    Linker linker = Linker.nativeLinker();
+    MethodHandle setlocale =
+        linker.downcallHandle(
+            linker.defaultLookup().findOrThrow("setlocale"),
+            FunctionDescriptor.of(ADDRESS, JAVA_INT, ADDRESS));
+    ThrowingSupplier<String> localeName =
+        () ->
+            ((MemorySegment) setlocale.invoke(MessageLocale.LC_MESSAGES, MemorySegment.NULL))
+                .reinterpret(Long.MAX_VALUE)
+                .getString(0);
+    MessageLocale.setLocale("C.UTF-8");
+    assertThat(localeName.get()).isEqualTo("C.UTF-8");
+
+    new RocksEngine(directory, 32 << 20, 2).close();
+
+    assertThat(localeName.get()).isEqualTo("C");
   }
 
   @Test

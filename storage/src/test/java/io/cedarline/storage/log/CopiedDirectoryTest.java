@@ -11,6 +11,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
+import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -55,6 +57,24 @@ class CopiedDirectoryTest {
     Files.move(root.resolve("first"), root.resolve("renamed"));
 
     assertThat(startAfterReboot("renamed")).isEmpty();
+  }
+
+  /** A restoration that reuses the inode and keeps the modification time changes only ctime. */
+  @Test
+  void changedInodeIsACopyOnlyWithoutBirthTimes() throws Exception {
+    List<String> directoryNames = List.of("with-birth-time", "without-birth-time");
+    directoryNames.forEach(name -> assertThat(startAfterReboot(name)).isEmpty());
+    Thread.sleep(1100);
+    for (String name : directoryNames) {
+      for (Path file : disk.list(root.resolve(name))) {
+        Files.setPosixFilePermissions(file, Files.getPosixFilePermissions(file));
+      }
+    }
+    Path directory = root.resolve("without-birth-time");
+    Files.setLastModifiedTime(directory, (FileTime) Files.getAttribute(directory, "creationTime"));
+
+    assertThat(startAfterReboot("with-birth-time")).isEmpty();
+    assertThat(startAfterReboot("without-birth-time")).contains(Evidence.COPIED);
   }
 
   @Test
