@@ -16,6 +16,7 @@ def main():
         former_uuid = call_checked(former_nodes[0].url, "GET", "/")["cluster_uuid"]
         for former_node in former_nodes if CONTROL else former_nodes[:1]:
             former_node.kill()
+        deployment.cluster_uuid = None
         node = deployment.add_node("n0", 0, {"n0": 0}).start().wait_for_port()
         time.sleep(15)
         status = call_api(node.url, "POST", "/_cluster/bootstrap", {})[0]

@@ -9,7 +9,7 @@ import time
 
 from operations_support import Deployment, call_api, call_checked, get_health, wait_for_green
 
-from cluster import CONTROL, run_reproduction, wait_until
+from cluster import CONTROL, run_reproduction
 
 
 def main():
@@ -20,10 +20,7 @@ def main():
             for name, slot in seeds.items()
         ]
         url = nodes[0].url
-        wait_until(
-            lambda: call_api(url, "POST", "/_cluster/bootstrap", {})[0] == 200, 120, "bootstrap"
-        )
-        wait_for_green(nodes)
+        deployment.bootstrap_cluster(nodes)
         call_checked(url, "PUT", "/listings", {"settings": {"number_of_shards": 5}})
         wait_for_green(nodes)
         for _ in range(0 if CONTROL else 2):

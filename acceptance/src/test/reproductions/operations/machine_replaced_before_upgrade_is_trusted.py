@@ -12,24 +12,14 @@ import shutil
 from operations_support import (
     CURRENT_EXECUTABLE,
     Deployment,
-    Server,
     call_api,
     call_checked,
     read_feed,
+    upgrade_by_full_stop,
     wait_for_green,
 )
 
-from cluster import CONTROL, run_reproduction, wait_until
-
-
-def upgrade_cluster(nodes: list[Server]) -> None:
-    for node in nodes:
-        node.stop()
-        node.executable = CURRENT_EXECUTABLE
-        node.start()
-        wait_for_green(nodes)
-    path = "/_cluster/feature_level?level=2"
-    wait_until(lambda: call_api(nodes[0].url, "PUT", path)[0] == 200, 30, "feature level 2")
+from cluster import CONTROL, run_reproduction
 
 
 def main() -> str | None:
@@ -41,7 +31,7 @@ def main() -> str | None:
         call_checked(first.url, "PUT", "/listings/_doc/initial", {"price": 0})
         wait_for_green(nodes)
         if CONTROL:
-            upgrade_cluster(nodes)
+            upgrade_by_full_stop(nodes)
         original.stop()
         moved = deployment.add_node("n2", 2, original.seeds, "moved", (), original.executable)
         moved.runtime_directory += "/second-machine"
@@ -49,7 +39,7 @@ def main() -> str | None:
         nodes = [first, second, moved.start()]
         wait_for_green(nodes)
         if not CONTROL:
-            upgrade_cluster(nodes)
+            upgrade_by_full_stop(nodes)
 
         second.kill()
         call_checked(first.url, "PUT", "/listings/_doc/saved", {"price": 1})

@@ -20,7 +20,6 @@ from collections import Counter
 
 from operations_support import (
     CURRENT_EXECUTABLE,
-    SERVER_JAVA_OPTIONS,
     Deployment,
     Server,
     call_api,
@@ -77,7 +76,7 @@ class ProxiedNode(Server):
                 ],
                 stdout=log,
                 stderr=log,
-                env={**os.environ, "CEDARLINE_JAVA_OPTS": SERVER_JAVA_OPTIONS},
+                env=self.create_environment(),
             )
         return self
 
@@ -297,12 +296,7 @@ class Operator:
         for _ in range(4):
             self.add_node(CURRENT_EXECUTABLE if self.is_raised else self.previous_executable)
         self.queue = deployment.start_queue(40, self.nodes[0].executable)
-        wait_until(
-            lambda: call_api(self.nodes[0].url, "POST", "/_cluster/bootstrap", {})[0] == 200,
-            90,
-            "bootstrap",
-        )
-        wait_for_green(self.nodes)
+        deployment.bootstrap_cluster(self.nodes)
         self.history = History(self.nodes)
 
     def send_request(self, method: str, path: str, body=None) -> dict:

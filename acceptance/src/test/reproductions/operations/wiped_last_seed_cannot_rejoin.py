@@ -25,14 +25,7 @@ def main():
         nodes = [
             deployment.add_node(f"n{slot}", slot, {"n0": 0, "n3": 3}).start() for slot in range(4)
         ]
-        for node in nodes:
-            node.wait_for_port()
-        wait_until(
-            lambda: call_api(nodes[0].url, "POST", "/_cluster/bootstrap", {})[0] == 200,
-            60,
-            "bootstrap",
-        )
-        wait_for_green(nodes)
+        deployment.bootstrap_cluster(nodes)
         call_checked(nodes[0].url, "PUT", "/listings", {"settings": {"number_of_shards": 1}})
         call_checked(nodes[0].url, "PUT", "/listings/_doc/saved", {"price": 1})
         wait_for_green(nodes)

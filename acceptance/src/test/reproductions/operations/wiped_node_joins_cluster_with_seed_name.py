@@ -24,16 +24,10 @@ def main():
         former_uuid = get_cluster_uuid(former_nodes[0])
         for node in former_nodes:
             node.kill()
+        deployment.cluster_uuid = None
         seeds = {"n0": 4, "n1": 5, "n2": 2}
         nodes = [deployment.add_node(name, slot, seeds).start() for name, slot in seeds.items()]
-        for node in nodes:
-            node.wait_for_port()
-        wait_until(
-            lambda: call_api(nodes[0].url, "POST", "/_cluster/bootstrap", {})[0] == 200,
-            60,
-            "bootstrap",
-        )
-        wait_for_green(nodes)
+        deployment.bootstrap_cluster(nodes)
         call_checked(nodes[0].url, "PUT", "/listings/_doc/saved", {"price": 1})
         if not CONTROL:
             former_nodes[1].start().wait_for_port()

@@ -57,10 +57,12 @@ import io.cedarline.shard.ShardListener;
 import io.cedarline.shard.ShardReplica;
 import io.cedarline.shard.host.ShardHost;
 import io.cedarline.shard.housekeeping.ClusterClock;
+import io.cedarline.storage.log.RestoreRecord;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -136,13 +138,16 @@ public final class ClusterNode {
         new RoutedMetadataClient(info.id(), runtime, timers, localState, leaders, commandTypes);
     metadata = client;
     metadata.registerCommand(RaiseFeatureLevel.class);
-    formation = new ClusterFormation(transport, localState, config.seeds());
-    boolean isRestored = ports.logStore().findRestoreRecord().isPresent();
+    formation =
+        new ClusterFormation(transport, localState, config.seeds(), info.incarnation().diskId());
+    Optional<Path> restoreRecordPath =
+        ports.logStore().findRestoreRecord().map(RestoreRecord::path);
     membershipCheck =
         new RouteMembershipCheck(
             info.id(),
             localState::get,
-            () -> formation.compareStateWithPeer(isRestored),
+            () -> restoreRecordPath.filter(ports.disk()::exists).isPresent(),
+            formation::compareStateWithPeers,
             this::readLatestState);
     replication.setMembershipCheck(membershipCheck);
     clusterClock = new ClusterClock(runtime, transport, this::listNodesLiveFirst);
@@ -272,13 +277,14 @@ public final class ClusterNode {
    * Recovers the local replicas and starts to look for the cluster. It does not wait to find it.
    */
   public CompletableFuture<Void> start(RequestWarmer warmer) {
+    formation.registerAddresses(localState.get());
     return replication
         .start(metadataGroup, shards)
         .thenRunAsync(() -> startServices(warmer), controlLoop);
   }
 
   private void startServices(RequestWarmer warmer) {
-    formation.start(this::createReport, this::readLatestState);
+    formation.start(this::createReport);
     replication.addStatusListener(this::handleReplicaChange);
     shards.addListener(
         new ShardListener() {
@@ -329,6 +335,11 @@ public final class ClusterNode {
         replication.getStatuses(),
         shards.getReplicas().stream().map(ShardReplica::getStatus).toList(),
         startup.isWarmingUp());
+  }
+
+  /** See {@link ClusterFormation#setClusterUuid}. */
+  public void setClusterUuid(UUID clusterUuid) {
+    formation.setClusterUuid(clusterUuid);
   }
 
   /** Forms a new cluster; see {@link ClusterFormation#bootstrap}. Call it after {@link #start}. */

@@ -33,11 +33,21 @@ final class BootstrapCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Map<String, List<String>> body =
         Map.of("voters", Objects.requireNonNullElse(voters, List.of()));
-    connection
-        .createClient()
-        .send("POST", "/_cluster/bootstrap", Json.toBytes(body), Map.of())
-        .requireSuccess();
-    command.commandLine().getOut().println("The cluster is formed.");
+    String clusterUuid =
+        connection
+            .createClient()
+            .send("POST", "/_cluster/bootstrap", Json.toBytes(body), Map.of())
+            .requireSuccess()
+            .path("cluster_uuid")
+            .asText();
+    command
+        .commandLine()
+        .getOut()
+        .println(
+            "The cluster is formed. Add this line to the configuration of every node; a new or"
+                + " wiped node cannot join without it:\n"
+                + "cluster-uuid="
+                + clusterUuid);
     return 0;
   }
 }

@@ -1,5 +1,6 @@
 package io.cedarline.cli.launcher;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.cli.support.ClusterAccess;
 import io.cedarline.cli.support.ProgressBar;
 import io.cedarline.client.http.ApiClient;
@@ -13,7 +14,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -90,6 +94,12 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Starts all processes, forms the cluster if it is new, and writes {@code cluster.json}. */
   public void start(PrintWriter progressOutput) throws IOException, InterruptedException {
+    // Up to release 0.3.0, the record is empty.
+    Path uuidRecord = spec.directory().resolve("bootstrapped");
+    String recordedUuid = Files.exists(uuidRecord) ? Files.readString(uuidRecord).strip() : "";
+    if (!recordedUuid.isEmpty()) {
+      configureClusterUuid(recordedUuid);
+    }
     launchProcesses();
     try (ProgressBar progress = new ProgressBar(progressOutput, "Starting", nodes.size() + 1)) {
       for (ManagedProcess process : getProcesses()) {
@@ -97,11 +107,13 @@ public final class LocalCluster implements AutoCloseable {
         progress.advance(1);
       }
     }
-    // A second bootstrap could form a new cluster from nodes that have lost their disks.
-    Path bootstrapRecord = spec.directory().resolve("bootstrapped");
-    if (!Files.exists(bootstrapRecord)) {
-      sendUntilAvailable(client, "POST", "/_cluster/bootstrap");
-      Files.createFile(bootstrapRecord);
+    acceptCopyOfAllNodes();
+    if (recordedUuid.isEmpty()) {
+      // A second bootstrap could form a new cluster from nodes that have lost their disks.
+      String clusterUuid = Files.exists(uuidRecord) ? readStoredUuid() : bootstrapCluster();
+      Files.writeString(uuidRecord, clusterUuid + "\n");
+      configureClusterUuid(clusterUuid);
+      restartEmptyNodes();
     }
     for (ManagedProcess node : nodes) {
       sendUntilAvailable(
@@ -112,6 +124,64 @@ public final class LocalCluster implements AutoCloseable {
         "/_cluster/health?wait_for_status=yellow&wait_for_no_initializing_shards&timeout="
             + RECOVERY_TIMEOUT);
     clusterFile.write(nodes, queue);
+  }
+
+  /** A copy of every node lacks no peer, so its sole voters need not wait for an operator. */
+  private void acceptCopyOfAllNodes() throws IOException {
+    List<Path> records =
+        nodes.stream().map(node -> node.getDataDirectory().resolve("log/copied")).toList();
+    if (records.stream().allMatch(Files::exists)) {
+      for (Path record : records) {
+        Files.delete(record);
+      }
+    }
+  }
+
+  private String bootstrapCluster() throws IOException, InterruptedException {
+    return sendUntilAvailable(nodes.getFirst().getClient(), "POST", "/_cluster/bootstrap")
+        .path("cluster_uuid")
+        .asText();
+  }
+
+  private static Optional<String> findClusterUuid(ManagedProcess node) throws IOException {
+    return Optional.of(node.getClient().get("/").requireSuccess().path("cluster_uuid").asText())
+        .filter(clusterUuid -> !clusterUuid.equals("_na_"));
+  }
+
+  private String readStoredUuid() throws IOException {
+    SortedSet<String> clusterUuids = new TreeSet<>();
+    for (ManagedProcess node : nodes) {
+      findClusterUuid(node).ifPresent(clusterUuids::add);
+    }
+    if (clusterUuids.size() != 1) {
+      throw new IOException(
+          "the nodes in [%s] must have the data of one cluster, but have that of %s"
+              .formatted(spec.directory(), clusterUuids));
+    }
+    return clusterUuids.first();
+  }
+
+  private void configureClusterUuid(String clusterUuid) {
+    nodes.forEach(node -> node.addArgument("--cluster-uuid=" + clusterUuid));
+  }
+
+  /** A bootstrap reaches only the seeds. */
+  private void restartEmptyNodes() throws IOException, InterruptedException {
+    for (ManagedProcess node : nodes) {
+      if (findClusterUuid(node).isEmpty()) {
+        restartNode(node);
+      }
+    }
+    for (ManagedProcess node : nodes) {
+      node.awaitReady();
+    }
+  }
+
+  private synchronized void restartNode(ManagedProcess node) throws IOException {
+    node.kill();
+    if (!closed) {
+      node.start();
+    }
   }
 
   private synchronized void launchProcesses() throws IOException {
@@ -132,7 +202,7 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  private void sendUntilAvailable(ApiClient target, String method, String path)
+  private JsonNode sendUntilAvailable(ApiClient target, String method, String path)
       throws IOException, InterruptedException {
     long deadlineNanos = System.nanoTime() + FORMATION_TIMEOUT.toNanos();
     while (true) {
@@ -142,8 +212,7 @@ public final class LocalCluster implements AutoCloseable {
       ApiResponse response = target.send(method, path, null);
       boolean isTransient = response.status() == 408 || response.status() >= 503;
       if (!isTransient || System.nanoTime() - deadlineNanos > 0) {
-        response.requireSuccess();
-        return;
+        return response.requireSuccess();
       }
       Thread.sleep(RETRY_INTERVAL);
     }

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A node or queue process that can be started, killed, paused and restarted. Thread-safe. */
@@ -24,8 +25,8 @@ public final class ManagedProcess {
   private final URI url;
   private final Path dataDirectory;
   private final Path logFile;
-  private final List<String> command;
   private final ApiClient client;
+  private volatile List<String> command;
   private volatile @Nullable Process process;
   private volatile boolean paused;
 
@@ -67,6 +68,11 @@ public final class ManagedProcess {
 
   public List<String> getCommand() {
     return command;
+  }
+
+  /** Appends {@code argument} to the command of later starts. */
+  synchronized void addArgument(String argument) {
+    command = Stream.concat(command.stream(), Stream.of(argument)).toList();
   }
 
   public long getPid() {

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -45,6 +46,14 @@ final class NodeOptions {
       defaultValue = "cedarline",
       description = "Nodes with different cluster names refuse each other.")
   private String clusterName;
+
+  @Option(
+      names = "--cluster-uuid",
+      paramLabel = "UUID",
+      description =
+          "The cluster that this node joins with an empty disk, as printed by cluster bootstrap or"
+              + " GET /.")
+  private @Nullable UUID clusterUuid;
 
   @Mixin private ListenOptions listen;
 
@@ -151,6 +160,7 @@ final class NodeOptions {
     return new NodeConfig(
         new NodeId(name),
         clusterName,
+        clusterUuid,
         dataDirectory,
         runtimeDirectory,
         listen.host,

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,6 +40,7 @@ class NodeOptionsTest {
         data = /var/lib/cedarline
         name = file
         cluster-name = file
+        cluster-uuid = 00000000-0000-0001-0000-000000000002
         zone = file
         port = 7000
         insecure = true
@@ -50,6 +52,7 @@ class NodeOptionsTest {
     NodeConfig config = parseConfig(file, environment, "--name", "flag");
     assertThat(List.of(config.name().name(), config.clusterName(), config.zone()))
         .containsExactly("flag", "variable", "file");
+    assertThat(config.clusterUuid()).isEqualTo(new UUID(1, 2));
     assertThat(config.transportPort()).isEqualTo(7100);
     assertThat(config.insecure()).isTrue();
     assertThat(config.nativeMemoryBytes()).isEqualTo(1L << 30);
@@ -67,6 +70,7 @@ class NodeOptionsTest {
   @ParameterizedTest
   @CsvSource({
     "prot = 1, unknown key [prot]",
+    "cluster-uuid = _na_, --cluster-uuid",
     "port = high, --port",
     "security =, empty or quoted",
     "security = \"/etc/cedarline\", empty or quoted",

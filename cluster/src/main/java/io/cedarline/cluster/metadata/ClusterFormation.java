@@ -50,29 +50,30 @@ public final class ClusterFormation {
   private final Map<NodeId, String> seeds;
   private final Map<NodeId, String> storedAddresses = new ConcurrentHashMap<>();
   private final Set<NodeId> askedNodes = ConcurrentHashMap.newKeySet();
-  private final Rejoiner rejoiner;
-  private final SeedPoller seedPoller;
+  private final JoinPolicy joinPolicy;
 
-  public ClusterFormation(Transport transport, LocalState localState, Map<NodeId, String> seeds) {
+  public ClusterFormation(
+      Transport transport, LocalState localState, Map<NodeId, String> seeds, UUID diskId) {
     this.transport = transport;
     this.localState = localState;
     this.seeds = seeds;
-    seedPoller = new SeedPoller(transport, localState, seeds.keySet());
-    rejoiner =
-        new Rejoiner(
-            transport,
-            localState,
-            seeds,
-            (node, address) ->
-                address.equals(seeds.get(node)) || address.equals(storedAddresses.get(node)));
-    registerAddresses(localState.get());
+    joinPolicy = new JoinPolicy(diskId);
     seeds.forEach(transport::setAddress);
   }
 
+  /** Selects the cluster that this node joins, and throws if it belongs to another. */
+  public void setClusterUuid(UUID clusterUuid) {
+    ClusterState state = localState.get();
+    if (state.isFormed() && !state.clusterUuid().equals(clusterUuid)) {
+      throw new IllegalArgumentException(
+          "[cluster-uuid] is [%s], but the data directory belongs to cluster [%s]"
+              .formatted(clusterUuid, state.clusterUuid()));
+    }
+    joinPolicy.setConfiguredUuid(clusterUuid);
+  }
+
   /** Call once the local replicas are known. */
-  public void start(
-      Supplier<NodeReport> reportSupplier,
-      Supplier<CompletableFuture<ClusterState>> latestStateReader) {
+  public void start(Supplier<NodeReport> reportSupplier) {
     localState.addListener(this::registerAddresses);
     transport.register(
         MetadataProtocol.DISCOVER,
@@ -80,17 +81,18 @@ public final class ClusterFormation {
     transport.register(
         MetadataProtocol.PUBLISH,
         (_, update) -> acceptPublication(update).thenApply(StateVersion::of));
-    rejoiner.registerHandler(latestStateReader);
   }
 
-  /**
-   * An empty node accepts only the announcement of a bootstrap. Any later version may come from a
-   * former cluster that had a node of this name at this address.
-   */
   private CompletableFuture<ClusterState> acceptPublication(Update update) {
+    return update.deltas().stream().allMatch(joinPolicy::isAnnouncement)
+        ? localState.accept(update.deltas())
+        : acceptUpdate(update);
+  }
+
+  private CompletableFuture<ClusterState> acceptUpdate(Update update) {
     boolean isFormed = localState.get().isFormed();
     return localState.accept(
-        update.deltas().stream().filter(delta -> isFormed || delta.version() == 0).toList());
+        update.deltas().stream().filter(delta -> isFormed || joinPolicy.mayJoin(delta)).toList());
   }
 
   /** A seed's configured address stands until the seed registers with a different one. */
@@ -99,7 +101,7 @@ public final class ClusterFormation {
       String address = node.info().address();
       String previous = storedAddresses.put(node.id(), address);
       if (previous == null ? !seeds.containsKey(node.id()) : !previous.equals(address)) {
-        transport.setAddress(node.id(), address);
+        transport.setRegisteredAddress(node.id(), address);
       }
     }
   }
@@ -117,43 +119,28 @@ public final class ClusterFormation {
         new Update(newer ? List.of(StateDelta.of(state)) : List.of()));
   }
 
-  /** Asks the seeds and the last known metadata members for a newer state. */
+  /**
+   * Asks the seeds for a newer state, and the last known metadata members or else the nodes that
+   * have connected.
+   */
   void discoverState() {
     NavigableSet<NodeId> peers = new TreeSet<>(seeds.keySet());
     ShardRoute route = localState.get().routes().get(ShardId.METADATA);
-    if (route != null) {
-      peers.addAll(route.getNodes());
-      fetchState(peers);
-    } else {
-      rejoiner.requestState();
-      seedPoller.requestState();
-    }
+    peers.addAll(route == null ? transport.listKnownNodes() : route.getNodes());
+    fetchState(peers);
   }
 
   /**
-   * Completes once this node's state is at least as new as that of one other node, and fails if
-   * none answers. It completes at once if the state shows every other node as stopped or draining.
-   *
-   * @param isRestored whether the disk was restored or copied; then those nodes and the seeds count
-   *     too
+   * Completes once this node's state is at least as new as that of every node that it registers,
+   * except those that were drained and stopped. Fails if one does not answer.
    */
-  public CompletableFuture<?> compareStateWithPeer(boolean isRestored) {
-    Set<NodeId> peers = new TreeSet<>(isRestored ? seeds.keySet() : Set.of());
-    localState.get().nodes().values().stream()
-        .filter(node -> isRestored || node.acceptsReplicas())
-        .forEach(node -> peers.add(node.id()));
-    peers.remove(transport.getLocalNode());
-    CompletableFuture<Void> firstAnswer = new CompletableFuture<>();
-    return CompletableFuture.anyOf(
-        firstAnswer,
-        CompletableFuture.allOf(
-            peers.stream()
-                .map(
-                    peer ->
-                        askPeer(peer)
-                            .thenAccept(this::requireRegisteredDisk)
-                            .thenRun(() -> firstAnswer.complete(null)))
-                .toArray(CompletableFuture<?>[]::new)));
+  public CompletableFuture<?> compareStateWithPeers() {
+    return CompletableFuture.allOf(
+        localState.get().nodes().values().stream()
+            .filter(node -> node.live() || !node.draining())
+            .filter(node -> !node.id().equals(transport.getLocalNode()))
+            .map(node -> askPeer(node.id()).thenAccept(this::requireRegisteredDisk))
+            .toArray(CompletableFuture<?>[]::new));
   }
 
   /**
@@ -193,12 +180,13 @@ public final class ClusterFormation {
 
   private CompletableFuture<Discovery> askPeer(NodeId peer) {
     return requestDiscovery(peer)
-        .thenCompose(answer -> localState.accept(answer.update().deltas()).thenApply(_ -> answer));
+        .thenCompose(answer -> acceptUpdate(answer.update()).thenApply(_ -> answer));
   }
 
   /**
-   * Forms a cluster, unless this node or a seed already belongs to one, and completes with the
-   * cluster's UUID. Every seed must answer, because a silent one might hold an existing cluster.
+   * Forms a cluster, unless this node belongs to one or may join that of a seed, and completes with
+   * the cluster's UUID. Every seed must answer, because a silent one might hold an existing
+   * cluster.
    *
    * @param requestedVoters 1, 3 or 5 of this node and the seeds; if empty, as many as there are
    */
@@ -229,22 +217,29 @@ public final class ClusterFormation {
     return formed.thenCompose(this::announceCluster);
   }
 
-  /** Nodes ask only seeds for the state, and this node need not be one. */
+  /** The seeds cannot have the new UUID in their configuration, so they join by this message. */
   private CompletableFuture<UUID> announceCluster(ClusterState state) {
     if (state.version() > 0) {
       return completedFuture(state.clusterUuid());
     }
-    Update update = new Update(List.of(StateDelta.of(state)));
     return Futures.collectAll(
-            seeds.keySet().stream()
-                .map(
-                    seed ->
-                        requireAnswer(
-                            seed,
-                            transport.request(
-                                seed, MetadataProtocol.PUBLISH, update, DISCOVERY_TIMEOUT)))
-                .toList())
+            seeds.keySet().stream().map(seed -> announceToSeed(seed, state)).toList())
         .thenApply(_ -> state.clusterUuid());
+  }
+
+  private CompletableFuture<StateVersion> announceToSeed(NodeId seed, ClusterState state) {
+    Update update = new Update(List.of(StateDelta.of(state)));
+    return requireAnswer(
+            seed, transport.request(seed, MetadataProtocol.PUBLISH, update, DISCOVERY_TIMEOUT))
+        .thenApply(
+            answer -> {
+              if (!answer.clusterUuid().equals(state.clusterUuid())) {
+                throw createMismatchError(
+                    "seed [%s] has another [cluster-uuid] than that of the new cluster, [%s]"
+                        .formatted(seed, state.clusterUuid()));
+              }
+              return answer;
+            });
   }
 
   private static List<NodeId> chooseVoters(NavigableSet<NodeId> candidates) {
@@ -263,17 +258,8 @@ public final class ClusterFormation {
                         .formatted(peer, Futures.unwrap(failure).getMessage()))));
   }
 
-  private CompletableFuture<ClusterState> joinCluster(List<StateDelta> seedStates) {
-    StateDelta selected =
-        seedPoller
-            .selectState(seedStates)
-            .orElseThrow(
-                () ->
-                    new CedarlineException(
-                        LocalState.CLUSTER_MISMATCH,
-                        "cannot bootstrap: the seeds %s belong to different clusters; correct [seeds]"
-                            .formatted(new TreeSet<>(seeds.keySet()))));
-    return localState.accept(List.of(selected));
+  private static CedarlineException createMismatchError(String reason) {
+    return new CedarlineException(LocalState.CLUSTER_MISMATCH, "cannot bootstrap: " + reason);
   }
 
   private CompletableFuture<ClusterState> formCluster(
@@ -284,7 +270,20 @@ public final class ClusterFormation {
     List<StateDelta> states =
         answers.stream().flatMap(answer -> answer.update().deltas().stream()).toList();
     if (!states.isEmpty()) {
-      return joinCluster(states);
+      StateDelta selected =
+          states.stream()
+              .filter(joinPolicy::mayJoin)
+              .findFirst()
+              .orElseThrow(
+                  () ->
+                      createMismatchError(
+                          joinPolicy.describeRefusal(states.getFirst().clusterUuid())));
+      return localState.accept(List.of(selected));
+    }
+    if (joinPolicy.getConfiguredUuid() != null) {
+      throw createMismatchError(
+          "this node waits for cluster [%s]; to form a new cluster, restart the seeds without [cluster-uuid]"
+              .formatted(joinPolicy.getConfiguredUuid()));
     }
     for (Discovery answer : answers) {
       if (answer.hasData()) {

@@ -7,7 +7,6 @@ import io.cedarline.cluster.state.Credential;
 import io.cedarline.cluster.state.IndexMetadata;
 import io.cedarline.cluster.state.PendingFence;
 import io.cedarline.cluster.state.PendingFence.Change;
-import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.feed.ConsumerConfig;
 import java.util.ArrayList;
 import java.util.List;
@@ -70,9 +69,9 @@ final class FencePlanner {
       return;
     }
     if (isRequested && !next.definition().equals(index.definition())) {
-      addChangeFromSecondLevel(index.name(), PendingFence.Type.DEFINITION, index.name());
+      addChange(index.name(), PendingFence.Type.DEFINITION, index.name());
       if (next.computeLongestStaleness().compareTo(index.computeLongestStaleness()) < 0) {
-        addChangeFromSecondLevel(index.name(), PendingFence.Type.MAX_STALENESS, index.name());
+        addChange(index.name(), PendingFence.Type.MAX_STALENESS, index.name());
       }
     }
     if (!next.definition().settingsJson().equals(index.definition().settingsJson())) {
@@ -89,16 +88,8 @@ final class FencePlanner {
     for (String indexName : alias.getIndexNames()) {
       if (before.indices().containsKey(indexName)
           && (previous == null || !previous.getIndexNames().contains(indexName))) {
-        addChangeFromSecondLevel(indexName, PendingFence.Type.DEFINITION, alias.name());
+        addChange(indexName, PendingFence.Type.DEFINITION, alias.name());
       }
-    }
-  }
-
-  /** Below that feature level, it only raises the fence. */
-  private void addChangeFromSecondLevel(String indexName, PendingFence.Type type, String name) {
-    changesByIndex.putIfAbsent(indexName, new ArrayList<>());
-    if (before.featureLevel() >= FeatureLevel.SECOND) {
-      addChange(indexName, type, name);
     }
   }
 

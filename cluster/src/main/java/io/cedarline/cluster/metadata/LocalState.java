@@ -14,6 +14,7 @@ import io.cedarline.common.runtime.UnsupportedLevelException;
 import io.cedarline.storage.disk.AtomicFile;
 import io.cedarline.storage.disk.Disk;
 import io.cedarline.storage.disk.DiskFullException;
+import io.cedarline.storage.log.RestartMarker;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -77,6 +78,16 @@ public final class LocalState {
   /** Returns whether a start would migrate the node's data from feature level 1. Writes nothing. */
   public static boolean hasFirstLevelState(Disk disk, Path directory) {
     return readStoredLevel(disk, directory).equals(OptionalInt.of(FeatureLevel.FIRST));
+  }
+
+  /**
+   * Makes a disk of feature level 1 start suspect. At that level, another machine could take the
+   * node's name without a record on any peer. Call it before the log is opened.
+   */
+  public static void discardFirstLevelMarker(Disk disk, Path directory, RestartMarker marker) {
+    if (hasFirstLevelState(disk, directory)) {
+      marker.disk().delete(marker.path());
+    }
   }
 
   /**

@@ -38,8 +38,8 @@ public interface MetadataClient {
   static CedarlineException createNotFormedError() {
     return new CedarlineException(
         NO_LEADER,
-        "this node belongs to no cluster yet; it waits for a seed, or for [POST"
-            + " /_cluster/bootstrap]");
+        "this node belongs to no cluster yet; it waits for a node of the cluster in its setting"
+            + " [cluster-uuid], or without that setting for [POST /_cluster/bootstrap]");
   }
 
   /** Returns a random UUID for a new index, consumer or task. It is not fit for a secret. */

@@ -11,7 +11,6 @@ import io.cedarline.common.text.Utf8;
 import io.cedarline.common.transport.Lane;
 import io.cedarline.common.transport.Rpc;
 import java.util.List;
-import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -61,9 +60,6 @@ final class MetadataProtocol {
    */
   record Discovery(NodeInfo node, boolean hasData, Update update) {}
 
-  /** Asks for the state on behalf of an empty node; {@code otherSeeds} maps names to addresses. */
-  record Rejoin(Map<String, String> otherSeeds) {}
-
   private static final Codec<StateVersion> VERSION_CODEC = Codec.ofJson(StateVersion.class);
   private static final Codec<Update> UPDATE_CODEC = Codec.ofJson(Update.class);
 
@@ -86,8 +82,6 @@ final class MetadataProtocol {
 
   static final Rpc<StateVersion, Discovery> DISCOVER =
       new Rpc<>("metadata.discover", Lane.CONTROL, VERSION_CODEC, Codec.ofJson(Discovery.class));
-  static final Rpc<Rejoin, Update> REJOIN =
-      new Rpc<>("metadata.rejoin", Lane.CONTROL, Codec.ofJson(Rejoin.class), UPDATE_CODEC);
 
   private MetadataProtocol() {}
 }

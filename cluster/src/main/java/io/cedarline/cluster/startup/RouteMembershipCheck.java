@@ -9,12 +9,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Compares a log with its group's route, once the cluster has had time to reach this node and the
- * route is confirmed. Thread-safe.
+ * route is confirmed. No route confirms a restored disk: it may lack writes, and may not know the
+ * nodes that have them. Thread-safe.
  */
 public final class RouteMembershipCheck implements MembershipCheck {
   /** Exceeds the timeout of a connection attempt that a peer began while this machine was down. */
@@ -44,6 +46,7 @@ public final class RouteMembershipCheck implements MembershipCheck {
 
   private final NodeId localNode;
   private final Supplier<ClusterState> stateSupplier;
+  private final BooleanSupplier isRestored;
   private final Confirmation metadataRoute;
   private final Confirmation shardRoutes;
   private volatile boolean awaitingContact = true;
@@ -55,10 +58,12 @@ public final class RouteMembershipCheck implements MembershipCheck {
   public RouteMembershipCheck(
       NodeId localNode,
       Supplier<ClusterState> stateSupplier,
+      BooleanSupplier isRestored,
       Supplier<CompletableFuture<?>> metadataRouteConfirmer,
       Supplier<CompletableFuture<?>> shardRouteConfirmer) {
     this.localNode = localNode;
     this.stateSupplier = stateSupplier;
+    this.isRestored = isRestored;
     metadataRoute = new Confirmation(metadataRouteConfirmer);
     shardRoutes = new Confirmation(shardRouteConfirmer);
   }
@@ -82,6 +87,7 @@ public final class RouteMembershipCheck implements MembershipCheck {
   @Override
   public boolean mayHaveOtherVoters(ShardId shardId, long lastIndex) {
     return awaitingContact
+        || isRestored.getAsBoolean()
         || !(shardId.equals(ShardId.METADATA) ? metadataRoute : shardRoutes).pollSuccess()
         || stateSupplier.get().routes().values().stream()
             .filter(

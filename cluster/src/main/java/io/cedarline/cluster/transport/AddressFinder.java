@@ -9,7 +9,6 @@ import io.cedarline.common.transport.Transport;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 
 /**
@@ -34,8 +33,11 @@ record AddressFinder(Transport transport, Supplier<PeerAdmission> admission) {
                     .toList()));
   }
 
-  /** Yields nothing until this node joins, because its peers may belong to another cluster. */
-  CompletableFuture<List<HostAndPort>> findAddresses(NodeId node) {
+  /**
+   * Yields nothing until this node joins, because its peers may belong to another cluster. {@code
+   * sourceIndex}, modulo the number of connected nodes, selects the one to ask.
+   */
+  CompletableFuture<List<HostAndPort>> findAddresses(NodeId node, int sourceIndex) {
     List<NodeId> sources =
         transport.listKnownNodes().stream()
             .filter(source -> transport.findNegotiatedLevel(source).isPresent())
@@ -43,7 +45,7 @@ record AddressFinder(Transport transport, Supplier<PeerAdmission> admission) {
     if (sources.isEmpty() || admission.get().getClusterUuid() == null) {
       return CompletableFuture.completedFuture(List.of());
     }
-    NodeId source = sources.get(ThreadLocalRandom.current().nextInt(sources.size()));
+    NodeId source = sources.get(Math.floorMod(sourceIndex, sources.size()));
     return transport
         .request(source, FIND_ADDRESSES, node.name(), TIMEOUT)
         .thenApply(addresses -> addresses.stream().map(HostAndPort::parse).toList());

@@ -71,8 +71,8 @@ final class IdentityAdmission implements PeerAdmission {
 
   /**
    * A node that has moved, or whose registry names no cluster yet, may be part of a copy of the
-   * whole cluster. The addresses in its first cluster state are then those of the original, and
-   * must not override its seeds. The registry stores the marks no later than the cluster's UUID.
+   * whole cluster. The addresses in its first cluster state are then those of the original, and it
+   * must not connect to them. The registry stores the marks no later than the cluster's UUID.
    */
   private synchronized void markInheritedAddresses() {
     ClusterState state = local.stateSupplier().get();
@@ -85,6 +85,11 @@ final class IdentityAdmission implements PeerAdmission {
               .filter(address -> !addressesAdmittedBeforeJoin.contains(address))
               .toList());
     }
+  }
+
+  boolean isInherited(HostAndPort address) {
+    markInheritedAddresses();
+    return registry.isInherited(address);
   }
 
   private static List<UUID> listReplacedIds(List<Holder> holders, NodeRun successor) {
@@ -265,10 +270,9 @@ final class IdentityAdmission implements PeerAdmission {
     if (getClusterUuid() == null) {
       return List.of();
     }
-    markInheritedAddresses();
     return listHolders(peer).stream()
         .map(Holder::address)
-        .filter(address -> !registry.isInherited(address))
+        .filter(address -> !isInherited(address))
         .toList();
   }
 

@@ -36,6 +36,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +56,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
   private final Map<NodeId, PeerLink> peers = new ConcurrentHashMap<>();
   private final AtomicLong lastRequestId = new AtomicLong();
   private volatile PeerAdmission admission = PeerAdmission.BY_NAME;
+  private volatile BiConsumer<NodeId, String> registeredAddressSetter = this::setAddress;
   private final AddressFinder addressFinder = new AddressFinder(this, () -> admission);
 
   public NettyTransport(TransportConfig config, FeatureLevel featureLevel) {
@@ -83,7 +85,11 @@ public final class NettyTransport implements Transport, AutoCloseable {
    * before {@link #listen}. Reads a file, so it blocks.
    */
   public void verifyIdentities(LocalNode localNode) {
-    admission = new IdentityAdmission(config.localNode(), localNode, this::probePeer);
+    IdentityAdmission identities =
+        new IdentityAdmission(config.localNode(), localNode, this::probePeer);
+    admission = identities;
+    registeredAddressSetter =
+        new RegisteredAddresses(addressFinder, identities, localNode)::setAddress;
     addressFinder.registerHandler();
   }
 
@@ -187,6 +193,11 @@ public final class NettyTransport implements Transport, AutoCloseable {
   @Override
   public NodeId getLocalNode() {
     return config.localNode();
+  }
+
+  @Override
+  public void setRegisteredAddress(NodeId node, String address) {
+    registeredAddressSetter.accept(node, address);
   }
 
   @Override

@@ -13,6 +13,7 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -96,7 +97,7 @@ final class PeerConnector {
     if (now - dueNanos >= 0
         && nextLookupNanos.compareAndSet(dueNanos, now + LOOKUP_INTERVAL_NANOS)) {
       addressFinder
-          .findAddresses(peer)
+          .findAddresses(peer, ThreadLocalRandom.current().nextInt())
           .thenAccept(
               found ->
                   found.stream()

@@ -146,8 +146,7 @@ class FormationTest {
   void nodeOfAnotherClusterDoesNotJoin() {
     SimulatedCluster other = SimulatedCluster.start(2, 4);
     SimulatedCluster cluster = SimulatedCluster.start(1, 3);
-    SimulatedNode foreignNode = cluster.addNode(null);
-    foreignNode.kill();
+    SimulatedNode foreignNode = cluster.createNode("n3", "n3", null, cluster.getSeeds());
     foreignNode.restoreBackup(other.getNode(3).createBackup());
 
     foreignNode.start();

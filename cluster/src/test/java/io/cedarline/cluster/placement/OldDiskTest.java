@@ -4,10 +4,17 @@ import static io.cedarline.cluster.simulation.SimulatedCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.cluster.simulation.SimulatedCluster;
 import io.cedarline.cluster.simulation.SimulatedNode;
 import io.cedarline.cluster.simulation.TestDocuments;
+import io.cedarline.cluster.state.StateDelta;
+import io.cedarline.common.codec.Codec;
 import io.cedarline.common.id.ShardId;
+import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.replication.ReplicaState;
+import io.cedarline.storage.disk.AtomicFile;
+import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -111,29 +118,135 @@ class OldDiskTest {
     node.restoreBackup(backup);
     node.start();
     fixture.cluster.getNetwork().isolate(node.getId());
-    fixture.cluster.runFor(Duration.ofSeconds(30));
 
-    assertThat(node.getProcess().getReplication().getStatuses())
-        .isNotEmpty()
-        .noneMatch(status -> status.state() == ReplicaState.LEADER);
+    assertNoReplicaLeads(fixture, node);
     fixture.cluster.getNetwork().heal();
     fixture.writeUntil(() -> fixture.isConverged(3, 3));
     fixture.checkFeedAndDocuments();
   }
 
-  @Test
-  void soleMetadataVoterDoesNotWaitForANodeThatHadStopped() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soleMetadataVoterWaitsForAStoppedNodeUnlessItWasDrained(boolean isDrained) {
     PlacementFixture fixture = new PlacementFixture(1, 1, 1, 0);
+    SimulatedNode node = fixture.cluster.getNode(0);
     SimulatedNode stoppedNode = fixture.cluster.addNode(null);
     fixture.cluster.awaitAllNodes();
+    if (isDrained) {
+      fixture.cluster.await(
+          node.getProcess().getPlacement().startDrain(stoppedNode.getId(), true, TIMEOUT));
+    }
     stoppedNode.kill();
     fixture.cluster.awaitState(state -> !state.isLive(stoppedNode.getId()));
 
-    fixture.cluster.getNode(0).losePower();
-    fixture.cluster.getNode(0).start();
+    node.losePower();
+    node.start();
     fixture.cluster.awaitStartup();
+    if (!isDrained) {
+      assertNoReplicaLeads(fixture, node);
+      trustDisk(fixture, node);
+    }
 
     fixture.writeDocuments(1);
+    fixture.checkFeedAndDocuments();
+  }
+
+  private static void trustDisk(PlacementFixture fixture, SimulatedNode node) {
+    fixture.cluster.await(node.getProcess().getPlacement().trustDisk(node.getId(), TIMEOUT));
+  }
+
+  private static void assertNoReplicaLeads(PlacementFixture fixture, SimulatedNode node) {
+    fixture.cluster.runFor(Duration.ofSeconds(30));
+    assertThat(node.getProcess().getReplication().getStatuses())
+        .isNotEmpty()
+        .noneMatch(status -> status.state() == ReplicaState.LEADER);
+  }
+
+  @Test
+  void peerThatHasBeenDownAsLongDoesNotConfirmAnOldDisk() {
+    PlacementFixture fixture = new PlacementFixture(1, 1, 1, 0);
+    SimulatedNode node = fixture.cluster.getNode(0);
+    SimulatedNode currentPeer = fixture.cluster.addNode(null);
+    fixture.cluster.awaitAllNodes();
+    currentPeer.kill();
+    fixture.cluster.runFor(SimulatedCluster.DEAD_NODE_TIMEOUT.plusSeconds(5));
+    SimulatedNode stalePeer = fixture.cluster.addNode(null);
+    fixture.cluster.awaitAllNodes();
+    assertThat(fixture.cluster.getState().routes().get(ShardId.METADATA).getVoterNodes())
+        .hasSize(1);
+    SimulatedNode.Backup backup = node.createBackup();
+    stalePeer.kill();
+    currentPeer.start();
+    PlacementTest.addNodes(fixture.cluster, 1);
+    fixture.writeUntil(
+        () ->
+            fixture.cluster.getState().routes().get(ShardId.METADATA).getVoterNodes().size() == 3);
+
+    fixture.cluster.getRunningNodes().forEach(SimulatedNode::losePower);
+    node.restoreBackup(backup);
+    node.start();
+    stalePeer.start();
+
+    assertNoReplicaLeads(fixture, node);
+  }
+
+  @Test
+  void restoredDiskWithoutPeersWaitsForTheOperator() {
+    PlacementFixture fixture = new PlacementFixture(1, 1, 1);
+    SimulatedNode node = fixture.cluster.getNode(0);
+    fixture.writeDocuments(5);
+    SimulatedNode.Backup backup = node.createBackup();
+    PlacementTest.addNodes(fixture.cluster, 2);
+    fixture.cluster.getScheduler().runUntil(() -> fixture.isConverged(3, 3));
+    fixture.cluster.getNodes().subList(1, 3).forEach(SimulatedNode::kill);
+
+    restartFromBackup(fixture, node, backup);
+
+    assertNoReplicaLeads(fixture, node);
+    Path recordPath = node.getLogStore().findRestoreRecord().orElseThrow().path();
+    assertThatThrownBy(() -> trustDisk(fixture, node))
+        .hasMessageContaining("delete [%s]", recordPath);
+    node.getDisk().delete(recordPath);
+    fixture.writeDocuments(1);
+    assertThat(
+            fixture
+                .cluster
+                .await(TestDocuments.getDocument(node.getProcess(), PlacementFixture.INDEX, "d4"))
+                .document())
+        .isNotNull();
+  }
+
+  /** Peers admit each other by name here, as they did at feature level 1. */
+  @Test
+  void machineThatWasReplacedAtTheFirstLevelFormsNoMajorityWithALaggingPeer() {
+    PlacementFixture fixture = new PlacementFixture(1, 3, 1);
+    SimulatedCluster cluster = fixture.cluster;
+    SimulatedNode original = cluster.getNode(2);
+    original.kill();
+    SimulatedNode replacement = cluster.createNode("n2", "n2", null, cluster.getSeeds());
+    replacement.restoreBackup(original.createBackup());
+    replacement.start();
+    cluster.runFor(Duration.ofSeconds(10));
+    cluster.getNode(1).kill();
+    fixture.writeDocuments(5);
+    replacement.kill();
+    cluster.getNode(0).kill();
+    AtomicFile<ObjectNode> stateFile =
+        new AtomicFile<>(
+            original.getDisk(),
+            Path.of("/data/metadata/cluster-state"),
+            StateDelta.OLDEST_FORMAT_VERSION,
+            StateDelta.FORMAT_VERSION,
+            Codec.ofJson(ObjectNode.class));
+    stateFile.write(stateFile.read().put("featureLevel", FeatureLevel.FIRST));
+
+    cluster.getNode(1).start();
+    original.start();
+    cluster.runFor(Duration.ofSeconds(30));
+
+    assertThat(cluster.findLeader(fixture.getRoutes().getFirst().shardId())).isEmpty();
+    cluster.getNode(0).start();
+    fixture.writeUntil(() -> fixture.isConverged(3, 3));
     fixture.checkFeedAndDocuments();
   }
 

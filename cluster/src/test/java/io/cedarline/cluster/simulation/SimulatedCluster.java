@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -74,6 +75,7 @@ public final class SimulatedCluster {
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private long minWarmUpDocumentCount = NodeStartup.MIN_DOCUMENT_COUNT;
   private boolean verifiesIdentities;
+  private @Nullable UUID clusterUuid;
 
   /** Creates a cluster without nodes. */
   public SimulatedCluster(long seed, Options options) {
@@ -118,8 +120,19 @@ public final class SimulatedCluster {
     String name = "n" + nodes.size();
     SimulatedNode node = createNode(name, name, zone, getSeeds());
     nodes.add(node);
+    if (clusterUuid != null) {
+      node.setClusterUuid(clusterUuid);
+    }
     node.start();
     return node;
+  }
+
+  /** Gives all nodes the UUID of the first cluster that one of them forms, as an operator does. */
+  void configureClusterUuid(ClusterState state) {
+    if (clusterUuid == null && state.isFormed()) {
+      clusterUuid = state.clusterUuid();
+      nodes.forEach(node -> node.setClusterUuid(state.clusterUuid()));
+    }
   }
 
   public SortedMap<NodeId, String> getSeeds() {

@@ -49,6 +49,7 @@ public final class SimulatedNode {
 
   private LevelRange supportedLevels = LevelRange.SUPPORTED;
   private Duration wallClockOffset = Duration.ZERO;
+  private @Nullable UUID clusterUuid;
   private SimulatedDisk disk;
   private SimulatedDisk markerDisk;
   private InMemorySearchIndexStore searchIndices;
@@ -76,6 +77,14 @@ public final class SimulatedNode {
     supportedLevels = levels;
   }
 
+  /** Configures {@code cluster-uuid}. A running process gets it without the restart. */
+  public void setClusterUuid(UUID newClusterUuid) {
+    clusterUuid = newClusterUuid;
+    if (isRunning()) {
+      process.setClusterUuid(newClusterUuid);
+    }
+  }
+
   /** Sets the clock error with which later processes start. */
   public void setWallClockOffset(Duration offset) {
     wallClockOffset = offset;
@@ -97,13 +106,12 @@ public final class SimulatedNode {
             disk,
             DATA_DIRECTORY.resolve("stores"),
             directory -> new InMemoryDocumentStore(disk, directory, random, storesOverloaded::get));
+    RestartMarker marker =
+        new RestartMarker(markerDisk, RUNTIME_DIRECTORY.resolve("marker"), new UUID(0, 0));
+    LocalState.discardFirstLevelMarker(disk, config.getMetadataDirectory(), marker);
     logStore =
         DurableLogStore.open(
-            runtime,
-            disk,
-            DATA_DIRECTORY.resolve("log"),
-            new RestartMarker(markerDisk, RUNTIME_DIRECTORY.resolve("marker"), new UUID(0, 0)),
-            LogStoreOptions.createMinimal());
+            runtime, disk, DATA_DIRECTORY.resolve("log"), marker, LogStoreOptions.createMinimal());
     NodeId host = new NodeId(HostAndPort.parse(config.address()).host());
     Transport transport = cluster.getNetwork().createTransport(host, runtime);
     NodePorts ports =
@@ -116,6 +124,11 @@ public final class SimulatedNode {
             searchIndices,
             cluster.getSink().createClient(runtime));
     process = new ClusterNode(config, ports);
+    if (clusterUuid != null) {
+      process.setClusterUuid(clusterUuid);
+    } else if (cluster.getNodes().contains(this)) {
+      process.getMetadata().addListener(cluster::configureClusterUuid);
+    }
     if (ports.transport() instanceof AdmittingTransport admitting) {
       admitting.verifyIdentities(describeLocalNode());
     }

@@ -22,6 +22,7 @@ class RouteMembershipCheckTest {
         new RouteMembershipCheck(
             new NodeId("n0"),
             () -> ClusterState.EMPTY,
+            () -> false,
             CompletableFuture::allOf,
             CompletableFuture::allOf);
     check.startContactPeriod(

@@ -16,9 +16,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -60,7 +62,8 @@ public final class AdmittingTransport implements Transport {
   private final Map<NodeId, CompletableFuture<Connection>> outboundByName = new HashMap<>();
   private final Map<NodeId, Endpoint> inboundByHost = new HashMap<>();
   private LocalNode local;
-  private PeerAdmission admission;
+  private IdentityAdmission admission;
+  private RegisteredAddresses registeredAddresses;
 
   public AdmittingTransport(NodeId name, Transport network) {
     this.name = name;
@@ -71,6 +74,9 @@ public final class AdmittingTransport implements Transport {
   public void verifyIdentities(LocalNode localNode) {
     local = localNode;
     admission = new IdentityAdmission(name, localNode, this::probePeer);
+    AddressFinder finder = new AddressFinder(this, () -> admission);
+    finder.registerHandler();
+    registeredAddresses = new RegisteredAddresses(finder, admission, localNode);
     network.register(PROBE, (_, _) -> completedFuture(getEndpoint()));
     network.register(HELLO, this::admitSender);
     network.register(
@@ -199,6 +205,19 @@ public final class AdmittingTransport implements Transport {
     if (!node.equals(name)) {
       addresses.put(node, HostAndPort.parse(address));
     }
+  }
+
+  @Override
+  public void setRegisteredAddress(NodeId node, String address) {
+    registeredAddresses.setAddress(node, address);
+  }
+
+  @Override
+  public OptionalInt findNegotiatedLevel(NodeId target) {
+    CompletableFuture<Connection> connection = outboundByName.get(target);
+    return connection != null && connection.state() == Future.State.SUCCESS
+        ? OptionalInt.of(local.runtime().getFeatureLevel().getCommitted())
+        : OptionalInt.empty();
   }
 
   @Override

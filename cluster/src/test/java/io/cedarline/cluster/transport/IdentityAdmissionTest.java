@@ -359,6 +359,34 @@ class IdentityAdmissionTest {
     assertSeedIsNotReplaced(copy, original);
   }
 
+  /**
+   * Starts n1 at a new address, with a cluster state that registers {@code peer}, which is no seed.
+   */
+  private TestProcess startMovedProcess(TestProcess peer) throws IOException {
+    TestProcess moved = new TestProcess("n1", 4, 2);
+    moved.registerNode(startProcess("n1", 3, 1));
+    moved.registerNode(peer);
+    moved.presentRun(moved.run);
+    moved.transport.setRegisteredAddress(
+        peer.transport.getLocalNode(), peer.run.address().toString());
+    return moved;
+  }
+
+  @Test
+  void inheritedAddressOfANodeThatIsNoSeedIsUsedOnlyOnceASeedReportsIt() throws Exception {
+    TestProcess peer = startProcess("n3", 1, 1);
+    TestProcess moved = startMovedProcess(peer);
+    moved.sendText(witness, "seed");
+
+    assertThatThrownBy(
+            () -> moved.transport.request(new NodeId("n3"), ECHO, "first", TIMEOUT).join())
+        .hasMessageContaining("has no known address");
+    peer.sendText(witness, "published");
+    moved.sendUntilDelivered(peer);
+
+    assertThat(peer.receivedTexts).containsExactly("found");
+  }
+
   private void assertSeedIsNotReplaced(TestProcess copy, TestProcess original) throws IOException {
     NodeId seed = original.transport.getLocalNode();
     copy.transport.setAddress(seed, witness.run.address().toString());

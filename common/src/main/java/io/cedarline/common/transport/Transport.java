@@ -26,6 +26,14 @@ public interface Transport {
   void setAddress(NodeId node, String address);
 
   /**
+   * Like {@link #setAddress}, for an address from the cluster state. A transport that verifies
+   * identities withholds one that may have been copied from another deployment.
+   */
+  default void setRegisteredAddress(NodeId node, String address) {
+    setAddress(node, address);
+  }
+
+  /**
    * Returns the newest feature level that this node and {@code target} both support, as negotiated
    * by their open connections, or empty if there is none. The next message may use a new
    * connection, so only the committed level may select its format.

@@ -44,6 +44,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -122,8 +123,10 @@ public final class Node implements AutoCloseable {
             runtime.getFeatureLevel());
     RestartMarker marker =
         RuntimeDirectory.prepareMarker(disk, config.runtimeDirectory(), config.dataDirectory());
+    LocalState.discardFirstLevelMarker(disk, clusterConfig.getMetadataDirectory(), marker);
     ClusterNode clusterNode =
         new ClusterNode(clusterConfig, openPorts(config, runtime, disk, marker, transport));
+    Optional.ofNullable(config.clusterUuid()).ifPresent(clusterNode::setClusterUuid);
     transport.verifyIdentities(describeLocalNode(clusterNode, clusterConfig, marker));
     ClusterCredentials credentials =
         new ClusterCredentials(clusterNode.getMetadata(), clusterNode.getFences());

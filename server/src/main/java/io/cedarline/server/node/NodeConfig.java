@@ -12,12 +12,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The validated configuration of a node process.
  *
+ * @param clusterUuid the only cluster that the node may belong to; if null, an empty node waits for
+ *     a bootstrap
  * @param host the address to listen on, for both ports
  * @param publishHost the address that clients and other nodes connect to
  * @param seeds the names and transport addresses of the nodes to ask for the cluster; empty selects
@@ -34,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 public record NodeConfig(
     NodeId name,
     String clusterName,
+    @Nullable UUID clusterUuid,
     Path dataDirectory,
     @Nullable Path runtimeDirectory,
     String host,

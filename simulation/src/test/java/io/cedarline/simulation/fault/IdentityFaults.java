@@ -40,6 +40,7 @@ public final class IdentityFaults {
     machine.permitLossOfName();
     SimulatedNode duplicate =
         cluster.createNode(machine.getId().name(), "duplicate", null, cluster.getSeeds());
+    duplicate.setClusterUuid(environment.getLatestState().clusterUuid());
     if (environment.getRandom().nextBoolean()) {
       duplicate.restoreBackup(machine.getSimulatedNode().createBackup());
       duplicate.getDisk().removeCapacityLimit();
@@ -91,9 +92,7 @@ public final class IdentityFaults {
       throw new InvariantViolation(
           Invariant.PROGRESS_AFTER_HEALING, "the foreign cluster does not form");
     }
-    // An empty node joins whichever cluster answers at the address of a seed.
-    if (!environment.getMachines().stream()
-            .allMatch(each -> each.isReady() && each.getNode().getMetadata().getState().isFormed())
+    if (!environment.getMachines().stream().allMatch(Machine::isReady)
         || !diskFaults.tryForbidDataLoss()) {
       return;
     }
