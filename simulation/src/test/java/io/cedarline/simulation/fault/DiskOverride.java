@@ -57,15 +57,16 @@ public final class DiskOverride {
   }
 
   /**
-   * Trusts the intact disks of groups that have lost a voter and have no leader for {@code
-   * timeout}. The command covers a whole node, so by then no other group may need it.
+   * Trusts the intact disks of groups that wait for a lost voter throughout {@code timeout}, and
+   * then have no leader. The command covers a whole node, so by then no other group may need it.
    */
   public void releasePermanentStalls(Duration timeout) {
-    Set<ShardId> stalledGroups = findStalledGroups();
+    Set<ShardId> stalledGroups = findWaitingGroups();
     for (long i = 0; i < timeout.dividedBy(POLL_INTERVAL) && !stalledGroups.isEmpty(); i++) {
       environment.getScheduler().runFor(POLL_INTERVAL);
-      stalledGroups.retainAll(findStalledGroups());
+      stalledGroups.retainAll(findWaitingGroups());
     }
+    stalledGroups.removeIf(this::hasLeader);
     for (Machine machine : environment.getReadyMachines()) {
       List<ShardId> groups = streamSuspectVoters(machine).map(ReplicaStatus::shardId).toList();
       if (!machine.equals(damagedMachine) && groups.stream().anyMatch(stalledGroups::contains)) {
@@ -82,12 +83,12 @@ public final class DiskOverride {
     }
   }
 
-  private Set<ShardId> findStalledGroups() {
+  private Set<ShardId> findWaitingGroups() {
     Set<ShardId> groups = new TreeSet<>();
     for (Machine machine : environment.getReadyMachines()) {
       streamSuspectVoters(machine)
           .map(ReplicaStatus::shardId)
-          .filter(shardId -> waitsForLostDisk(machine, shardId) && !hasLeader(shardId))
+          .filter(shardId -> waitsForLostDisk(machine, shardId))
           .forEach(groups::add);
     }
     return groups;
@@ -122,17 +123,16 @@ public final class DiskOverride {
     return hasLostVoter(shardId) || hasLostConfirmer(suspect, shardId);
   }
 
-  /** A suspect sole metadata voter needs the answer of a peer that is on its registered disk. */
+  /** A suspect sole metadata voter needs the answer of every peer, on its registered disk. */
   private boolean hasLostConfirmer(Machine suspect, ShardId shardId) {
     List<NodeInfo> confirmers =
         suspect.getNode().getMetadata().getState().nodes().values().stream()
-            .filter(node -> node.acceptsReplicas() && !node.id().equals(suspect.getId()))
+            .filter(node -> (node.live() || !node.draining()) && !node.id().equals(suspect.getId()))
             .map(NodeMetadata::info)
             .toList();
     return shardId.equals(ShardId.METADATA)
         && findVoters(shardId).size() == 1
-        && !confirmers.isEmpty()
-        && confirmers.stream().allMatch(node -> isLostDisk(node.id(), node.incarnation()));
+        && confirmers.stream().anyMatch(node -> isLostDisk(node.id(), node.incarnation()));
   }
 
   private boolean isLostDisk(NodeId node, DiskIncarnation disk) {
