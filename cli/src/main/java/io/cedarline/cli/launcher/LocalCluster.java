@@ -14,9 +14,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -149,7 +149,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private String readStoredUuid() throws IOException {
-    SortedSet<String> clusterUuids = new TreeSet<>();
+    NavigableSet<String> clusterUuids = new TreeSet<>();
     for (ManagedProcess node : nodes) {
       findClusterUuid(node).ifPresent(clusterUuids::add);
     }
