@@ -67,3 +67,19 @@ Three cases remain. In each, every running node sees exactly what it sees in a h
 
 Having the absent voter report the loss at its return was rejected on paper. Its commit index is not durable, so it cannot tell its last acknowledged entries from uncommitted ones,
 and the shard has accepted other writes by then.
+
+## Third attempt
+
+The second of those cases was no true equality. A directory with `log/copied` or `log/rolled-back` differs from a reboot, and only the operator knows whether it was restored on purpose. Its sole voters now wait
+until that file is deleted. `cluster up` deletes `log/copied` if all its nodes have one, because it knows that no node is absent. Test: `OldDiskTest.restoredDiskWithoutPeersWaitsForTheOperator`.
+
+The other arguments were checked again, by looking for any input that differs between the two histories. All hold.
+
+| Case | Candidate | Why it fails |
+|---|---|---|
+| A volume snapshot and a reboot, then `trust-disk`, or a sole voter that knows no later peer | A counter outside the volume, or the age of the last write | The root volume can be restored too, and a container has none. An old write also follows a long shutdown. |
+| An overridden refusal, and the original starts again | See [identity-1](identity-1-trusted-copy.md#why-the-original-cannot-be-stopped) | Neither the original nor its peer has received anything since the copying. |
+| A memory snapshot or a clone | A jump of the clock, or the hypervisor's generation id | A pause has the same jump. Not every hypervisor has the id, and the snapshot can be taken just after it was read. |
+
+The simulator's seed 294 then failed, with three voters and so outside the changed rules. A corrupt voter reopened long enough to elect a leader, beside a suspect. The simulated operator saw that leader in one poll, and never ran
+`trust-disk` for the documented stall that followed. It now decides by the suspect's wait, and checks for a leader at the end.

@@ -28,3 +28,19 @@ Three cases of `SeedPollerTest` fail without the first fix, and four without tha
 
 A seed that hangs delays a join by up to 4 s. If only the foreign seed answers, nothing distinguishes it from the right one; different
 cluster names prevent that.
+
+## Second fix: a configured UUID
+
+Every ranking was a guess, so `SeedPoller` and `Rejoiner` are deleted. `JoinPolicy` lets a node without a state join the cluster in `cluster-uuid`. Without that setting it accepts only
+a bootstrap's announcement, or a state that registers its random disk id. The latter covers a voter that missed the announcement, and a damaged `cluster-state`.
+
+| Rejected on paper | Why |
+|---|---|
+| The operator chooses the UUID before the bootstrap | A second bootstrap of wiped seeds would form another cluster with the same UUID, which the remaining nodes would admit. |
+| Remember the UUID in the runtime directory | A reboot or a replaced machine loses it, and a node that is wiped to form a new cluster would keep it. |
+| A bootstrap announces to every node that polls it | A wiped node would again join whoever bootstraps at a seed's address. |
+| Register all seeds in version 0 | Concurrent bootstraps with different seeds would create different states under one UUID. |
+
+The cost is one more setting. A node that is no seed and started before the bootstrap needs a restart, which `cluster up` does from the sixth node on. A wiped node of 0.3.0 whose other seeds are all gone cannot rejoin through upgraded nodes, which no longer answer `metadata.rejoin`.
+
+`JoinTest` replaces `SeedPollerTest` and `RejoinTest`. The simulator's foreign node now also takes an address while a member is empty.

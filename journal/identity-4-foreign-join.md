@@ -35,3 +35,7 @@ A wiped node whose other seeds are all down waits for one, also if it restarts w
 
 A node that is its only seed rejoins a cluster that still has a leader and lists it as a member. That cannot be prevented: its disk, its configuration and all messages are those
 of [J28](J28-wiped-only-seed.md), where it must rejoin. Draining the node first tells the two apart.
+
+## Outcome
+
+The two cases now differ in their configuration: a wiped member has [`cluster-uuid`](cluster-9-empty-node-joins-foreign-seed.md#second-fix-a-configured-uuid), and the first node of a new cluster has not. `JoinTest` covers both.

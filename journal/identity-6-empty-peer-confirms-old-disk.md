@@ -9,3 +9,10 @@ Found by a model tester of the second fix of [J9](J9-undetected-old-disks.md).
 - **Cost.** In a cluster of two, a reboot of the metadata voter beside a wiped node needs `trust-disk`, as its shards already did.
 - **Limit.** By the code, a peer that has itself been down since the old disk's time confirms it too, if no other node is reachable.
 - **Test.** `OldDiskTest.wipedPeerDoesNotConfirmASoleMetadataVoter`.
+
+## A peer that is as old
+
+The sole metadata voter now needs an answer from every registered node, also from one that its state shows as stopped, because that one may have returned since. Only a node that was drained and stopped is exempt:
+waiting for it would stall every cluster that has shrunk, and its return equals the arrival of an unknown node. The cost is that a reboot beside a dead, undrained node needs `trust-disk`.
+
+Tests: `peerThatHasBeenDownAsLongDoesNotConfirmAnOldDisk` and `soleMetadataVoterWaitsForAStoppedNodeUnlessItWasDrained` in `OldDiskTest`.

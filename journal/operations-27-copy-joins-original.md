@@ -10,3 +10,12 @@ Found by a model tester of the operator's tools. The fix of [operations-8](opera
 - **Cost.** A node that moves while its `seeds` are outdated learns their addresses from [a connected peer](operations-19-new-addresses.md), not from its disk.
 - **Limit.** As in 0.2.0, a node that is no seed is contacted at its stored address. A copy of such a cluster needs another `cluster-name`.
 - **Tests.** `IdentityAdmissionTest.copyOfAClusterIgnoresTheStoredAddressesOfItsSeeds`, and `upgraded_copy_joins_original.py`.
+
+## Nodes that are no seeds
+
+`RegisteredAddresses` now withholds every inherited address from the transport. Such a peer gets an address when it connects, or when a connected node reports one that it has not itself inherited. The nodes of a copy all have the same marks, so none reports the original.
+
+- **Rejected on paper.** Confirming the whole directory once a seed answers: two copies would confirm each other, and then contact the original. Marking only with `log/copied`: a volume snapshot or an empty node has no such record.
+- **Cost.** A new or moved node asks one connected node every 500 ms for each unconfirmed peer. It needs a running seed, or a peer that connects to it.
+- **Limit.** A copy whose `seeds` name a node of the original equals a node that has moved.
+- **Tests.** `IdentityAdmissionTest.inheritedAddressOfANodeThatIsNoSeedIsUsedOnlyOnceASeedReportsIt`, and `copy_with_unseeded_node_joins_original.py`.

@@ -12,3 +12,11 @@ Found by a model tester of the operator's tools. It is a remainder of [operation
 - **Test.** `IdentityAdmissionTest.diskWhoseRegistrationWasReplacedIsRefusedWithoutASupersededId`; `machine_replaced_before_upgrade_is_trusted.py` passes.
 - **Cost and limit.** One more number in a part of the handshake that 0.2.0 ignores. A machine that 0.2.0 replaced before it had stored its own
   registration is not recognised; that is read in the code.
+
+## A machine without a stored registration
+
+A disk whose stored feature level is 1 now loses its restart marker before the log opens, so it starts suspect. Every machine that 0.2.0 replaced has such a disk.
+
+- **Rejected on paper.** Suspecting only a disk without a stored registration misses a peer that has not seen the replacement either. At later levels it would also undo a `trust-disk` that precedes the registration.
+- **Cost.** The upgrade from level 1 already stops all nodes. It now also needs all of them to return, or `trust-disk`, as after a power loss.
+- **Test.** `OldDiskTest.machineThatWasReplacedAtTheFirstLevelFormsNoMajorityWithALaggingPeer`.

@@ -47,7 +47,7 @@ def main():
         node.stop()
         shutil.rmtree(node.data_directory)
         shutil.move(copy_directory, node.data_directory)
-        wait_for_green([node.start()])
+        wait_for_green([node.start_trusted()])
         write_listings("new", 30)
         status, page = call_api(url, "POST", "/_feed/pricing/_read", {"cursor": cursor})
         if status != 400 and len(page["events"]) != 30:

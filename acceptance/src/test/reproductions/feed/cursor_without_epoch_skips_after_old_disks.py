@@ -7,11 +7,11 @@ import os
 import shutil
 
 from operations_support import (
+    CURRENT_EXECUTABLE,
     Deployment,
     call_api,
     call_checked,
     read_feed,
-    upgrade_by_full_stop,
     wait_for_green,
     write_documents,
 )
@@ -43,7 +43,8 @@ def main():
         if not CONTROL:
             shutil.rmtree(node.data_directory)
             shutil.move(copy_directory, node.data_directory)
-        upgrade_by_full_stop([node])
+        node.executable = CURRENT_EXECUTABLE
+        wait_for_green([node.start_trusted()])
         write_listings("new", 30)
 
         if not CONTROL:

@@ -74,7 +74,7 @@ def main():
         node.stop()
         shutil.rmtree(node.data_directory)
         shutil.move(copy_directory, node.data_directory)
-        wait_for_green([node.start()])
+        wait_for_green([node.start_trusted()])
         write_listings("new", 30)
         wait_for_consumers(state="failed")
         time.sleep(2)

@@ -57,7 +57,7 @@ def main() -> str | None:
             queue.stop()
         shutil.rmtree(node.data_directory)
         old_disk.rename(node.data_directory)
-        wait_for_green([node.start()])
+        wait_for_green([node.start_trusted()])
         write_listings(url, "C")
 
         if not CONTROL:

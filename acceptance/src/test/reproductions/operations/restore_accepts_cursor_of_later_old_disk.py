@@ -36,7 +36,7 @@ def main():
         if not CONTROL:
             shutil.rmtree(node.data_directory)
             old_disk.rename(node.data_directory)
-        wait_for_green([node.start()])
+        wait_for_green([node.start_trusted()])
         write_documents(url, "listings", [(f"B{number}", {}) for number in range(20)])
         events, cursor = read_feed(url, "audit")
         call_checked(url, "DELETE", "/_feed/audit")

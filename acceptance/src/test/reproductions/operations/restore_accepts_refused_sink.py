@@ -53,7 +53,7 @@ def main() -> str | None:
         if not CONTROL:
             shutil.rmtree(node.data_directory)
             old_disk.rename(node.data_directory)
-        wait_for_green([node.start()])
+        wait_for_green([node.start_trusted()])
         write_listings(url, "C")
         state, status = wait_for_delivery(url), call_api(url, "POST", "/_feed/audit/_read", body)[0]
         print(f"before the restore: pricing is {state}, the cursor gets {status}")
