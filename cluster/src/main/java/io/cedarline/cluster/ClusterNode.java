@@ -246,7 +246,7 @@ public final class ClusterNode {
             ports.sinkClient(),
             config.maxInFlightWriteBytes());
 
-    backups = new BackupService(runtime, metadata, fences, router, documents);
+    backups = new BackupService(runtime, metadata, fences, router, documents, health);
     segments = new SegmentService(transport, metadata, shards);
     tasks = new TaskService(clock, timers, editor);
     metadataGroup.addController(new WriteHistoryAger(clock, metadata));

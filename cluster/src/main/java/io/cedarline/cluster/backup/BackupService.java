@@ -7,6 +7,9 @@ import io.cedarline.cluster.backup.RestoreCommands.FinishRestore;
 import io.cedarline.cluster.document.DocumentCoordinator;
 import io.cedarline.cluster.feed.ConsumerSpec;
 import io.cedarline.cluster.fence.Fences;
+import io.cedarline.cluster.health.ClusterHealth;
+import io.cedarline.cluster.health.HealthService;
+import io.cedarline.cluster.health.ShardHealth;
 import io.cedarline.cluster.index.CreateIndex;
 import io.cedarline.cluster.metadata.MetadataClient;
 import io.cedarline.cluster.metadata.Resolved;
@@ -65,6 +68,7 @@ public final class BackupService {
 
   static final Duration TIMEOUT = Duration.ofSeconds(30);
 
+  private static final Duration INDEXING_TIMEOUT = Duration.ofSeconds(10);
   private static final ShardRpc<ExportCursor, ExportPage> EXPORT =
       new ShardRpc<>("backup.export", Lane.COPY, ExportCursor.CODEC, ExportPage.CODEC);
   private static final ShardRpc<List<Row>, Empty> IMPORT =
@@ -82,6 +86,7 @@ public final class BackupService {
   private final Fences fences;
   private final ShardRouter router;
   private final DocumentCoordinator documents;
+  private final HealthService health;
   private final EventTransfer eventTransfer;
 
   /** Registers commands and handlers, so it must be created before the node starts. */
@@ -90,12 +95,14 @@ public final class BackupService {
       MetadataClient metadata,
       Fences fences,
       ShardRouter router,
-      DocumentCoordinator documents) {
+      DocumentCoordinator documents,
+      HealthService health) {
     this.runtime = runtime;
     this.metadata = metadata;
     this.fences = fences;
     this.router = router;
     this.documents = documents;
+    this.health = health;
     eventTransfer = new EventTransfer(runtime, metadata, router);
     metadata.registerCommand(BeginRestore.class);
     metadata.registerCommand(FinishRestore.class);
@@ -306,9 +313,35 @@ public final class BackupService {
         .thenCompose(
             index ->
                 executeCommand(indexUuid, new ShardCommand.FinishImport())
-                    .thenCompose(_ -> documents.refresh(index, TIMEOUT)))
+                    .thenCompose(_ -> documents.refresh(index, TIMEOUT))
+                    .thenCompose(_ -> awaitSearchable(index)))
         .thenCompose(_ -> metadata.submit(new FinishRestore(indexUuid), TIMEOUT))
         .thenAccept(_ -> {});
+  }
+
+  /** A refresh does not wait for a replica that lags too far to serve, even if all of them do. */
+  private CompletableFuture<Void> awaitSearchable(IndexMetadata index) {
+    return health
+        .awaitHealth(index.name(), each -> countUnsearchableShards(each) == 0, INDEXING_TIMEOUT)
+        .thenAccept(
+            last -> {
+              long shardCount = countUnsearchableShards(last);
+              if (shardCount > 0) {
+                throw new CedarlineException(
+                    NOT_SEARCHABLE,
+                    "%d of %d shards of index [%s] are still indexing the restored documents"
+                        .formatted(shardCount, last.shards().size(), index.name()));
+              }
+            });
+  }
+
+  private static long countUnsearchableShards(ClusterHealth health) {
+    return health.shards().stream()
+        .filter(
+            shard ->
+                shard.copies().stream()
+                    .noneMatch(copy -> copy.state() == ShardHealth.State.STARTED))
+        .count();
   }
 
   private CompletableFuture<Void> executeCommand(UUID indexUuid, ShardCommand command) {
