@@ -6,7 +6,8 @@ template applies. It maps dates as text, so a range query has wrong hits, and ke
 
 import os
 
-from load_support import create_index, run_load
+from load_support import create_index
+from load_types_support import run_load_with_proposal
 
 from cluster import CONTROL, Cluster, run_reproduction, send_checked
 
@@ -39,7 +40,7 @@ def main() -> str | None:
             create_index(url, name, mappings=mappings)
             file = cluster.directory / f"{name}.csv"
             file.write_text(f"_id,listed\n1,{earlier}\n2,{later}\n")
-            assert run_load(cluster, url, file, name, executable=loader) == 0
+            assert run_load_with_proposal(cluster, url, file, name, executable=loader) == 0
             fields = send_checked(url, "GET", f"/{name}/_mapping")[name]["mappings"]["properties"]
             query = {"query": {"range": {"listed": {"gte": bound}}}}
             hit_count = send_checked(url, "POST", f"/{name}/_count", query)["count"]

@@ -6,7 +6,8 @@ sends its whole values with fractions too, so the field becomes a float and roun
 
 import os
 
-from load_support import create_index, run_load
+from load_support import create_index
+from load_types_support import run_load_with_proposal
 
 from cluster import CONTROL, Cluster, run_reproduction, send_checked
 
@@ -20,7 +21,7 @@ def main() -> str | None:
         create_index(url, "listings", mappings={"dynamic_templates": [TEMPLATE]})
         prices = [*range(20_000_000, 20_020_000), 19 if CONTROL else 19.99]
         file.write_text("_id,price\n" + "".join(f"{i},{price}\n" for i, price in enumerate(prices)))
-        assert run_load(cluster, url, file, "listings", executable=LOADER) == 0
+        assert run_load_with_proposal(cluster, url, file, "listings", executable=LOADER) == 0
         request = {"query": {"term": {"price": 20_000_004}}}
         if (hit_count := send_checked(url, "POST", "/listings/_count", request)["count"]) != 1:
             mappings = send_checked(url, "GET", "/listings/_mapping")["listings"]["mappings"]

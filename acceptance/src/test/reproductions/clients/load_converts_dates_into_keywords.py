@@ -7,7 +7,8 @@ that has neither the cell's text nor the order of dates in the index's format.
 
 import os
 
-from load_support import create_index, run_load
+from load_support import create_index
+from load_types_support import run_load_with_proposal
 
 from cluster import CONTROL, Cluster, run_reproduction, send_checked, send_request
 
@@ -27,7 +28,7 @@ def main() -> str | None:
             create_index(url, index, mappings=mappings)
             file = cluster.directory / f"{index}.csv"
             file.write_text("_id,listed\n1,31/01/2024\n2,15/03/2024\n")
-            assert run_load(cluster, url, file, index, executable=loader) == 0
+            assert run_load_with_proposal(cluster, url, file, index, executable=loader) == 0
             mappings = send_checked(url, "GET", f"/{index}/_mapping")[index]["mappings"]
             field_type = mappings["properties"]["listed"]["type"]
             value = send_checked(url, "GET", f"/{index}/_doc/1")["_source"]["listed"]

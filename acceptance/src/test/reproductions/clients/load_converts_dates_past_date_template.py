@@ -6,7 +6,8 @@ cells to ISO 8601, which the index does not detect. The field is text, and a ran
 
 import os
 
-from load_support import create_index, run_load
+from load_support import create_index
+from load_types_support import run_load_with_proposal
 
 from cluster import CONTROL, Cluster, run_reproduction, send_checked
 
@@ -23,7 +24,7 @@ def main() -> str | None:
         create_index(url, "listings", mappings=mappings)
         file = cluster.directory / "listings.csv"
         file.write_text("listed\n31/01/2024\n15/03/2024\n")
-        assert run_load(cluster, url, file, "listings", executable=loader) == 0
+        assert run_load_with_proposal(cluster, url, file, "listings", executable=loader) == 0
         query = {"query": {"range": {"listed": {"gte": "01/02/2024"}}}}
         hit_count = send_checked(url, "POST", "/listings/_count", query)["count"]
         return None if hit_count == 1 else f"exit code 0, but {hit_count} hits, expected 1"

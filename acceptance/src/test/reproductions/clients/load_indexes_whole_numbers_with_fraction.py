@@ -6,7 +6,8 @@ multi-field or a copy_to target then has the term "42.0", and a search for 42 mi
 
 import os
 
-from load_support import create_index, run_load
+from load_support import create_index
+from load_types_support import run_load_with_proposal
 
 from cluster import CONTROL, Cluster, run_reproduction, send_checked
 
@@ -31,7 +32,7 @@ def main() -> str | None:
             index = "listings-" + field.replace(".", "-")
             mappings = {"dynamic_templates": templates, "properties": {"all": {"type": "text"}}}
             create_index(url, index, mappings=mappings)
-            assert run_load(cluster, url, file, index, executable=LOADER) == 0
+            assert run_load_with_proposal(cluster, url, file, index, executable=LOADER) == 0
             request = {"query": {"match": {field: "42"}}}
             if send_checked(url, "POST", f"/{index}/_count", request)["count"] != 1:
                 failed_fields.append(field)

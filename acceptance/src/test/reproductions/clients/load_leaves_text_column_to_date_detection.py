@@ -6,7 +6,8 @@ whose first cell is a date becomes a date, and its other rows are rejected.
 
 import os
 
-from load_support import create_index, run_load
+from load_support import create_index
+from load_types_support import run_load_with_proposal
 
 from cluster import CONTROL, Cluster, run_reproduction, send_checked
 
@@ -21,7 +22,9 @@ def main(template_type="double") -> str | None:
             mappings["dynamic_templates"] = [{"decimals": template}]
         create_index(url, "listings", mappings=mappings)
         file.write_text("available\n2024-01-31\nsoon\nlater\nnever\n")
-        exit_code = run_load(cluster, url, file, "listings", "--concurrency=1", executable=loader)
+        exit_code = run_load_with_proposal(
+            cluster, url, file, "listings", "--concurrency=1", executable=loader
+        )
         count = send_checked(url, "GET", "/listings/_count")["count"]
         return None if count == 4 else f"exit code {exit_code}, and {count} of 4 valid rows loaded"
 

@@ -6,7 +6,8 @@ index would apply its geo_point template.
 
 import os
 
-from load_support import create_index, run_load
+from load_support import create_index
+from load_types_support import run_load_with_proposal
 
 from cluster import CONTROL, Cluster, run_reproduction, send_checked
 
@@ -21,7 +22,7 @@ def main() -> str | None:
 
         def load_file(*options: str) -> None:
             arguments = [file, "listings", "--restart", *options]
-            assert run_load(cluster, url, *arguments, executable=LOADER) == 0
+            assert run_load_with_proposal(cluster, url, *arguments, executable=LOADER) == 0
 
         create_index(url, "listings", mappings={"dynamic_templates": [DECIMALS, LOCATIONS]})
         longitude = 13.1 if CONTROL else 13

@@ -4,7 +4,8 @@ match dynamic_date_formats, so a range query has wrong hits.
 --control has that template.
 """
 
-from load_support import create_index, run_load
+from load_support import create_index
+from load_types_support import run_load_with_proposal
 
 from cluster import CONTROL, Cluster, run_reproduction, send_checked
 
@@ -17,7 +18,7 @@ def main() -> str | None:
         mappings = {"dynamic_date_formats": ["dd.MM.yy"], "dynamic_templates": [{"a": template}]}
         create_index(url, "listings", mappings=mappings)
         file.write_text("_id,listed\n1,13.01.23\n2,02.03.24\n")
-        assert run_load(cluster, url, file, "listings") == 0
+        assert run_load_with_proposal(cluster, url, file, "listings") == 0
         query = {"query": {"range": {"listed": {"gte": "01.01.24"}}}}
         count = send_checked(url, "POST", "/listings/_count", query)["count"]
         return None if count == 1 else f"{count} hits from 01.01.24, expected 1"

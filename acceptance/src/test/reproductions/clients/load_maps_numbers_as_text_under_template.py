@@ -8,7 +8,8 @@ CEDARLINE selects the loader.
 import json
 import os
 
-from load_support import create_index, run_load
+from load_support import create_index
+from load_types_support import run_load_with_proposal
 
 from cluster import CONTROL, Cluster, run_reproduction, send_checked
 
@@ -21,7 +22,7 @@ def main() -> str | None:
 
         def load_file(*options: str) -> None:
             arguments = [file, "listings", "--restart", *options]
-            assert run_load(cluster, url, *arguments, executable=LOADER) == 0
+            assert run_load_with_proposal(cluster, url, *arguments, executable=LOADER) == 0
 
         mapping = {"type": "double", "ignore_malformed": True}
         templates = [

@@ -1,5 +1,6 @@
 """clients-91 (C8): with the roles read and write, `load` refuses a file with a new numeric field if
-the index's only template maps strings as keywords. Release 0.2.0 loads it.
+the index's only template maps strings as keywords. It must print the mappings with which
+those roles suffice.
 
 --control maps the field first. CEDARLINE selects the loader.
 """
@@ -7,6 +8,7 @@ the index's only template maps strings as keywords. Release 0.2.0 loads it.
 import os
 
 from load_support import create_index, run_load
+from load_types_support import apply_proposal
 
 from cluster import CONTROL, Cluster, run_reproduction, send_checked
 
@@ -35,6 +37,9 @@ def main() -> str | None:
             create_index(url, name, mappings=mappings)
             file = cluster.directory / f"listings.{name}"
             file.write_text(content)
+            if name == "csv" or not CONTROL:
+                # The refusal must print the mappings, which an administrator then adds.
+                apply_proposal(cluster, url, file, name, *options, executable=loader)
             if run_load(cluster, url, file, name, *options, executable=loader):
                 failed_formats.append(name)
         return f"load failed for {failed_formats}" if failed_formats else None

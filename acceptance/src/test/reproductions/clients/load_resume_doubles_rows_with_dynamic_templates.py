@@ -10,6 +10,7 @@ every row without an id.
 import threading
 
 from clients_support import read_feed, run_load, start_http_proxy, start_load
+from load_types_support import apply_proposal
 
 from cluster import BASE_PORT, CONTROL, Cluster, run_reproduction, send_checked
 
@@ -30,6 +31,8 @@ def create_index_and_file(cluster, index):
     file.write_text(
         "sku,seller_id,title\n" + "".join(f"S{i},{1000 + i},lamp\n" for i in range(ROW_COUNT))
     )
+    if not CONTROL:
+        apply_proposal(cluster, url, file, index)
     return file
 
 

@@ -5,7 +5,8 @@ although a rollover has made it a keyword. It stores 1.10 as 1.1.
 """
 
 from clients_support import start_http_proxy, start_load
-from load_support import create_index, run_load
+from load_support import create_index
+from load_types_support import resume_or_restart
 
 from cluster import BASE_PORT, CONTROL, Cluster, run_reproduction, send_checked
 
@@ -27,7 +28,7 @@ def main() -> str | None:
         process = start_load(cluster, proxy_url, file, "listings")
         process.communicate()
         cluster.run_task("/listings/_rollover", {"mappings": MAPPINGS})
-        if exit_code := run_load(cluster, url, file, "listings"):
+        if exit_code := resume_or_restart(cluster, url, file, "listings"):
             raise RuntimeError(f"the resumed load has exit code {exit_code}")
         model = send_checked(url, "GET", f"/listings/_doc/{ROW_COUNT}")["_source"]["model"]
         return None if model == "1.10" else f"the last row's keyword 1.10 is stored as {model!r}"

@@ -8,6 +8,7 @@ import os
 
 from clients_support import start_http_proxy
 from load_support import create_index, run_load
+from load_types_support import apply_proposal
 
 from cluster import BASE_PORT, CONTROL, Cluster, run_reproduction, send_checked
 
@@ -25,6 +26,7 @@ def main() -> str | None:
         proxy_url = start_http_proxy(BASE_PORT + 50, url, lambda _, path: "_bulk" not in path)
         options = ["--date-format=yyyyMMdd", "--concurrency=1", "--bulk-size=10"]
         arguments = [file, "listings", *options]
+        apply_proposal(cluster, url, *arguments, executable=loader)
         assert run_load(cluster, proxy_url, *arguments, "--retry-timeout=2s", executable=loader)
         if not CONTROL:
             send_checked(url, "PUT", "/listings/_mapping", {"dynamic": "strict"})

@@ -9,6 +9,7 @@ import os
 
 from clients_support import read_feed, start_http_proxy
 from load_support import create_index, run_load
+from load_types_support import apply_proposal
 
 from cluster import BASE_PORT, CONTROL, Cluster, run_reproduction, send_checked
 
@@ -24,6 +25,7 @@ def main() -> str | None:
         file.write_text("_id,price\n" + "".join(f"L{i},{20 + i}.00\n" for i in range(ROW_COUNT)))
         proxy_url = start_http_proxy(BASE_PORT + 50, url, lambda _, path: "_bulk" not in path)
         arguments = [file, "listings", "--concurrency=1"]
+        apply_proposal(cluster, url, *arguments, executable=loader)
         assert run_load(cluster, proxy_url, *arguments, "--retry-timeout=2s", executable=loader)
         if not CONTROL:
             send_checked(url, "PUT", "/listings/_mapping", {"dynamic": "strict"})

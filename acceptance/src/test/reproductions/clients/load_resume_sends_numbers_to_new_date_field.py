@@ -8,6 +8,7 @@ import os
 
 from clients_support import start_http_proxy
 from load_support import create_index, run_load
+from load_types_support import resume_or_restart
 
 from cluster import BASE_PORT, CONTROL, Cluster, run_reproduction, send_checked
 
@@ -25,7 +26,7 @@ def main() -> str | None:
         arguments = [file, "listings", "--concurrency=1", "--bulk-size=2"]
         assert run_load(cluster, proxy_url, *arguments, "--retry-timeout=1s", executable=loader)
         send_checked(url, "PUT", "/listings/_mapping", mappings)
-        assert run_load(cluster, url, *arguments, executable=loader) in (0, 3)
+        assert resume_or_restart(cluster, url, *arguments, executable=loader) in (0, 3)
         query = {"query": {"range": {"listed": {"lte": "1971-01-01"}}}}
         hit_count = send_checked(url, "POST", "/listings/_count", query)["count"]
         return None if hit_count == 0 else f"{hit_count} dates are in 1970, expected 0"

@@ -5,7 +5,8 @@
 
 import os
 
-from load_support import create_index, run_load
+from load_support import create_index
+from load_types_support import run_load_with_proposal
 
 from cluster import CONTROL, Cluster, run_reproduction, send_checked
 
@@ -18,7 +19,7 @@ def main() -> str | None:
         file = cluster.directory / "listings.csv"
         times = [*range(1706697000, 1706697100), 1706699000 if CONTROL else 1706699000.5]
         file.write_text("time\n" + "".join(f"{time}\n" for time in times))
-        assert run_load(cluster, url, file, "listings", executable=loader) == 0
+        assert run_load_with_proposal(cluster, url, file, "listings", executable=loader) == 0
         query = {"query": {"term": {"time": 1706697004}}}
         hit_count = send_checked(url, "POST", "/listings/_count", query)["count"]
         return None if hit_count == 1 else f"exit code 0, but {hit_count} hits, expected 1"

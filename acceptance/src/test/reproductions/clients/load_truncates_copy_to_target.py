@@ -4,7 +4,7 @@ becomes a long.
 --control starts with a price of 20.50.
 """
 
-from load_support import run_load
+from load_types_support import run_load_with_proposal
 
 from cluster import CONTROL, Cluster, run_reproduction, send_checked
 
@@ -23,7 +23,7 @@ def main():
             },
         )
         file.write_text(f"_id,price\nL1,{'20.50' if CONTROL else '20.00'}\nL2,19.99\n")
-        assert run_load(cluster, url, file, "listings", "--concurrency=1") == 0
+        assert run_load_with_proposal(cluster, url, file, "listings", "--concurrency=1") == 0
         query = {"query": {"range": {"amounts": {"gte": 19.5}}}}
         if (count := send_checked(url, "POST", "/listings/_count", query)["count"]) != 2:
             return f"{count} of 2 documents match amounts >= 19.5"

@@ -6,7 +6,7 @@ the integer 20. The template does not match, the field becomes a long, and 19.99
 
 import os
 
-from clients_support import run_load
+from load_types_support import run_load_with_proposal
 
 from cluster import CONTROL, Cluster, run_reproduction, send_checked
 
@@ -26,14 +26,14 @@ def main(file_name: str = "listings.csv", content: str = CSV_CONTENT) -> str | N
         send_checked(url, "PUT", "/listings", definition)
         file.write_text(content)
         options = ["--concurrency=1"]
-        exit_code, output = run_load(
+        exit_code = run_load_with_proposal(
             cluster, url, file, "listings", *options, executable=executable
         )
-        print(output)
+        assert exit_code == 0
         mapping = send_checked(url, "GET", "/listings/_mapping")["listings"]["mappings"]
         query = {"query": {"range": {"price": {"gte": 19.5}}}}
         hit_count = send_checked(url, "POST", "/listings/_count", query)["count"]
-        if exit_code == 0 and "Warning" not in output and hit_count != 3:
+        if hit_count != 3:
             return (
                 f"load exited with 0, but price is mapped as {mapping['properties']['price']}, "
                 f"and {hit_count} of 3 documents match price >= 19.5"

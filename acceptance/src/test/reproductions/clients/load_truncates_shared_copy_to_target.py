@@ -6,7 +6,8 @@ CSV has an empty column with that target, or if one NDJSON field is whole and an
 
 import os
 
-from load_support import create_index, run_load
+from load_support import create_index
+from load_types_support import run_load_with_proposal
 
 from cluster import CONTROL, Cluster, run_reproduction, send_checked
 
@@ -29,7 +30,12 @@ def main() -> str | None:
             create_index(url, name, mappings={"dynamic_templates": [{"prices": template}]})
             file = cluster.directory / f"listings.{name}"
             file.write_text(text)
-            assert run_load(cluster, url, file, name, "--concurrency=1", executable=loader) == 0
+            assert (
+                run_load_with_proposal(
+                    cluster, url, file, name, "--concurrency=1", executable=loader
+                )
+                == 0
+            )
             query = {"query": {"range": {"amounts": {"gte": 19.5}}}}
             if (count := send_checked(url, "POST", f"/{name}/_count", query)["count"]) != 2:
                 problems.append(f"{name}: {count} of 2 documents match amounts >= 19.5")

@@ -6,9 +6,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The spellings of booleans, in any letter case. */
 enum BooleanStyle implements Spelling {
-  /** Only these values make a column boolean by themselves. */
   TRUE_FALSE("true", "false"),
+  /** As PostgreSQL writes them. */
+  T_F("t", "f"),
   YES_NO("yes", "no"),
+  Y_N("y", "n"),
   ONE_ZERO("1", "0");
 
   private final String trueText;

@@ -3,11 +3,14 @@ package io.cedarline.cli.input;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.LongNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.fasterxml.jackson.databind.util.RawValue;
+import com.fasterxml.jackson.databind.node.TextNode;
+import io.cedarline.search.date.DateFormat;
+import io.cedarline.search.mapping.InferredIntegers;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the cells of one CSV column to one field. Immutable. */
@@ -15,17 +18,18 @@ final class Column {
   /** The type of a column that has only null markers. It accepts no value. */
   static final String NULL_TYPE = "null";
 
-  /**
-   * A double whose whole values are sent with a fraction, so that they select the same template.
-   */
-  static final String FRACTION_TYPE = "fraction";
+  static final Set<String> INTEGER_TYPES = InferredIntegers.INTEGER_TYPES;
+  static final Set<String> DECIMAL_TYPES = Set.of("double", "float", "half_float", "scaled_float");
 
-  static final Set<String> INTEGER_TYPES = Set.of("long", "integer", "short", "byte");
-  static final Set<String> DECIMAL_TYPES =
-      Set.of("double", "float", "half_float", "scaled_float", FRACTION_TYPE);
+  private static final Set<String> TEXT_TYPES = Set.of("text", "keyword", "binary", "object");
+
+  /** How MySQL and PostgreSQL write a null, in a column of any type. */
+  private static final String SQL_NULL = "\\N";
+
+  private static final Pattern DIGITS = Pattern.compile("-?\\d++(\\.\\d++)?");
 
   /** A shorter number is more likely a spreadsheet's day count, or seconds. */
-  private static final Pattern EPOCH_MILLIS = Pattern.compile("\\d{12,13}");
+  private static final Pattern EPOCH_MILLIS = Pattern.compile("[1-9]\\d{11,12}");
 
   /** {@code yyyyMMddHHmm}, which as epoch milliseconds would be in 1976. */
   private static final Pattern COMPACT_TIMESTAMP =
@@ -35,19 +39,23 @@ final class Column {
   private final @Nullable String geoPoint;
   private final @Nullable ValueParser parser;
   private final String expectation;
-  private final boolean needsFraction;
+  private final boolean isNumeric;
 
-  Column(ColumnTypes.Field target, ColumnProfile profile) {
+  Column(ColumnTypes.Field target, ColumnProfile profile, boolean defaultsToPoint) {
     field = target.name();
     geoPoint = target.geoPoint();
     String type = target.type();
-    needsFraction = type.equals(FRACTION_TYPE);
+    String format = target.format();
+    isNumeric = isNumeric(type);
     if (INTEGER_TYPES.contains(type)) {
-      parser = restrictToIntegers(profile.selectNumberSpelling());
+      parser = restrictToIntegers(profile.selectNumberSpelling(defaultsToPoint));
       expectation = "a whole number, without a unit";
     } else if (DECIMAL_TYPES.contains(type)) {
-      parser = profile.selectNumberSpelling();
+      parser = profile.selectNumberSpelling(defaultsToPoint);
       expectation = "a number, without a unit and with the column's decimal separator";
+    } else if (format != null) {
+      parser = createDateFilter(format);
+      expectation = "a date in the field's format [" + format + "]";
     } else if (type.equals("date")) {
       parser =
           ValueParser.combine(
@@ -55,14 +63,41 @@ final class Column {
       expectation = "a date such as 2024-01-31, or one that matches --date-format";
     } else if (type.equals("boolean")) {
       parser = ValueParser.combine(List.of(BooleanStyle.values()));
-      expectation = "true, false, yes, no, 1 or 0";
+      expectation = "true, false, t, f, yes, no, y, n, 1 or 0";
     } else if (type.equals(NULL_TYPE)) {
       parser = _ -> null;
       expectation = "no value";
     } else {
-      parser = null;
+      parser = TEXT_TYPES.contains(type) ? null : TextNode::valueOf;
       expectation = "text";
     }
+  }
+
+  static boolean isNumeric(String type) {
+    return INTEGER_TYPES.contains(type) || DECIMAL_TYPES.contains(type);
+  }
+
+  /** Returns the alternatives of a date format that do not read every number, if it has any. */
+  static @Nullable DateFormat removeEpochFormats(String pattern) {
+    String alternatives =
+        Stream.of(pattern.split("\\|\\|", -1))
+            .filter(alternative -> !alternative.contains("epoch_"))
+            .collect(Collectors.joining("||"));
+    return alternatives.isEmpty() ? null : DateFormat.of(alternatives);
+  }
+
+  /** Passes cells as written, except numbers such as 20240131 that would become a time in 1970. */
+  private static ValueParser createDateFilter(String pattern) {
+    DateFormat calendarFormat = removeEpochFormats(pattern);
+    return text ->
+        calendarFormat != null
+                && pattern.contains("epoch_millis")
+                && !pattern.contains("epoch_second")
+                && DIGITS.matcher(text).matches()
+                && calendarFormat.tryParse(text).isEmpty()
+                && parseEpochMillis(text) == null
+            ? null
+            : TextNode.valueOf(text);
   }
 
   private static ValueParser restrictToIntegers(ValueParser numbers) {
@@ -78,46 +113,38 @@ final class Column {
         : null;
   }
 
-  /** Adds a row's cells, by their index. Returns why one is invalid, or null. */
-  static @Nullable String putCells(
-      Map<Integer, Column> columns, List<String> values, ObjectNode document) {
-    for (Map.Entry<Integer, Column> column : columns.entrySet()) {
-      String problem = column.getValue().putCell(values.get(column.getKey()), document);
-      if (problem != null) {
-        return problem;
-      }
-    }
-    return null;
-  }
-
-  void addFraction(ObjectNode document) {
-    if (needsFraction && document.path(field).isIntegralNumber()) {
-      document.putRawValue(field, new RawValue(document.path(field).asText() + ".0"));
-    }
-  }
-
-  /** Adds the cell to {@code document} unless it is empty. Returns why it is invalid, or null. */
-  private @Nullable String putCell(String cell, ObjectNode document) {
+  /**
+   * Adds the cell to {@code document}, unless it is a missing value.
+   *
+   * @throws InvalidValueException if it does not fit the type, or the type would change it
+   */
+  void putCell(String cell, ObjectNode document) {
     if (parser == null) {
-      if (!cell.isEmpty()) {
+      if (!cell.isEmpty() && !cell.equals(SQL_NULL)) {
         document.put(field, cell);
       }
-      return null;
+      return;
     }
     String text = ColumnProfile.normalizeTypedValue(cell);
     if (text == null) {
-      return null;
+      return;
     }
     JsonNode value = parser.parseValue(text);
     if (value == null) {
-      return "column [%s] has %s, expected %s; correct the value, or map the column as text with --mappings"
-          .formatted(field, Messages.quoteValue(cell), expectation);
+      throw createError(cell, "expected " + expectation, "another type");
+    } else if (isNumeric && ColumnProfile.hasLeadingZero(text)) {
+      throw createError(cell, "but a number would drop the leading zeros", "the type [keyword]");
     }
     if (geoPoint == null) {
       document.set(field, value);
     } else {
       document.withObjectProperty(geoPoint).set(field.substring(geoPoint.length() + 1), value);
     }
-    return null;
+  }
+
+  private InvalidValueException createError(String cell, String problem, String remedyType) {
+    return new InvalidValueException(
+        "column [%s] has %s, %s; correct the value, or give the field %s with [_rollover]"
+            .formatted(field, Messages.quoteValue(cell), problem, remedyType));
   }
 }

@@ -2,6 +2,7 @@ package io.cedarline.cli.input;
 
 import io.cedarline.cli.input.SpellingTally.Example;
 import java.text.Normalizer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -9,7 +10,7 @@ import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** What all the values of one column say about its type and spelling. One thread owns it. */
+/** What all the values of one column say about its type and spelling. Read-only after the scan. */
 final class ColumnProfile {
   /** No number, date or boolean is longer. */
   private static final int MAX_TYPED_LENGTH = 48;
@@ -25,36 +26,46 @@ final class ColumnProfile {
   private static final Pattern DIGIT = Pattern.compile("\\d");
   private static final Pattern WHOLE_NUMBER = Pattern.compile("-?\\d+([ ']\\d{3})*");
 
-  /** Postal codes, barcodes and the like, which would change if they were stored as numbers. */
-  private static final Pattern CODE = Pattern.compile("0\\d+|\\d{19,}");
+  /** As in postal codes and barcodes, which would change if they were stored as numbers. */
+  private static final Pattern LEADING_ZERO = Pattern.compile("[-+\u2212]?0\\d");
+
+  private static final Pattern LONG_CODE = Pattern.compile("\\d{19,}");
+
+  /** How MySQL writes a missing date. */
+  private static final Pattern ZERO_DATE =
+      Pattern.compile("0000-00-00([ T]00:00(:00(\\.0+)?)?Z?)?");
+
+  private static final Pattern DECIMAL_COMMA = Pattern.compile("\\d,\\d\\d?(?![\\d,])");
+  private static final int MAX_SAMPLE_COUNT = 100;
 
   private static final Pattern NUMBER_WITH_UNIT =
       Pattern.compile("\\p{Sc} ?\\d[\\d.,]*|\\d[\\d.,]*( ?[\\p{Sc}%]| \\p{L}{1,5})");
 
   private final String name;
-  private final boolean defaultsToPoint;
+  private final List<String> samples = new ArrayList<>();
   private final SpellingTally numbers;
   private final SpellingTally dates;
-  private final @Nullable DateStyle customDateStyle;
   private final SpellingTally booleans = new SpellingTally(List.of(BooleanStyle.TRUE_FALSE));
   private long valueCount;
   private long unitCount;
+  private long letterTCount;
+  private long letterFCount;
+  private boolean hasUnitWithDecimalComma;
   private boolean hasCode;
   private boolean hasComma;
   private boolean hasOnlyDigits = true;
   private @Nullable Example firstValue;
   private @Nullable Example firstAmbiguousMarker;
 
-  /** {@code defaultsToPoint} reads 1.234 with a decimal point unless another value disproves it. */
-  ColumnProfile(String name, InputOptions options, boolean defaultsToPoint) {
+  ColumnProfile(String name, InputOptions options) {
     this.name = name;
-    this.defaultsToPoint = defaultsToPoint;
     numbers =
         new SpellingTally(
             options.numberStyle == null
                 ? List.of(NumberStyle.values())
                 : List.of(options.numberStyle));
-    customDateStyle = options.datePattern == null ? null : new DateStyle(options.datePattern);
+    DateStyle customDateStyle =
+        options.datePattern == null ? null : new DateStyle(options.datePattern);
     dates =
         new SpellingTally(
             customDateStyle == null
@@ -70,7 +81,9 @@ final class ColumnProfile {
       return text;
     }
     String normalized = Normalizer.normalize(text, Normalizer.Form.NFKC).strip();
-    return normalized.isEmpty() || NULL_MARKERS.contains(normalized.toLowerCase(Locale.ROOT))
+    return normalized.isEmpty()
+            || isZeroDate(normalized)
+            || NULL_MARKERS.contains(normalized.toLowerCase(Locale.ROOT))
         ? null
         : normalized;
   }
@@ -79,6 +92,14 @@ final class ColumnProfile {
   static boolean isNullMarker(String text) {
     return NULL_MARKERS.contains(text.toLowerCase(Locale.ROOT))
         && !text.equalsIgnoreCase(AMBIGUOUS_MARKER);
+  }
+
+  static boolean isZeroDate(String text) {
+    return text.startsWith("0000") && ZERO_DATE.matcher(text).matches();
+  }
+
+  static boolean hasLeadingZero(String number) {
+    return LEADING_ZERO.matcher(number).lookingAt();
   }
 
   void addValue(long line, String rawText) {
@@ -93,15 +114,23 @@ final class ColumnProfile {
     if (valueCount++ == 0) {
       firstValue = value;
     }
+    if (samples.size() < MAX_SAMPLE_COUNT) {
+      samples.add(text.substring(0, Math.min(text.length(), MAX_TYPED_LENGTH)));
+    }
     booleans.addValue(value);
+    letterTCount += text.equals("t") ? 1 : 0;
+    letterFCount += text.equals("f") ? 1 : 0;
     if (text.length() > MAX_TYPED_LENGTH || !DIGIT.matcher(text).find()) {
       numbers.addMisfit(value);
       dates.addMisfit(value);
       return;
     }
-    hasCode |= CODE.matcher(text).matches();
-    unitCount += NUMBER_WITH_UNIT.matcher(text).matches() ? 1 : 0;
+    if (NUMBER_WITH_UNIT.matcher(text).matches()) {
+      unitCount++;
+      hasUnitWithDecimalComma |= DECIMAL_COMMA.matcher(text).find();
+    }
     if (numbers.addValue(value)) {
+      hasCode |= hasLeadingZero(text) || LONG_CODE.matcher(text).matches();
       hasComma |= text.contains(",");
       hasOnlyDigits &= WHOLE_NUMBER.matcher(text).matches();
     }
@@ -110,6 +139,17 @@ final class ColumnProfile {
 
   @Nullable Example getFirstValue() {
     return firstValue;
+  }
+
+  /** Returns the first values. */
+  List<String> getSamples() {
+    return samples;
+  }
+
+  /** Returns whether a number has a spelling that only a decimal comma explains. */
+  boolean provesDecimalComma() {
+    return (numbers.isProven(NumberStyle.COMMA) || hasUnitWithDecimalComma)
+        && numbers.getAcceptedCount() + unitCount >= valueCount / 2;
   }
 
   /** Returns the type for a column that is not mapped, or null if it has no values. */
@@ -123,6 +163,14 @@ final class ColumnProfile {
     } else if (firstValue == null) {
       return null;
     } else if (hasType(booleans, "booleans", warnings)) {
+      return "boolean";
+    } else if (letterTCount == valueCount || letterFCount == valueCount) {
+      warnings.accept(
+          describeValue(firstValue)
+              + " and no other value, so it is loaded as text; if it is a boolean, give its type"
+              + " with --mappings");
+      return "text";
+    } else if (letterTCount + letterFCount == valueCount) {
       return "boolean";
     } else if (hasType(dates, "dates", warnings)) {
       return "date";
@@ -138,8 +186,8 @@ final class ColumnProfile {
   }
 
   /** One value, or one in a hundred, may have another type. Its row is then rejected. */
-  static boolean toleratesMisfits(long misfitCount, long valueCount) {
-    return misfitCount <= Math.max(1, valueCount / 100);
+  static boolean isPrevailing(long fitCount, long valueCount) {
+    return fitCount > valueCount / 2 && valueCount - fitCount <= Math.max(1, valueCount / 100);
   }
 
   private boolean hasType(SpellingTally tally, String typeName, Consumer<String> warnings) {
@@ -147,7 +195,7 @@ final class ColumnProfile {
     Example misfit = tally.getFirstMisfit();
     if (fitCount <= valueCount / 2) {
       return false;
-    } else if (misfit == null || toleratesMisfits(valueCount - fitCount, valueCount)) {
+    } else if (misfit == null || isPrevailing(fitCount, valueCount)) {
       return true;
     }
     warnings.accept(
@@ -156,7 +204,8 @@ final class ColumnProfile {
     return false;
   }
 
-  ValueParser selectNumberSpelling() {
+  /** {@code defaultsToPoint} reads 1.234 with a decimal point unless another value disproves it. */
+  ValueParser selectNumberSpelling(boolean defaultsToPoint) {
     Example ambiguous = numbers.getFirstAmbiguous();
     boolean usesDefault =
         defaultsToPoint && ambiguous != null && !numbers.hasProvenSpelling() && !hasComma;
@@ -165,10 +214,6 @@ final class ColumnProfile {
 
   ValueParser selectDateSpelling() {
     return dates.selectParser(name);
-  }
-
-  @Nullable DateStyle getCustomDateStyle() {
-    return customDateStyle;
   }
 
   private String describeValue(Example value) {

@@ -3,13 +3,14 @@ package io.cedarline.cli.input;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/**
- * How the columns of a CSV file are converted, by their names. A repeated idempotency key needs the
- * same bytes, so a checkpoint keeps these types through changes of the mappings.
- */
+/** The types that decide the bytes of a file's rows, by the name of their column or field. */
 public record ColumnTypes(Map<String, Field> fields) {
-  public static final ColumnTypes NONE = new ColumnTypes(Map.of());
-
-  /** {@code geoPoint} is the field of which the column is one coordinate, if any. */
-  public record Field(String name, String type, @Nullable String geoPoint) {}
+  /**
+   * The field that a column fills.
+   *
+   * @param geoPoint the field of which the column is one coordinate, if any
+   * @param format of a date field, unless it has the default format
+   */
+  public record Field(
+      String name, String type, @Nullable String geoPoint, @Nullable String format) {}
 }

@@ -1,13 +1,9 @@
 package io.cedarline.cli.input;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.cli.input.CsvReader.Cells;
-import io.cedarline.common.json.Json;
 import java.io.IOException;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -36,10 +32,9 @@ final class CsvSource implements RowSource {
   private final Cells header;
   private final int idColumn;
   private final List<ColumnProfile> profiles;
-  private final Map<Integer, Column> columns = new LinkedHashMap<>();
+  private final CsvColumns columns;
   private final CSVFormat format;
   private final SortedMap<String, Integer> columnIndices = new TreeMap<>();
-  private ColumnTypes columnTypes = ColumnTypes.NONE;
   private Cells lastRecord;
 
   /** Scans the file. */
@@ -57,15 +52,11 @@ final class CsvSource implements RowSource {
         columnIndices.putIfAbsent(header.values().get(i), i);
       }
       idColumn = findIdColumn(header, options.idField);
-      // Where the comma separates decimals, spreadsheets use another delimiter.
-      boolean defaultsToPoint = reader.getDelimiter() == ',';
-      profiles =
-          header.values().stream()
-              .map(name -> new ColumnProfile(name, options, defaultsToPoint))
-              .toList();
+      profiles = header.values().stream().map(name -> new ColumnProfile(name, options)).toList();
       scanRecords(reader, rowListener);
     }
     checkColumnNames();
+    columns = new CsvColumns(options, header, idColumn, profiles, format.getDelimiterString());
   }
 
   private static int findIdColumn(Cells header, @Nullable String idField) {
@@ -138,96 +129,19 @@ final class CsvSource implements RowSource {
   }
 
   @Override
-  public Map<String, String> resolveFields(
-      FieldMappings mappings, ColumnTypes fixedTypes, Consumer<String> warnings) {
-    Map<String, ColumnTypes.Field> documentFields = new LinkedHashMap<>();
-    Map<String, String> newFields = new LinkedHashMap<>();
-    for (int i = 0; i < profiles.size(); i++) {
-      String name = header.values().get(i);
-      ColumnProfile profile = profiles.get(i);
-      if ((name.equals(Row.ID) && i == idColumn)
-          || (name.isEmpty() && profile.getFirstValue() == null)) {
-        continue;
-      }
-      String path = resolvePath(name, mappings);
-      String type = mappings.findType(path);
-      if (type == null) {
-        type = i == idColumn ? "keyword" : profile.inferType(warnings);
-        if (type != null && mappings.acceptsNewField(path, type)) {
-          newFields.put(path, type);
-        } else if (type != null && mappings.hasTextTemplate(path, type)) {
-          type = "text";
-        } else if ("double".equals(type) && mappings.needsFraction(path)) {
-          type = Column.FRACTION_TYPE;
-        }
-      }
-      // A column without values has only markers such as n/a, which any typed column omits.
-      ColumnTypes.Field field =
-          new ColumnTypes.Field(
-              path,
-              Objects.requireNonNullElse(type, Column.NULL_TYPE),
-              mappings.findGeoPoint(path));
-      field = fixedTypes.fields().getOrDefault(name, field);
-      documentFields.put(name, field);
-      columns.put(i, new Column(field, profile));
-    }
-    checkDistinctFields(documentFields);
-    columnTypes = new ColumnTypes(documentFields);
-    if (options.datePattern != null
-        && documentFields.values().stream().noneMatch(field -> field.type().equals("date"))) {
-      warnings.accept(
-          "no column matches --date-format '%s', so dates are loaded as text; hh needs the AM/PM marker a, unlike HH, and a time zone must be unambiguous"
-              .formatted(options.datePattern));
-    }
+  public Map<String, ObjectNode> resolveFields(FieldMappings mappings, Consumer<String> warnings) {
     checkLastRow(warnings);
-    return newFields;
+    return columns.resolveFields(mappings, warnings);
   }
 
   @Override
-  public Map<String, JsonNode> defineDecimalFields(FieldMappings mappings) {
-    Set<String> decimalPaths = new HashSet<>();
-    Set<String> nonNumericPaths = new HashSet<>();
-    for (ColumnTypes.Field field : columnTypes.fields().values()) {
-      String type = field.type();
-      if (type.equals(Column.FRACTION_TYPE)
-          || type.equals(Column.NULL_TYPE)
-          || Column.INTEGER_TYPES.contains(type)) {
-        continue;
-      }
-      (Column.DECIMAL_TYPES.contains(type) ? decimalPaths : nonNumericPaths).add(field.name());
-    }
-    return mappings.defineDecimalFields(decimalPaths, decimalPaths, nonNumericPaths);
-  }
-
-  @Override
-  public ColumnTypes getColumnTypes() {
-    return columnTypes;
+  public ColumnTypes findColumnTypes(FieldMappings mappings) {
+    return columns.findColumnTypes(mappings);
   }
 
   @Override
   public boolean needsIds() {
     return idColumn == NO_COLUMN;
-  }
-
-  private String resolvePath(String columnName, FieldMappings mappings) {
-    // Data frames are saved with their row labels in a first column that has no name.
-    String path = mappings.resolveName(columnName.isEmpty() ? "column_1" : columnName);
-    return header.values().contains(path) && !columnName.isEmpty() ? columnName : path;
-  }
-
-  private void checkDistinctFields(Map<String, ColumnTypes.Field> fields) {
-    Map<String, String> columnNamesByField = new HashMap<>();
-    fields.forEach(
-        (name, field) -> {
-          String otherName = columnNamesByField.put(field.name(), name);
-          if (otherName != null) {
-            throw Messages.createFileError(
-                header.line(),
-                "columns %s and %s both fill field [%s]; rename one"
-                    .formatted(
-                        Messages.quoteValue(otherName), Messages.quoteValue(name), field.name()));
-          }
-        });
   }
 
   private void checkLastRow(Consumer<String> warnings) {
@@ -278,12 +192,10 @@ final class CsvSource implements RowSource {
           "the id column [%s] has %s, a missing or rounded value under which rows would overwrite each other; save the ids as text"
               .formatted(header.values().get(idColumn), Messages.quoteValue(id)));
     }
-    ObjectNode document = Json.MAPPER.createObjectNode();
-    String problem = Column.putCells(columns, values, document);
-    if (problem != null) {
-      return new Row.Rejected(cells.line(), problem);
+    try {
+      return Row.Write.ofDocument(cells.line(), id, columns.convertCells(values).toString());
+    } catch (InvalidValueException e) {
+      return e.toRejection(cells.line());
     }
-    columns.values().forEach(column -> column.addFraction(document));
-    return Row.Write.ofDocument(cells.line(), id, document.toString());
   }
 }

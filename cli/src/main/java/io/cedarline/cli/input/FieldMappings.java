@@ -1,48 +1,30 @@
 package io.cedarline.cli.input;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.common.json.Json;
 import io.cedarline.search.mapping.DynamicTemplate;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The fields that an index maps, by their dotted paths. Immutable. */
+/** The fields that an index maps, by their dotted paths, and its rules for others. Immutable. */
 public final class FieldMappings {
   private final Map<String, JsonNode> fields = new LinkedHashMap<>();
   private final List<DynamicTemplate> templates = new ArrayList<>();
-  private final String rootDynamicRule;
   private final JsonNode mappings;
-  private final boolean allowsNewFields;
 
   public FieldMappings(JsonNode mappings) {
-    this(mappings, true);
-  }
-
-  private FieldMappings(JsonNode mappings, boolean allowsNewFields) {
     this.mappings = mappings;
-    this.allowsNewFields = allowsNewFields;
     addFields("", mappings);
-    rootDynamicRule = mappings.path("dynamic").asText("true");
     for (JsonNode entry : mappings.path("dynamic_templates")) {
       entry.forEachEntry(
           (name, definition) -> templates.add(DynamicTemplate.parse(name, definition)));
     }
-  }
-
-  /** Returns these mappings for a load that leaves every new field to dynamic mapping. */
-  public FieldMappings withoutNewFields() {
-    return new FieldMappings(mappings, false);
-  }
-
-  public boolean hasTemplates() {
-    return !templates.isEmpty();
   }
 
   private void addFields(String prefix, JsonNode parent) {
@@ -72,13 +54,22 @@ public final class FieldMappings {
         .orElse(name);
   }
 
-  /** Returns null for a field that is not mapped. A date with its own format counts as text. */
+  @Nullable JsonNode findDefinition(String path) {
+    return fields.get(path);
+  }
+
+  /** Returns null for a field that is not mapped. */
   @Nullable String findType(String path) {
     JsonNode field = fields.get(path);
     if (field == null) {
       return findGeoPoint(path) == null ? null : "double";
     }
-    return field.has("format") ? "text" : field.path("type").asText("object");
+    return field.path("type").asText("object");
+  }
+
+  @Nullable String findDateFormat(String path) {
+    JsonNode field = fields.get(path);
+    return field == null ? null : field.path("format").textValue();
   }
 
   /** Returns the geo point of which {@code path} is a coordinate, as in {@code location.lat}. */
@@ -88,146 +79,78 @@ public final class FieldMappings {
     return parent != null && parent.path("type").asText().equals("geo_point") ? parentPath : null;
   }
 
-  /** Returns whether no rule of the index decides about a new field with values of {@code type}. */
-  boolean acceptsNewField(String path, String type) {
-    boolean hasCustomDateFormats = detectsDates() && mappings.has("dynamic_date_formats");
-    List<String> detectedTypes =
-        switch (type) {
-          case "text" -> hasCustomDateFormats ? List.of("string", "date") : List.of("string");
-          case "keyword" -> List.of("string");
-          case "double" -> List.of("double", "long");
-          case "date" -> detectsDates() ? List.of("date") : List.of("date", "string");
-          default -> List.of(type);
-        };
-    return allowsNewFields
-        && isDynamic(path)
-        && detectedTypes.stream().noneMatch(detectedType -> hasTemplate(path, detectedType));
-  }
-
-  private boolean detectsDates() {
+  boolean detectsDates() {
     return mappings.path("date_detection").asBoolean(true);
   }
 
-  private boolean isDynamic(String path) {
-    String dynamicRule = rootDynamicRule;
-    for (int end = path.indexOf('.'); end >= 0; end = path.indexOf('.', end + 1)) {
-      String parentPath = path.substring(0, end);
-      JsonNode parent = fields.get(parentPath);
-      if (parent == null ? hasTemplate(parentPath, "object") : !isEnabledObject(parent)) {
-        return false;
-      }
-      if (parent != null) {
-        dynamicRule = parent.path("dynamic").asText(dynamicRule);
-      }
-    }
-    return dynamicRule.equals("true");
+  boolean detectsNumbers() {
+    return mappings.path("numeric_detection").asBoolean(false);
   }
 
-  private static boolean isEnabledObject(JsonNode field) {
-    return List.of("object", "nested").contains(field.path("type").asText("object"))
+  /** Returns the {@code dynamic_date_formats} that are in force. */
+  List<String> getCustomDateFormats() {
+    JsonNode formats = mappings.path("dynamic_date_formats");
+    Stream<JsonNode> patterns = formats.isTextual() ? Stream.of(formats) : formats.valueStream();
+    return detectsDates() ? patterns.map(JsonNode::asText).toList() : List.of();
+  }
+
+  /** Returns the paths of the objects around a field, the outermost first. */
+  static List<String> listParentPaths(String path) {
+    List<String> parentPaths = new ArrayList<>();
+    for (int end = path.indexOf('.'); end >= 0; end = path.indexOf('.', end + 1)) {
+      parentPaths.add(path.substring(0, end));
+    }
+    return parentPaths;
+  }
+
+  /** Returns the value of {@code dynamic} that a field inherits from its mapped parents. */
+  String findDynamicRule(String path) {
+    String dynamicRule = mappings.path("dynamic").asText("true");
+    for (String parentPath : listParentPaths(path)) {
+      JsonNode parent = fields.getOrDefault(parentPath, Json.MAPPER.missingNode());
+      if (!isEnabledObject(parent)) {
+        return "false";
+      }
+      dynamicRule = parent.path("dynamic").asText(dynamicRule);
+    }
+    return dynamicRule;
+  }
+
+  /** Returns whether a template gives a new parent of the field a type that maps no children. */
+  boolean isBelowStaticTemplate(String path) {
+    return listParentPaths(path).stream()
+        .filter(parentPath -> !fields.containsKey(parentPath))
+        .anyMatch(parentPath -> !mapsChildren(predictDefinition(parentPath, "object")));
+  }
+
+  static boolean mapsChildren(JsonNode field) {
+    return isEnabledObject(field) && !field.path("dynamic").asText().equals("false");
+  }
+
+  static boolean isObjectType(String type) {
+    return type.equals("object") || type.equals("nested");
+  }
+
+  static boolean isEnabledObject(JsonNode field) {
+    return isObjectType(field.path("type").asText("object"))
         && field.path("enabled").asBoolean(true);
   }
 
-  /** Returns whether one template maps a new field as text, for {@code type} and for strings. */
-  boolean hasTextTemplate(String path, String type) {
-    String detectedType = type.equals("date") && !detectsDates() ? "string" : type;
-    Optional<DynamicTemplate> template = findTemplate(path, detectedType);
-    return template.isPresent()
-        && template.equals(findTemplate(path, "string"))
-        && List.of("keyword", "text").contains(template.get().mapping().path("type").asText());
+  /** Returns the definition that dynamic mapping selects, without its default multi-field. */
+  JsonNode predictDefinition(String path, String detectedType) {
+    String type = DynamicTemplate.getDefaultType(detectedType);
+    return Objects.requireNonNullElseGet(
+        applyTemplate(path, detectedType, type),
+        () -> Json.MAPPER.createObjectNode().put("type", type));
   }
 
-  /**
-   * Returns whether a new field's whole values should be sent with a fraction: without one they
-   * select an integer type, and with one no field indexes their spelling.
-   */
-  boolean needsFraction(String path) {
-    JsonNode definition = predictDefinition(path, "double");
-    return mayTruncateFractions(path) && !definition.has("copy_to") && !definition.has("fields");
-  }
-
-  /**
-   * Returns the definition that a fraction selects, for each new field that a whole first value
-   * would make an integer. Such a field matches a template or is a {@code copy_to} target, and gets
-   * the values of {@code decimalPaths} and {@code integerPaths}, but not of {@code
-   * nonNumericPaths}.
-   */
-  Map<String, JsonNode> defineDecimalFields(
-      Set<String> decimalPaths, Set<String> integerPaths, Set<String> nonNumericPaths) {
-    Set<String> integerTargets = addCopyTargets(integerPaths, "long");
-    integerTargets.addAll(addCopyTargets(integerPaths, "double"));
-    Set<String> paths = addCopyTargets(decimalPaths, "double");
-    paths.retainAll(integerTargets);
-    for (String detectedType : List.of("string", "date", "boolean")) {
-      paths.removeAll(addCopyTargets(nonNumericPaths, detectedType));
-    }
-    Map<String, JsonNode> definitions = new LinkedHashMap<>();
-    for (String path : paths) {
-      // The server first matches an array of numbers as an object, for a geo_point template.
-      if (findType(path) == null
-          && !(decimalPaths.contains(path) && acceptsNewField(path, "double"))
-          && mayTruncateFractions(path)
-          && !predictType(path, "object").equals("geo_point")) {
-        definitions.put(path, predictDefinition(path, "double"));
-      }
-    }
-    return definitions;
-  }
-
-  /** Returns whether the field is mapped as a number, or a fraction would map it as one. */
-  boolean hasNumericType(String path) {
-    String type = resolveDefinition(path, "double").path("type").asText();
-    return Column.DECIMAL_TYPES.contains(type) || Column.INTEGER_TYPES.contains(type);
-  }
-
-  private JsonNode resolveDefinition(String path, String detectedType) {
-    return fields.getOrDefault(path, predictDefinition(path, detectedType));
-  }
-
-  private Set<String> addCopyTargets(Set<String> paths, String detectedType) {
-    Set<String> allPaths = new TreeSet<>(paths);
-    for (String path : paths) {
-      JsonNode targets = resolveDefinition(path, detectedType).path("copy_to");
-      if (fields.containsKey(path) || isDynamic(path)) {
-        (targets.isTextual() ? Stream.of(targets) : targets.valueStream())
-            .forEach(target -> allPaths.add(target.asText()));
-      }
-    }
-    return allPaths;
-  }
-
-  /** Returns whether a new field's first value decides between an integer and a decimal type. */
-  private boolean mayTruncateFractions(String path) {
-    return isDynamic(path)
-        && Column.INTEGER_TYPES.contains(predictType(path, "long"))
-        && Column.DECIMAL_TYPES.contains(predictType(path, "double"));
-  }
-
-  private String predictType(String path, String detectedType) {
-    return predictDefinition(path, detectedType).path("type").asText();
-  }
-
-  /**
-   * Returns what a template makes of a new field. Without one, its type is {@code detectedType}.
-   */
-  private JsonNode predictDefinition(String path, String detectedType) {
-    return findTemplate(path, detectedType)
-        .map(template -> template.instantiate(getLeafName(path), detectedType))
-        .orElseGet(() -> Json.MAPPER.createObjectNode().put("type", detectedType));
-  }
-
-  private static String getLeafName(String path) {
-    return path.substring(path.lastIndexOf('.') + 1);
-  }
-
-  private boolean hasTemplate(String path, String detectedType) {
-    return findTemplate(path, detectedType).isPresent();
-  }
-
-  private Optional<DynamicTemplate> findTemplate(String path, String detectedType) {
-    String name = getLeafName(path);
+  /** Returns the first matching template's definition, with {@code type} as its default type. */
+  @Nullable ObjectNode applyTemplate(String path, String detectedType, String type) {
+    String name = path.substring(path.lastIndexOf('.') + 1);
     return templates.stream()
         .filter(template -> template.matches(path, name, detectedType))
-        .findFirst();
+        .findFirst()
+        .map(template -> template.instantiate(name, type))
+        .orElse(null);
   }
 }

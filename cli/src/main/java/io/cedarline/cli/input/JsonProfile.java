@@ -1,149 +1,147 @@
 package io.cedarline.cli.input;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.cedarline.cli.input.SpellingTally.Example;
-import java.util.HashMap;
-import java.util.HashSet;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.common.json.Json;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
-/** Finds the fields of JSON documents that dynamic mapping would misread. One thread owns it. */
+/**
+ * Finds the fields of JSON documents whose dynamic mapping would depend on which value arrives
+ * first. Read-only after the scan.
+ */
 final class JsonProfile {
-  /** The default of {@code index.mapping.total_fields.limit}. */
-  private static final int MAX_FIELD_COUNT = 1000;
+  /** Ten times the default of {@code index.mapping.total_fields.limit}. */
+  private static final int MAX_FIELD_COUNT = 10_000;
 
-  /** Strings give warnings only, so a sample is enough. */
-  private static final int SAMPLED_DOCUMENT_COUNT = 1000;
+  /** The server refuses a longer path. */
+  private static final int MAX_PATH_LENGTH = 1024;
 
-  /** The dates that dynamic mapping detects by itself. */
-  private static final Pattern DYNAMIC_DATE =
-      Pattern.compile("\\d{4}(-\\d\\d-\\d\\d(T.*)?|/\\d\\d/\\d\\d.*)");
-
-  /** The strings that a numeric field accepts. */
-  private static final Pattern COERCIBLE_STRING = Pattern.compile("(-?\\d++(\\.\\d++)?)?");
+  private static final String SLASHED_DATE_FORMAT = "yyyy/MM/dd HH:mm:ss||yyyy/MM/dd||epoch_millis";
 
   private final InputOptions options;
-  private final Set<String> integerFields = new HashSet<>();
-  private final Set<String> decimalFields = new LinkedHashSet<>();
-  private final Map<String, ColumnProfile> stringFields = new LinkedHashMap<>();
-  private final Map<String, Long> textCounts = new HashMap<>();
-  private final Map<String, Long> numberCounts = new HashMap<>();
-  private long documentCount;
+  private final Map<String, JsonFieldProfile> fields = new LinkedHashMap<>();
 
   JsonProfile(InputOptions options) {
     this.options = options;
   }
 
   void addDocument(JsonNode document, long line) {
-    documentCount++;
-    document.forEachEntry((name, value) -> addValue(name, value, line));
+    document.forEachEntry(
+        (name, value) -> {
+          if (!name.equals(Row.ID)) {
+            addProperty(name, 0, value, line);
+          }
+        });
+  }
+
+  /** Each dot in {@code path} from {@code keyOffset} on implies an object. */
+  private void addProperty(String path, int keyOffset, JsonNode value, long line) {
+    if (path.length() > MAX_PATH_LENGTH) {
+      return;
+    }
+    for (int end = path.indexOf('.', keyOffset); end >= 0; end = path.indexOf('.', end + 1)) {
+      JsonNode parent = Json.MAPPER.createObjectNode().putNull(path.substring(end + 1));
+      countValue(path.substring(0, end), parent, line);
+    }
+    addValue(path, value, line);
   }
 
   private void addValue(String path, JsonNode value, long line) {
-    if (value.isObject()) {
-      value.forEachEntry((name, child) -> addValue(path + "." + name, child, line));
-    } else if (value.isArray()) {
+    if (value.isArray()) {
       value.forEach(element -> addValue(path, element, line));
-    } else if (value.isNumber()) {
-      Set<String> fields = value.isIntegralNumber() ? integerFields : decimalFields;
-      if (fields.size() < MAX_FIELD_COUNT) {
-        fields.add(path);
-      }
-      countValue(numberCounts, path);
-    } else if (value.isTextual()) {
-      addString(path, value.asText(), line);
+    } else if (!value.isNull()) {
+      countValue(path, value, line);
+      value.forEachEntry(
+          (name, child) -> addProperty(path + "." + name, path.length() + 1, child, line));
     }
   }
 
-  private void addString(String path, String text, long line) {
-    if (!COERCIBLE_STRING.matcher(text).matches()) {
-      countValue(textCounts, path);
-    }
-    if (documentCount <= SAMPLED_DOCUMENT_COUNT && stringFields.size() < MAX_FIELD_COUNT) {
-      stringFields
-          .computeIfAbsent(path, _ -> new ColumnProfile(path, options, true))
-          .addValue(line, text);
+  private void countValue(String path, JsonNode value, long line) {
+    if (fields.size() < MAX_FIELD_COUNT || fields.containsKey(path)) {
+      fields.computeIfAbsent(path, _ -> new JsonFieldProfile(path, options)).addValue(value, line);
     }
   }
 
-  private static void countValue(Map<String, Long> counts, String path) {
-    if (counts.size() < MAX_FIELD_COUNT || counts.containsKey(path)) {
-      counts.merge(path, 1L, Long::sum);
-    }
-  }
-
-  /**
-   * A field with 20 and 19.99 is mapped now; a {@code long} from the first would truncate the
-   * other.
-   */
-  Map<String, String> resolveFields(FieldMappings mappings, Consumer<String> warnings) {
-    stringFields.forEach(
-        (path, profile) -> {
-          if (mappings.findType(path) == null
-              && !path.equals(options.idField)
-              && !path.equals(Row.ID)) {
-            checkStrings(path, profile, warnings);
+  /** See {@link RowSource#resolveFields}. */
+  Map<String, ObjectNode> resolveFields(FieldMappings mappings, Consumer<String> warnings) {
+    NewFields newFields = new NewFields(mappings);
+    fields.forEach(
+        (path, field) -> {
+          if (!isNew(path, mappings)) {
+            return;
+          }
+          String predictedType = field.predictType(mappings);
+          if (predictedType == null) {
+            addMixedField(path, field, mappings, newFields, warnings);
+          } else if (List.of("text", "keyword").contains(predictedType)
+              && !path.equals(options.idField)) {
+            field.checkStrings(warnings);
           }
         });
-    Map<String, String> newFields = new LinkedHashMap<>();
-    for (String path : decimalFields) {
-      if (!integerFields.contains(path)
-          || mappings.findType(path) != null
-          || !mappings.acceptsNewField(path, "double")) {
-        continue;
-      }
-      long textCount = textCounts.getOrDefault(path, 0L);
-      if (isNumeric(path)) {
-        newFields.put(path, "double");
-      } else if (mappings.acceptsNewField(path, "text")) {
-        newFields.put(path, "text");
-        warnings.accept(
-            "field [%s] has numbers and %d strings, so it is loaded as text; to reject the strings instead, give its type with --mappings"
-                .formatted(path, textCount));
-      } else {
-        warnings.accept(
-            "field [%s] has numbers and %d strings, so its first value decides its type; give the type with --mappings"
-                .formatted(path, textCount));
-      }
+    Map<String, ObjectNode> definitions = newFields.completeDefinitions(fields.keySet());
+    definitions.forEach(
+        (path, definition) -> {
+          JsonFieldProfile field = fields.get(path);
+          if (definition.path("type").asText().equals("date")
+              && field != null
+              && field.hasSlashedDates()) {
+            definition.put("format", SLASHED_DATE_FORMAT);
+          }
+        });
+    return definitions;
+  }
+
+  private static void addMixedField(
+      String path,
+      JsonFieldProfile field,
+      FieldMappings mappings,
+      NewFields newFields,
+      Consumer<String> warnings) {
+    // The server first matches an array of numbers as an object, for a geo_point template.
+    JsonNode objectType = mappings.predictDefinition(path, "object").path("type");
+    String type = objectType.asText().equals("geo_point") ? "object" : field.inferType(warnings);
+    if (type == null) {
+      throw new IllegalArgumentException(
+          field.describeValues() + ", " + Messages.OBJECT_CONFLICT + ". No row was written.");
+    } else if (field.matchesTemplate(mappings)) {
+      newFields.requireDecision(NewFields.TEMPLATE_REASON, path);
+    } else if (type.equals("double") && field.hasQuotedTrailingZero()) {
+      newFields.requireDecision(
+          "have strings like \"1.10\", which can be numbers or versions", path);
     }
-    return newFields;
+    newFields.addField(path, type, field.getSamples());
   }
 
-  private boolean isNumeric(String path) {
-    long textCount = textCounts.getOrDefault(path, 0L);
-    return ColumnProfile.toleratesMisfits(
-        textCount, textCount + numberCounts.getOrDefault(path, 0L));
+  private static boolean isNew(String path, FieldMappings mappings) {
+    return mappings.findType(path) == null
+        && mappings.findDynamicRule(path).equals("true")
+        && !mappings.isBelowStaticTemplate(path);
   }
 
-  Map<String, JsonNode> defineDecimalFields(FieldMappings mappings) {
-    Set<String> nonNumericPaths = new HashSet<>(stringFields.keySet());
-    nonNumericPaths.addAll(textCounts.keySet());
-    nonNumericPaths.removeIf(
-        path ->
-            decimalFields.contains(path)
-                && integerFields.contains(path)
-                && isNumeric(path)
-                && mappings.hasNumericType(path));
-    return mappings.defineDecimalFields(decimalFields, integerFields, nonNumericPaths);
-  }
-
-  private static void checkStrings(String path, ColumnProfile profile, Consumer<String> warnings) {
-    Example example = profile.getFirstValue();
-    String type = profile.inferType(_ -> {});
-    boolean isDetected = example != null && DYNAMIC_DATE.matcher(example.text()).matches();
-    if (example != null && !"text".equals(type) && !isDetected) {
-      warnings.accept(
-          "line %d: field [%s] has the string %s, so it is loaded as text; to load it as a %s, give its type%s with --mappings"
-              .formatted(
-                  example.line(),
-                  path,
-                  Messages.quoteValue(example.text()),
-                  type,
-                  "date".equals(type) ? " and format" : ""));
+  /** Returns the type that the field has or will get, or null if it stays unmapped. */
+  @Nullable String resolveType(String path, FieldMappings mappings) {
+    JsonFieldProfile field = fields.get(path);
+    if (field == null || !isNew(path, mappings)) {
+      return mappings.findType(path);
     }
+    String type = field.predictType(mappings);
+    return type == null ? field.inferType(_ -> {}) : type;
+  }
+
+  /** Returns the fields whose type rejects or changes one of their values. */
+  ColumnTypes findColumnTypes(FieldMappings mappings) {
+    Map<String, ColumnTypes.Field> types = new LinkedHashMap<>();
+    fields.forEach(
+        (path, field) -> {
+          String type = resolveType(path, mappings);
+          if (type != null && field.isAffectedBy(type)) {
+            types.put(path, new ColumnTypes.Field(path, type, null, null));
+          }
+        });
+    return new ColumnTypes(types);
   }
 }

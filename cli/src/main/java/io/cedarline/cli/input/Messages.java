@@ -4,6 +4,9 @@ import com.fasterxml.jackson.databind.node.TextNode;
 
 /** Builds messages about the content of a file. */
 final class Messages {
+  static final String OBJECT_CONFLICT =
+      "but a field cannot be both a value and an object; rename one, as with _ for the dot";
+
   private static final int MAX_VALUE_LENGTH = 80;
 
   private Messages() {}

@@ -10,17 +10,23 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A file with one JSON object on each line: documents, or the body of a bulk request if its first
- * object is an action line. Documents are sent as they are.
+ * object is an action line. Documents keep their bytes, unless they have Extended JSON or a zero
+ * date.
  */
 final class NdjsonSource implements RowSource {
+  private interface DocumentVisitor {
+    /** Returns whether it has changed {@code document}. */
+    boolean visitDocument(JsonNode document, long line);
+  }
+
   private final InputOptions options;
   private final JsonProfile profile;
   private boolean needsIds;
+  private @Nullable JsonConverter converter;
 
   /** Scans the file. */
   NdjsonSource(InputOptions options, Runnable rowListener) throws IOException {
@@ -31,23 +37,21 @@ final class NdjsonSource implements RowSource {
           needsIds |= row instanceof Row.Write write && write.needsId();
           rowListener.run();
         },
-        profile::addDocument);
+        (document, line) -> {
+          profile.addDocument(document, line);
+          return false;
+        });
   }
 
   @Override
-  public Map<String, String> resolveFields(
-      FieldMappings mappings, ColumnTypes fixedTypes, Consumer<String> warnings) {
+  public Map<String, ObjectNode> resolveFields(FieldMappings mappings, Consumer<String> warnings) {
+    converter = new JsonConverter(findColumnTypes(mappings), mappings);
     return profile.resolveFields(mappings, warnings);
   }
 
   @Override
-  public Map<String, JsonNode> defineDecimalFields(FieldMappings mappings) {
-    return profile.defineDecimalFields(mappings);
-  }
-
-  @Override
-  public ColumnTypes getColumnTypes() {
-    return ColumnTypes.NONE;
+  public ColumnTypes findColumnTypes(FieldMappings mappings) {
+    return profile.findColumnTypes(mappings);
   }
 
   @Override
@@ -62,10 +66,10 @@ final class NdjsonSource implements RowSource {
 
   @Override
   public void readRows(BiConsumer<Row, RecordText> consumer) throws IOException {
-    readRows(consumer, (_, _) -> {});
+    readRows(consumer, (document, _) -> converter != null && converter.convertDocument(document));
   }
 
-  private void readRows(BiConsumer<Row, RecordText> consumer, ObjLongConsumer<JsonNode> documents)
+  private void readRows(BiConsumer<Row, RecordText> consumer, DocumentVisitor documents)
       throws IOException {
     try (NdjsonReader reader = new NdjsonReader(options)) {
       Line first = reader.peekLine();
@@ -124,7 +128,7 @@ final class NdjsonSource implements RowSource {
   }
 
   /** After a bad line, reading resumes at the next action line. */
-  private Row readAction(Line line, NdjsonReader reader, ObjLongConsumer<JsonNode> documents)
+  private Row readAction(Line line, NdjsonReader reader, DocumentVisitor documents)
       throws IOException {
     String action = line.findAction();
     if (action == null) {
@@ -136,6 +140,8 @@ final class NdjsonSource implements RowSource {
     ObjectNode metadata = Objects.requireNonNull(line.object()).withObjectProperty(action);
     if (metadata.path(Row.ID).isNull()) {
       metadata.remove(Row.ID);
+    } else if (metadata.path(Row.ID).has("$oid")) {
+      metadata.set(Row.ID, metadata.path(Row.ID).get("$oid"));
     }
     JsonNode index = metadata.remove("_index");
     if (index != null && !index.asText().equals(options.getIndex())) {
@@ -157,21 +163,29 @@ final class NdjsonSource implements RowSource {
   }
 
   /** {@code action} is the write that the line before has begun, if the file has action lines. */
-  private Row convertDocument(
-      Line line, Row.@Nullable Write action, ObjLongConsumer<JsonNode> documents) {
+  private Row convertDocument(Line line, Row.@Nullable Write action, DocumentVisitor documents) {
     ObjectNode object = line.object();
     if (object == null) {
       return new Row.Rejected(line.number(), line.problem());
     }
     Row.Write write =
         action == null ? Row.Write.ofDocument(line.number(), null, line.text()) : action;
+    try {
+      return convertObject(line, object, write, documents);
+    } catch (InvalidValueException e) {
+      return e.toRejection(line.number());
+    }
+  }
+
+  private Row convertObject(
+      Line line, ObjectNode object, Row.Write write, DocumentVisitor documents) {
+    boolean isChanged = line.text().contains("\"$") && ExtendedJson.unwrapValues(object);
     JsonNode document = write.action().equals("update") ? object.path("doc") : object;
-    documents.accept(document, line.number());
+    isChanged |= documents.visitDocument(document, line.number());
     if (write.action().equals("update") && object.has("upsert")) {
-      documents.accept(object.path("upsert"), line.number());
+      isChanged |= documents.visitDocument(object.path("upsert"), line.number());
     }
     String idField = options.idField == null && object.has(Row.ID) ? Row.ID : options.idField;
-    String body = line.text();
     if (idField != null && !write.metadata().has(Row.ID)) {
       JsonNode id =
           document.has(idField)
@@ -184,9 +198,14 @@ final class NdjsonSource implements RowSource {
       }
       write.metadata().put(Row.ID, id.asText());
       if (idField.equals(Row.ID)) {
-        body = object.without(Row.ID).toString();
+        object.remove(Row.ID);
+        isChanged = true;
       }
     }
-    return new Row.Write(write.line(), write.action(), write.metadata(), body);
+    return new Row.Write(
+        write.line(),
+        write.action(),
+        write.metadata(),
+        isChanged ? object.toString() : line.text());
   }
 }

@@ -1,6 +1,6 @@
 package io.cedarline.cli.input;
 
-import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -9,22 +9,19 @@ import java.util.function.Consumer;
 /** A file that has been scanned once. One thread owns it. */
 public interface RowSource {
   /**
-   * Decides how values are read, and returns the types of the fields that should be mapped before
-   * the load. The last call applies to {@link #readRows}.
+   * Decides how {@link #readRows} converts values, and returns the definitions of the fields to map
+   * before the first row, by path.
    *
-   * @param fixedTypes take precedence over the mappings
+   * @throws IllegalArgumentException with proposed mappings, if a rule of the index applies to a
+   *     field whose type would have to be inferred
    */
-  Map<String, String> resolveFields(
-      FieldMappings mappings, ColumnTypes fixedTypes, Consumer<String> warnings);
+  Map<String, ObjectNode> resolveFields(FieldMappings mappings, Consumer<String> warnings);
 
   /**
-   * Returns the definitions of further new fields, whose fractions dynamic mapping could truncate.
-   * It follows {@link #resolveFields}.
+   * Returns the types that {@link #resolveFields} would select, which adding its definitions to
+   * {@code mappings} does not change. Any thread may call it.
    */
-  Map<String, JsonNode> defineDecimalFields(FieldMappings mappings);
-
-  /** Returns the types that {@link #resolveFields} has decided. */
-  ColumnTypes getColumnTypes();
+  ColumnTypes findColumnTypes(FieldMappings mappings);
 
   /** Returns whether some row {@linkplain Row.Write#needsId needs an id}. */
   boolean needsIds();

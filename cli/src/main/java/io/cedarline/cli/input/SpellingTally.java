@@ -73,6 +73,10 @@ final class SpellingTally {
     return firstAmbiguous;
   }
 
+  boolean isProven(Spelling spelling) {
+    return provenSpellings.contains(spelling);
+  }
+
   boolean hasProvenSpelling() {
     return !provenSpellings.isEmpty();
   }

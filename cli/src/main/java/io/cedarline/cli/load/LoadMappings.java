@@ -1,25 +1,39 @@
 package io.cedarline.cli.load;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.cli.input.ColumnTypes;
+import io.cedarline.cli.input.NewFields;
 import io.cedarline.cli.input.RowSource;
+import io.cedarline.client.http.ApiResponse;
 import io.cedarline.common.json.Json;
+import io.cedarline.search.mapping.InferredIntegers;
 import java.io.IOException;
+import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.UUID;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
+import org.apache.commons.codec.digest.DigestUtils;
 
 /** The mappings by which one run of a load converts its rows. Thread-safe. */
 final class LoadMappings {
+  private static final String RESTART_ADVICE =
+      "The rows that were sent keep the values of the former types. Pass --restart to load the"
+          + " whole file by the new mappings.";
+
   private final TargetIndex index;
   private final TargetIndex.Description description;
-  private final Map<String, String> newFields;
-  private final Map<String, JsonNode> decimalFields;
-  private final String digest;
+  private final RowSource source;
+  private final Map<String, ObjectNode> newFields;
+  private final ColumnTypes types;
 
-  /** Prepares {@code source} for reading rows. It changes nothing in the index. */
+  /**
+   * Prepares {@code source} for reading rows, or throws if the user must map a field first. It
+   * changes nothing in the index.
+   */
   LoadMappings(
       TargetIndex index,
       TargetIndex.Description description,
@@ -27,38 +41,72 @@ final class LoadMappings {
       Consumer<String> warnings) {
     this.index = index;
     this.description = description;
-    newFields = source.resolveFields(description.mappings(), ColumnTypes.NONE, warnings);
-    decimalFields = source.defineDecimalFields(description.mappings());
-    digest = UUID.nameUUIDFromBytes(source.getColumnTypes().toString().getBytes(UTF_8)).toString();
+    this.source = source;
+    newFields = source.resolveFields(description.mappings(), warnings);
+    types = source.findColumnTypes(description.mappings());
   }
 
   /** Runs with equal digests make the same bytes of each row. */
   String getDigest() {
-    return digest;
+    return computeDigest(types);
+  }
+
+  /** Returns the digest of the {@code columnTypes} in a checkpoint of release 0.3.0. */
+  static String computeDigest(JsonNode columnTypes) {
+    return computeDigest(Json.MAPPER.convertValue(columnTypes, ColumnTypes.class));
+  }
+
+  private static String computeDigest(ColumnTypes types) {
+    return DigestUtils.sha256Hex(Json.MAPPER.valueToTree(new TreeMap<>(types.fields())).toString());
   }
 
   /** Maps the fields whose types were inferred. It must precede the first row. */
   void addNewFields(Consumer<String> results) throws IOException {
-    if (!newFields.isEmpty()) {
-      index.addFields(newFields).checkSuccess();
-      results.accept("Mapped new fields: " + newFields);
+    if (newFields.isEmpty()) {
+      return;
     }
-    if (!decimalFields.isEmpty()) {
-      index.putProperties(Json.MAPPER.valueToTree(decimalFields)).checkSuccess();
+    Map<String, String> typesByPath = new LinkedHashMap<>();
+    ObjectNode properties = Json.MAPPER.createObjectNode();
+    newFields.forEach(
+        (path, definition) -> {
+          typesByPath.put(path, definition.path("type").asText());
+          InferredIntegers.addMarker(properties.putObject(path).setAll(definition));
+        });
+    ApiResponse response = index.putProperties(properties);
+    if (response.status() == 400 || response.status() == 403) {
+      throw new IOException(
+          "cannot map the new fields: %s. No row was written. %s:%n%s"
+              .formatted(
+                  response,
+                  response.status() == 400
+                      ? "Correct the file's names or the index. The refused mappings are"
+                      : "Ask an administrator to add these mappings to the index",
+                  NewFields.formatMappings(newFields)));
     }
+    response.checkSuccess();
+    results.accept("Mapped new fields: " + typesByPath);
   }
 
   /** Throws unless the rows that an earlier run sent with {@code earlierDigest} fit this run's. */
   void checkResumable(String earlierDigest) throws IOException {
-    if (!earlierDigest.equals(digest)) {
+    if (!earlierDigest.equals(getDigest())) {
       throw new IOException(
-          "the mappings of index [%s] have changed since this load began; pass --restart"
-              .formatted(description.name()));
+          "the mappings of index [%s] have changed since this load began. %s"
+              .formatted(description.name(), RESTART_ADVICE));
     }
   }
 
-  /** Throws if the index or the alias has changed. It follows each batch. */
+  /** Throws if the index, the alias or the type of a column has changed. It follows each batch. */
   void checkIndex() throws IOException {
-    index.checkIdentity(description);
+    Map<String, ColumnTypes.Field> current =
+        source.findColumnTypes(index.fetchMappings(description)).fields();
+    Set<String> changedNames = new TreeSet<>(types.fields().keySet());
+    changedNames.addAll(current.keySet());
+    changedNames.removeIf(name -> Objects.equals(types.fields().get(name), current.get(name)));
+    if (!changedNames.isEmpty()) {
+      throw new IOException(
+          "the mappings of index [%s] have changed for %s during the load. %s"
+              .formatted(description.name(), changedNames, RESTART_ADVICE));
+    }
   }
 }

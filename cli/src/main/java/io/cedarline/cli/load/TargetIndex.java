@@ -6,28 +6,19 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.cli.input.FieldMappings;
 import io.cedarline.client.http.ApiClient;
 import io.cedarline.client.http.ApiResponse;
-import io.cedarline.client.http.Retries;
 import io.cedarline.client.http.RetryPolicy;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.json.Json;
 import io.cedarline.common.runtime.FeatureLevel;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The index that a file is loaded into. Thread-safe. */
 final class TargetIndex {
-  private static final int MAX_KEYWORD_LENGTH = 256;
-
   private final ApiClient client;
   private final String name;
   private final String path;
@@ -35,15 +26,14 @@ final class TargetIndex {
 
   /**
    * The identity and the fields of an index. {@code name} is never an alias; {@code alias} is
-   * {@code --index} if that is one. {@code isNew} is whether this command has created the index,
-   * and {@code acceptsUuid} whether every node takes {@code index_uuid} in a bulk action.
+   * {@code --index} if that is one. {@code acceptsUuid} is whether every node takes {@code
+   * index_uuid} in a bulk action.
    */
   record Description(
       String name,
       @Nullable String alias,
       UUID uuid,
       FieldMappings mappings,
-      boolean isNew,
       boolean acceptsUuid) {}
 
   TargetIndex(ApiClient client, String name, RetryPolicy retryPolicy) {
@@ -70,7 +60,7 @@ final class TargetIndex {
 
   /** Creates the index, or adds the definition's mappings to it. */
   Description prepareIndex(ObjectNode definition, Consumer<String> warnings) throws IOException {
-    boolean isNew = sendRequest("GET", path, null).status() == 404 && createIndex(definition);
+    boolean isNew = fetchIndex().status() == 404 && createIndex(definition);
     if (!isNew) {
       if (definition.has("settings")) {
         warnings.accept(
@@ -81,7 +71,7 @@ final class TargetIndex {
             .requireSuccess();
       }
     }
-    JsonNode indices = sendRequest("GET", path, null).requireSuccess();
+    JsonNode indices = fetchIndex().requireSuccess();
     if (indices.size() != 1) {
       throw new IllegalArgumentException(
           "--index [" + name + "] names " + indices.size() + " indices, expected 1");
@@ -98,7 +88,6 @@ final class TargetIndex {
         index.path("aliases").has(name) ? name : null,
         UUID.fromString(index.at("/settings/index/uuid").asText()),
         new FieldMappings(index.path("mappings")),
-        isNew,
         fetchFeatureLevel() >= FeatureLevel.SECOND);
   }
 
@@ -120,74 +109,19 @@ final class TargetIndex {
     return true;
   }
 
-  /** Returns those of {@code ids} that have a document. */
-  Set<String> findExistingIds(Description index, List<String> ids) {
-    String target =
-        "/%s/_mget?_source=false&timeout=%s"
-            .formatted(ApiClient.encodeComponent(index.name()), client.formatServerTimeout());
-    String body = Json.MAPPER.valueToTree(Map.of("ids", ids)).toString();
-    Retries retries = new Retries(client, retryPolicy);
-    try {
-      while (true) {
-        ApiResponse response = sendRequest("POST", target, body);
-        if (ids.size() > 1 && response.status() == 413) {
-          return findExistingIdsInHalves(index, ids);
-        }
-        JsonNode documents = response.requireSuccess().path("docs");
-        JsonNode error = documents.findPath("error");
-        if (error.isMissingNode()) {
-          return documents
-              .valueStream()
-              .filter(document -> document.path("found").asBoolean())
-              .map(document -> document.path("_id").asText())
-              .collect(Collectors.toSet());
-        }
-        if (ids.size() > 1 && error.path("type").asText().equals("content_too_long_exception")) {
-          return findExistingIdsInHalves(index, ids);
-        }
-        String reason = error.path("reason").asText();
-        if (!retries.awaitRetry(reason)) {
-          throw new IOException(
-              "cannot read which rows index [%s] has: %s".formatted(index.name(), reason));
-        }
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  /** The limit on a response's bytes counts the sources even with {@code _source=false}. */
-  private Set<String> findExistingIdsInHalves(Description index, List<String> ids) {
-    Set<String> existingIds = new HashSet<>(findExistingIds(index, ids.subList(0, ids.size() / 2)));
-    existingIds.addAll(findExistingIds(index, ids.subList(ids.size() / 2, ids.size())));
-    return existingIds;
-  }
-
-  /** Maps new fields. Text gets the same keyword multi-field as in dynamic mapping. */
-  ApiResponse addFields(Map<String, String> typesByField) throws IOException {
-    ObjectNode properties = Json.MAPPER.createObjectNode();
-    typesByField.forEach(
-        (field, type) -> {
-          ObjectNode mapping = properties.putObject(field).put("type", type);
-          if (type.equals("text")) {
-            mapping
-                .putObject("fields")
-                .putObject("keyword")
-                .put("type", "keyword")
-                .put("ignore_above", MAX_KEYWORD_LENGTH);
-          }
-        });
-    return putProperties(properties);
-  }
-
   ApiResponse putProperties(JsonNode properties) throws IOException {
     JsonNode body = Json.MAPPER.createObjectNode().set("properties", properties);
     return sendRequest("PUT", path + "/_mapping", body.toString());
   }
 
+  /** A load needs no metadata majority. It notices an outdated answer after each batch. */
+  private ApiResponse fetchIndex() throws IOException {
+    return sendRequest("GET", path + "?local=true", null);
+  }
+
   /** Throws if the index was deleted, or the alias has other indices. A bulk would not tell. */
-  void checkIdentity(Description expected) throws IOException {
-    ApiResponse response = sendRequest("GET", path + "/_settings", null);
+  FieldMappings fetchMappings(Description expected) throws IOException {
+    ApiResponse response = fetchIndex();
     boolean isAlias = expected.alias() != null;
     JsonNode indices =
         response.status() == 404 ? MissingNode.getInstance() : response.requireSuccess();
@@ -205,6 +139,7 @@ final class TargetIndex {
           "index [%s] was deleted during the load. Running the same command again loads the whole file."
               .formatted(expected.name()));
     }
+    return new FieldMappings(indices.path(expected.name()).path("mappings"));
   }
 
   /** Returns whether {@code alias} has only {@code index}, and writes to it. */
@@ -218,24 +153,6 @@ final class TargetIndex {
     JsonNode indices = response.requireSuccess();
     JsonNode entry = indices.path(index.name()).path("aliases").path(alias);
     return indices.size() == 1 && entry.isObject() && entry.path("is_write_index").asBoolean(true);
-  }
-
-  /** Returns false if the index has a document, or its refresh or count is incomplete. */
-  boolean isEmpty(Description index) {
-    String indexPath = "/" + ApiClient.encodeComponent(index.name());
-    try {
-      if (!isComplete(sendRequest("POST", indexPath + "/_refresh", null))) {
-        return false;
-      }
-      ApiResponse response = sendRequest("GET", indexPath + "/_count", null);
-      return isComplete(response) && response.parseJson().path("count").asLong(-1) == 0;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  private static boolean isComplete(ApiResponse response) {
-    return response.isSuccessful() && response.parseJson().at("/_shards/failed").asInt() == 0;
   }
 
   void refreshIndex() throws IOException {

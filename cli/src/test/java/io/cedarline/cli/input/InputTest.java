@@ -5,67 +5,20 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import io.cedarline.common.json.Json;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import picocli.CommandLine;
 
-class InputTest {
-  @TempDir Path directory;
-
-  private final List<String> warnings = new ArrayList<>();
-  private String mappings = "{}";
-  private Map<String, String> newFields;
-  private Map<String, JsonNode> decimalDefinitions;
-
-  private List<String> readText(String name, String text, String... options) throws IOException {
-    return readFile(Files.writeString(directory.resolve(name), text), options);
-  }
-
-  /**
-   * Returns each write as its action, metadata and body, and each rejection as its line and reason.
-   */
-  private List<String> readFile(Path file, String... options) throws IOException {
-    List<String> arguments = new ArrayList<>(List.of(file.toString(), "--index", "items"));
-    arguments.addAll(List.of(options));
-    InputOptions input = new InputOptions();
-    new CommandLine(input)
-        .setCaseInsensitiveEnumValuesAllowed(true)
-        .parseArgs(arguments.toArray(String[]::new));
-    RowSource source = input.scanFile(() -> {});
-    newFields =
-        source.resolveFields(
-            new FieldMappings(Json.MAPPER.readTree(mappings)), ColumnTypes.NONE, warnings::add);
-    decimalDefinitions =
-        source.defineDecimalFields(new FieldMappings(Json.MAPPER.readTree(mappings)));
-    List<String> rows = new ArrayList<>();
-    source.readRows(
-        (row, _) ->
-            rows.add(
-                switch (row) {
-                  case Row.Write write ->
-                      (write.action() + " " + write.metadata() + " " + write.body())
-                          .replace('"', '\'');
-                  case Row.Rejected rejection ->
-                      "line " + rejection.line() + ": " + rejection.reason();
-                }));
-    return rows;
-  }
-
+class InputTest extends InputFixture {
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -266,163 +219,6 @@ class InputTest {
     assertThatThrownBy(() -> readText("a.tsv", "title\tn\n\"Retro\t1\nscreen 24\"\t2"))
         .hasMessageContainingAll("line 2", "quote");
     assertThat(readText("a.tsv", "title\tn\n\"two\nlines\"\t1")).hasSize(1);
-  }
-
-  @Test
-  void fractionsStayAsWrittenUnderAKeywordTemplate() throws IOException {
-    mappings =
-"""
-{"dynamic_templates": [
-  {"integers": {"match_mapping_type": "long", "mapping": {"type": "integer"}}},
-  {"versions": {"match": "version", "mapping": {"type": "keyword"}}}]}
-""";
-    assertThat(readText("a.csv", "version,size\n1.10,7"))
-        .containsExactly("index {} {'version':'1.10','size':7}");
-  }
-
-  @Test
-  void leavesNdjsonNumbersToTemplates() throws IOException {
-    mappings =
-"""
-{"dynamic_templates": [{"decimals": {"match_mapping_type": "double", "mapping": {"type": "float"}}}]}
-""";
-    readText("a.ndjson", "{\"location\":[13,52.5],\"price\":[2,10.5,\"n/a\",\"n/a\"]}");
-    assertThat(newFields).isEmpty();
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "{'copy_to':'all'}",
-        "{'fields':{'raw':{'type':'keyword'}}}",
-        "{'type':'keyword'}"
-      })
-  void aWholeNumberGetsNoFractionIfItIsIndexedAsText(String mapping) throws IOException {
-    mappings =
-        ("{'dynamic_templates':[{'a':{'match_mapping_type':'double','mapping':" + mapping + "}}]}")
-            .replace('\'', '"');
-    assertThat(readText("a.csv", "size\n42.5\n42")).contains("index {} {'size':42}");
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "'dynamic_templates':[{'a':{'match':'price','mapping':{'type':'double','copy_to':'sum'}}}]",
-        "'properties':{'price':{'type':'double','copy_to':['sum']}}"
-      })
-  void definesTheCopyTargetOfAFieldWithFractions(String rule) throws IOException {
-    mappings = "{" + rule.replace('\'', '"') + "}";
-    readText("a.csv", "price\n20.00\n19.99");
-    assertThat(decimalDefinitions).hasToString("{sum={\"type\":\"double\"}}");
-    readText("a.ndjson", "{\"price\":[20,19.99]}");
-    assertThat(decimalDefinitions).hasToString("{sum={\"type\":\"double\"}}");
-  }
-
-  @Test
-  void definesNoCopyTargetThatAlsoGetsText() throws IOException {
-    mappings = "{\"dynamic_templates\":[{\"a\":{\"mapping\":{\"copy_to\":\"all\"}}}]}";
-    readText("a.csv", "title,price\nlamp,20\nrug,19.99");
-    assertThat(decimalDefinitions).hasToString("{price={\"copy_to\":\"all\",\"type\":\"double\"}}");
-    readText("a.ndjson", "{\"title\":\"lamp\",\"price\":[20,19.99]}");
-    assertThat(decimalDefinitions).containsOnlyKeys("price");
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "'dynamic_templates':[{'a':{'match':'size','mapping':{'type':'keyword','copy_to':'all'}}}]",
-        "'properties':{'size':{'type':'keyword','copy_to':'all'}}"
-      })
-  void definesNoCopyTargetOfAKeywordWithText(String rule) throws IOException {
-    mappings = "{" + rule.replace('\'', '"') + "}";
-    readText("a.ndjson", "{\"size\":[\"XL\",9,9.5]}");
-    assertThat(decimalDefinitions).isEmpty();
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"price,sale_price\n20,\n19.99,", "{\"price\":20,\"sale_price\":19.99}"})
-  void definesACopyTargetThatSeveralFieldsShare(String content) throws IOException {
-    mappings =
-"""
-{"dynamic_templates": [{"a": {"match": "*price", "mapping": {"type": "double", "copy_to": "sum"}}}]}
-""";
-    readText(content.startsWith("{") ? "a.ndjson" : "a.csv", content);
-    assertThat(decimalDefinitions).hasToString("{sum={\"type\":\"double\"}}");
-    readText("a.ndjson", "{\"count\":2,\"price\":19.99}");
-    assertThat(decimalDefinitions).isEmpty();
-  }
-
-  @Test
-  void convertsDatesOnlyForADateFieldUnderATemplateForStrings() throws IOException {
-    String template =
-"""
-"dynamic_templates": [{"a": {"match_mapping_type": "string", "mapping": {"type": "keyword"}}}]}
-""";
-    mappings = "{\"date_detection\": false," + template;
-    assertThat(readText("a.csv", "day\n31/01/2024")).contains("index {} {'day':'31/01/2024'}");
-    assertThat(newFields).isEmpty();
-    mappings = "{\"dynamic_date_formats\": [\"dd/MM/yyyy\"]," + template;
-    assertThat(readText("a.csv", "day\n31/01/2024")).contains("index {} {'day':'2024-01-31'}");
-    assertThat(newFields).isEqualTo(Map.of("day", "date"));
-  }
-
-  @Test
-  void mapsATextColumnBesideDateFormatsAndAnUnrelatedTemplate() throws IOException {
-    mappings =
-"""
-{"dynamic_date_formats": ["yyyy-MM-dd"],
- "dynamic_templates": [{"a": {"match_mapping_type": "double", "mapping": {"type": "double"}}}]}
-""";
-    readText("a.csv", "available\n2024-01-31\nsoon\nlater\nnever");
-    assertThat(newFields).isEqualTo(Map.of("available", "text"));
-  }
-
-  @Test
-  void definesOnlyNumericFieldsThatAWholeValueWouldTruncate() throws IOException {
-    mappings =
-"""
-{"properties": {"fixed": {"dynamic": false}, "mapped": {"type": "long"}},
- "dynamic_templates": [
-  {"a": {"match": "version", "mapping": {"type": "keyword"}}},
-  {"b": {"match": "weight", "mapping": {"type": "double"}}},
-  {"c": {"match_mapping_type": "double", "mapping": {"type": "half_float"}}},
-  {"d": {"match": "location", "mapping": {"type": "geo_point"}}}]}
-""";
-    String document =
-        "{'price':[2,1.5],'version':[2,1.5],'weight':[2,1.5],'location':[2,1.5],'mapped':[2,1.5],"
-            + "'fixed':{'a':[2,1.5]},'size':[2,1.5,'M','L'],'count':2}";
-    readText("a.ndjson", document.replace('\'', '"'));
-    assertThat(decimalDefinitions).hasToString("{price={\"type\":\"half_float\"}}");
-  }
-
-  @Test
-  void mapsNoColumnAgainstTheDateRulesOfAnIndexWithTemplates() throws IOException {
-    mappings =
-"""
-{"dynamic_date_formats": ["dd.MM.yy"],
- "dynamic_templates": [{"a": {"match_mapping_type": "date", "mapping": {"type": "date"}}}]}
-""";
-    readText("a.csv", "listed,size\n13.01.23,7");
-    assertThat(newFields).containsOnlyKeys("size");
-    mappings =
-"""
-{"date_detection": false,
- "dynamic_templates": [{"a": {"match_mapping_type": "string", "mapping": {"type": "keyword"}}}]}
-""";
-    readText("a.csv", "listed,size\n2023-01-13,7");
-    assertThat(newFields).containsOnlyKeys("size");
-  }
-
-  @Test
-  void mapsOnlyFieldsThatNoTemplateMatches() throws IOException {
-    mappings =
-"""
-{"dynamic_templates": [
-  {"strings": {"match_mapping_type": "string", "mapping": {"type": "keyword"}}},
-  {"ids": {"match": "*_id", "mapping": {"type": "keyword"}}}]}
-""";
-    readText("a.csv", "title,seller_id,price\nlamp,7,20\nrug,8,19.99");
-    assertThat(newFields).isEqualTo(Map.of("price", "double"));
   }
 
   @ParameterizedTest

@@ -62,7 +62,10 @@ final class DynamicRules {
       return isPoint ? definition : null;
     }
     if (definition == null) {
-      definition = Json.MAPPER.createObjectNode().put("type", getDefaultType(detection.type()));
+      definition =
+          Json.MAPPER
+              .createObjectNode()
+              .put("type", DynamicTemplate.getDefaultType(detection.type()));
       if (detection.type().equals("string")) {
         definition
             .putObject("fields")
@@ -86,16 +89,8 @@ final class DynamicRules {
     return templates.stream()
         .filter(template -> template.matches(path, name, detectedType))
         .findFirst()
-        .map(template -> template.instantiate(name, getDefaultType(detectedType)))
+        .map(template -> template.instantiate(name, DynamicTemplate.getDefaultType(detectedType)))
         .orElse(null);
-  }
-
-  private static String getDefaultType(String detectedType) {
-    return switch (detectedType) {
-      case "string" -> "text";
-      case "double" -> "float";
-      default -> detectedType;
-    };
   }
 
   private Detection detect(JsonNode value) {

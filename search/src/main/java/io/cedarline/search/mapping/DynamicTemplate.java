@@ -83,6 +83,15 @@ public record DynamicTemplate(
     }
   }
 
+  /** Returns the type of a new field that no template matches. */
+  public static String getDefaultType(String detectedType) {
+    return switch (detectedType) {
+      case "string" -> "text";
+      case "double" -> "float";
+      default -> detectedType;
+    };
+  }
+
   public boolean matches(String path, String name, String detectedType) {
     return (matchedType.equals(ANY_TYPE) || matchedType.equals(detectedType))
         && nameFilter.test(name)

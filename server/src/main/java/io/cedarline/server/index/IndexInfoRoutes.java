@@ -18,6 +18,7 @@ import io.cedarline.http.RestRequest;
 import io.cedarline.http.RestResponse;
 import io.cedarline.http.Route;
 import io.cedarline.http.Router;
+import io.cedarline.search.mapping.InferredIntegers;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -126,7 +127,9 @@ public final class IndexInfoRoutes {
   private static ObjectNode renderMappings(IndexMetadata index) {
     return Json.MAPPER
         .createObjectNode()
-        .set("mappings", parseStoredJson(index.definition().mappingsJson()));
+        .set(
+            "mappings",
+            InferredIntegers.removeMarkers(parseStoredJson(index.definition().mappingsJson())));
   }
 
   private static ObjectNode renderSettings(IndexMetadata index, String patterns, boolean flat) {

@@ -1,0 +1,168 @@
+package io.cedarline.cli.input;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.cli.input.CsvReader.Cells;
+import io.cedarline.common.json.Json;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/** Decides the field and the type of each column of a CSV file, and converts the cells by them. */
+final class CsvColumns {
+  private final InputOptions options;
+  private final Cells header;
+  private final int idColumn;
+  private final List<ColumnProfile> profiles;
+  private final boolean defaultsToPoint;
+  private final Map<Integer, Column> columns = new LinkedHashMap<>();
+
+  /** The {@code profiles} are complete. */
+  CsvColumns(
+      InputOptions options,
+      Cells header,
+      int idColumn,
+      List<ColumnProfile> profiles,
+      String delimiter) {
+    this.options = options;
+    this.header = header;
+    this.idColumn = idColumn;
+    this.profiles = profiles;
+    // Where the comma separates decimals, most spreadsheets use another delimiter.
+    defaultsToPoint =
+        delimiter.equals(",") && profiles.stream().noneMatch(ColumnProfile::provesDecimalComma);
+  }
+
+  /** Returns the fields by column index. */
+  private Map<Integer, ColumnTypes.Field> findFields(
+      FieldMappings mappings, Consumer<String> warnings) {
+    Map<Integer, ColumnTypes.Field> fields = new LinkedHashMap<>();
+    for (int i = 0; i < profiles.size(); i++) {
+      String name = header.values().get(i);
+      ColumnProfile profile = profiles.get(i);
+      if ((name.equals(Row.ID) && i == idColumn)
+          || (name.isEmpty() && profile.getFirstValue() == null)) {
+        continue;
+      }
+      String path = resolvePath(name, mappings);
+      String type = mappings.findType(path);
+      if (type == null) {
+        type = i == idColumn ? "keyword" : profile.inferType(warnings);
+      }
+      // A column without values has only markers such as n/a, which any typed column omits.
+      fields.put(
+          i,
+          new ColumnTypes.Field(
+              path,
+              Objects.requireNonNullElse(type, Column.NULL_TYPE),
+              mappings.findGeoPoint(path),
+              mappings.findDateFormat(path)));
+    }
+    return fields;
+  }
+
+  private String resolvePath(String columnName, FieldMappings mappings) {
+    // Data frames are saved with their row labels in a first column that has no name.
+    String path = mappings.resolveName(columnName.isEmpty() ? "column_1" : columnName);
+    return header.values().contains(path) && !columnName.isEmpty() ? columnName : path;
+  }
+
+  /** See {@link RowSource#findColumnTypes}. */
+  ColumnTypes findColumnTypes(FieldMappings mappings) {
+    Map<String, ColumnTypes.Field> fields = new LinkedHashMap<>();
+    findFields(mappings, _ -> {}).forEach((i, field) -> fields.put(header.values().get(i), field));
+    return new ColumnTypes(fields);
+  }
+
+  /** See {@link RowSource#resolveFields}. */
+  Map<String, ObjectNode> resolveFields(FieldMappings mappings, Consumer<String> warnings) {
+    Map<Integer, ColumnTypes.Field> fields = findFields(mappings, warnings);
+    Map<String, String> namesByPath = findQuotedNames(fields);
+    NewFields newFields = new NewFields(mappings);
+    fields.forEach(
+        (i, field) -> {
+          if (profiles.get(i).getFirstValue() != null) {
+            checkStructure(field.name(), namesByPath, mappings);
+          }
+          if (mappings.findType(field.name()) == null && namesByPath.containsKey(field.name())) {
+            newFields.addField(field.name(), field.type(), profiles.get(i).getSamples());
+          }
+        });
+    Map<String, ObjectNode> definitions = newFields.completeDefinitions(namesByPath.keySet());
+    fields.forEach(
+        (i, field) -> columns.put(i, new Column(field, profiles.get(i), defaultsToPoint)));
+    if (options.datePattern != null
+        && fields.values().stream().noneMatch(field -> field.type().equals("date"))) {
+      warnings.accept(
+          "no column matches --date-format '%s', so dates are loaded as text; hh needs the AM/PM marker a, unlike HH, and a time zone must be unambiguous"
+              .formatted(options.datePattern));
+    }
+    return definitions;
+  }
+
+  /** Returns the name of each column with values, by its path. Throws if two share a path. */
+  private Map<String, String> findQuotedNames(Map<Integer, ColumnTypes.Field> fields) {
+    Map<String, String> namesByPath = new LinkedHashMap<>();
+    fields.forEach(
+        (i, field) -> {
+          String name = Messages.quoteValue(header.values().get(i));
+          String otherName =
+              field.type().equals(Column.NULL_TYPE) ? null : namesByPath.put(field.name(), name);
+          if (otherName != null) {
+            throw Messages.createFileError(
+                header.line(),
+                "columns %s and %s both fill field [%s]; rename one"
+                    .formatted(otherName, name, field.name()));
+          }
+        });
+    return namesByPath;
+  }
+
+  /** Throws if the column's field, or one of its parents, would be both a value and an object. */
+  private void checkStructure(
+      String path, Map<String, String> namesByPath, FieldMappings mappings) {
+    String name = namesByPath.get(path);
+    if (mappings.findDefinition(path) instanceof ObjectNode definition
+        && FieldMappings.isEnabledObject(definition)) {
+      List<String> children =
+          definition
+              .path("properties")
+              .propertyStream()
+              .map(child -> path + "." + child.getKey())
+              .toList();
+      throw createConflict(
+          "column %s is mapped as an object with the fields %s".formatted(name, children));
+    }
+    for (String parentPath : FieldMappings.listParentPaths(path)) {
+      String type = mappings.findType(parentPath);
+      if (type == null
+          ? mappings.findDynamicRule(parentPath).equals("false")
+          : FieldMappings.isObjectType(type)) {
+        continue;
+      }
+      if (namesByPath.containsKey(parentPath)) {
+        throw createConflict(
+            "column %s is a child of column %s".formatted(name, namesByPath.get(parentPath)));
+      } else if (type != null && !parentPath.equals(mappings.findGeoPoint(path))) {
+        throw createConflict(
+            "column %s is a child of the [%s] field [%s]".formatted(name, type, parentPath));
+      }
+    }
+  }
+
+  private IllegalArgumentException createConflict(String problem) {
+    return Messages.createFileError(header.line(), problem + ", " + Messages.OBJECT_CONFLICT);
+  }
+
+  /**
+   * Returns the document of a record. It follows {@link #resolveFields}.
+   *
+   * @throws InvalidValueException if a cell does not fit its column's type
+   */
+  ObjectNode convertCells(List<String> values) {
+    ObjectNode document = Json.MAPPER.createObjectNode();
+    columns.forEach((i, column) -> column.putCell(values.get(i), document));
+    return document;
+  }
+}

@@ -1,0 +1,75 @@
+package io.cedarline.cli.input;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.regex.Pattern;
+
+/** The classes of JSON values that dynamic mapping or a conversion tells apart. */
+enum JsonKind {
+  OBJECT("object"),
+  BOOLEAN("boolean"),
+  INTEGER("long"),
+  DECIMAL("double"),
+  QUOTED_INTEGER("long"),
+  QUOTED_DECIMAL("double"),
+  /** A quoted number with a leading zero. */
+  CODE("text"),
+  DATE("date"),
+  ZERO_DATE("text"),
+  EMPTY_STRING("text"),
+  TEXT("text");
+
+  private static final Pattern NUMBER =
+      Pattern.compile("[+-]?(\\d++\\.?\\d*+|\\.\\d++)([eE][+-]?\\d++)?");
+  private static final Pattern WHOLE_NUMBER = Pattern.compile("[+-]?\\d++");
+
+  /** The dates that dynamic mapping detects by default. */
+  private static final Pattern DYNAMIC_DATE =
+      Pattern.compile(
+          "\\d{4}(-(0[1-9]|1[0-2])(-[0-3]\\d(T.*)?)?|/[01]\\d/[0-3]\\d( \\d\\d:\\d\\d:\\d\\d)?)");
+
+  private final String type;
+
+  JsonKind(String type) {
+    this.type = type;
+  }
+
+  /** {@code value} is neither null nor an array. */
+  static JsonKind of(JsonNode value) {
+    return switch (value.getNodeType()) {
+      case BOOLEAN -> BOOLEAN;
+      case NUMBER -> value.isIntegralNumber() ? INTEGER : DECIMAL;
+      case STRING -> classifyString(value.asText());
+      default -> OBJECT;
+    };
+  }
+
+  private static JsonKind classifyString(String text) {
+    if (text.isEmpty()) {
+      return EMPTY_STRING;
+    } else if (text.charAt(0) > '9') {
+      return TEXT;
+    } else if (ColumnProfile.isZeroDate(text)) {
+      return ZERO_DATE;
+    } else if (!NUMBER.matcher(text).matches()) {
+      return DYNAMIC_DATE.matcher(text).matches() ? DATE : TEXT;
+    } else if (ColumnProfile.hasLeadingZero(text)) {
+      return CODE;
+    }
+    return WHOLE_NUMBER.matcher(text).matches() ? QUOTED_INTEGER : QUOTED_DECIMAL;
+  }
+
+  /** Returns the narrowest field type that holds such a value. */
+  String getType() {
+    return type;
+  }
+
+  /** Returns the {@code match_mapping_type} that the index detects for such a value. */
+  String detectType(FieldMappings mappings) {
+    return switch (this) {
+      case OBJECT, BOOLEAN, INTEGER, DECIMAL -> type;
+      case QUOTED_INTEGER, QUOTED_DECIMAL -> mappings.detectsNumbers() ? type : "string";
+      case DATE -> mappings.detectsDates() ? type : "string";
+      case CODE, ZERO_DATE, EMPTY_STRING, TEXT -> "string";
+    };
+  }
+}
