@@ -46,14 +46,21 @@ class RolloverFieldTypeTest {
     for (int i = 0; i < 40; i++) {
       String field = "f" + i;
       List<WriteItem> items = new ArrayList<>();
+      List<Boolean> fractionFlags = new ArrayList<>();
       for (int j = 0; j < 6; j++) {
-        String source = "{\"%s\": %s}".formatted(field, random.nextBoolean() ? "2.5" : "3");
+        fractionFlags.add(random.nextBoolean());
+        String source = "{\"%s\": %s}".formatted(field, fractionFlags.getLast() ? "2.5" : "3");
         items.add(TestDocuments.createIndexItem(INDEX, field + "-" + j, source, null));
       }
-      assertThat(cluster.await(TestDocuments.writeBulk(fixture.getProcess(), items, null)))
+      var results = cluster.await(TestDocuments.writeBulk(fixture.getProcess(), items, null));
+      String type = getProperties(cluster).path(field).path("type").asText();
+      assertThat(results)
           .map(TestDocuments::getStatus)
-          .containsOnly(200);
-      typesByField.put(field, getProperties(cluster).path(field).path("type").asText());
+          .containsExactlyElementsOf(
+              fractionFlags.stream()
+                  .map(isFraction -> isFraction && type.equals("long") ? 400 : 200)
+                  .toList());
+      typesByField.put(field, type);
       cluster.runFor(Duration.ofMillis(10L * i));
     }
     fixture.finishTask(rollover);
