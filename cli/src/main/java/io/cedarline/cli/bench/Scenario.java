@@ -43,8 +43,8 @@ enum Scenario {
       case CHURN -> new Sizes(1, 4, 3, 2_000_000, 10_000, 0, 100);
       case PEAK -> PRODUCTION.scale(fraction);
       case STEADY, HOUSEKEEPING, RECOVERY, OVERLOAD -> new Sizes(3, 4, 3, 2_000_000, 1_875, 0, 1);
-      case REPRICE -> new Sizes(3, 4, 3, 200_000, 100, 200, 500);
-      case LOAD -> new Sizes(3, 4, 3, 100_000, 100, 200, 500);
+      case REPRICE -> new Sizes(3, 4, 3, 200_000, 100, 100, 500);
+      case LOAD -> new Sizes(3, 4, 3, 100_000, 100, 100, 500);
       case BACKLOG -> new Sizes(3, 8, 3, 1_000_000, 30_000, 200, 100);
       case FAILOVER -> new Sizes(3, 8, 3, 1_000_000, 1_875, 500, 1);
     };

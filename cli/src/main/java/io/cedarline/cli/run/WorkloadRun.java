@@ -140,6 +140,9 @@ public final class WorkloadRun implements AutoCloseable {
       remoteGenerators.awaitResults();
     }
     index.refreshIndex();
+    // A refresh does not wait for a replica that has become stale.
+    index.awaitGreen();
+    index.refreshIndex();
     return Duration.ofNanos(System.nanoTime() - startNanos);
   }
 
