@@ -103,6 +103,27 @@ class ClusterUpIT {
     }
   }
 
+  @Test
+  void copyOfTheWholeClusterServesWithoutAnOperator() throws Exception {
+    try (PortBlock ports = PortBlock.reserve()) {
+      String up =
+          "cluster up --nodes 1 --memory 1gb --cores 2 --base-port %d --runtime-directory %s --data "
+              .formatted(ports.getBasePort(), TemporaryRuntimeDirectory.createPath());
+      Process launcher = startCommand(up + "data");
+      ApiClient client =
+          new ApiClient(
+              List.of(URI.create(awaitClusterFile(launcher).at("/nodes/0/url").asText())));
+      assertStatus(client.send("PUT", "/items/_doc/1", "{}"), 201);
+      launcher.toHandle().destroy();
+      launcher.waitFor();
+      assertThat(startProcess(List.of("cp", "-R", "data", "copy")).waitFor()).isZero();
+
+      startCommand(up + "copy");
+
+      Polling.waitUntil("the copy serves the document", () -> hasDocument(client));
+    }
+  }
+
   private static boolean hasDocument(ApiClient client) {
     try {
       return client.get("/items/_doc/1").isSuccessful();

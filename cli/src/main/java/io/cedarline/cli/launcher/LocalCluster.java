@@ -7,6 +7,8 @@ import io.cedarline.client.http.ApiClient;
 import io.cedarline.client.http.ApiResponse;
 import io.cedarline.storage.disk.Disk;
 import io.cedarline.storage.disk.FileSystemDisk;
+import io.cedarline.storage.log.RestoreRecord;
+import io.cedarline.storage.log.RestoreRecord.Evidence;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -107,7 +109,7 @@ public final class LocalCluster implements AutoCloseable {
         progress.advance(1);
       }
     }
-    acceptCopyOfAllNodes();
+    resolveRestoreRecords(progressOutput);
     if (recordedUuid.isEmpty()) {
       // A second bootstrap could form a new cluster from nodes that have lost their disks.
       String clusterUuid = Files.exists(uuidRecord) ? readStoredUuid() : bootstrapCluster();
@@ -127,14 +129,22 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /** A copy of every node lacks no peer, so its sole voters need not wait for an operator. */
-  private void acceptCopyOfAllNodes() throws IOException {
-    List<Path> records =
-        nodes.stream().map(node -> node.getDataDirectory().resolve("log/copied")).toList();
-    if (records.stream().allMatch(Files::exists)) {
+  private void resolveRestoreRecords(PrintWriter output) throws IOException {
+    for (Evidence evidence : Evidence.values()) {
+      List<Path> records =
+          nodes.stream()
+              .map(node -> node.getDataDirectory().resolve("log", evidence.fileName))
+              .filter(Files::exists)
+              .toList();
       for (Path record : records) {
-        Files.delete(record);
+        if (evidence == Evidence.COPIED && records.size() == nodes.size()) {
+          Files.delete(record);
+        } else {
+          output.println(new RestoreRecord(evidence, record).describeEffect());
+        }
       }
     }
+    output.flush();
   }
 
   private String bootstrapCluster() throws IOException, InterruptedException {

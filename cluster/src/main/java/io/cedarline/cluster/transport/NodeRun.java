@@ -1,5 +1,6 @@
 package io.cedarline.cluster.transport;
 
+import io.cedarline.cluster.state.NodeInfo;
 import io.cedarline.common.codec.BinaryReader;
 import io.cedarline.common.codec.BinaryWriter;
 import java.util.UUID;
@@ -13,6 +14,15 @@ import java.util.UUID;
  * @param address the published transport address
  */
 public record NodeRun(UUID continuityId, long number, UUID id, HostAndPort address) {
+  /** Returns the run of the process that registers as {@code node}. */
+  public static NodeRun of(NodeInfo node, long number) {
+    return new NodeRun(
+        node.incarnation().continuityId(),
+        number,
+        node.incarnation().incarnationId(),
+        HostAndPort.parse(node.address()));
+  }
+
   static NodeRun read(BinaryReader input) {
     return new NodeRun(
         input.readUuid(),

@@ -14,7 +14,6 @@ import io.cedarline.common.id.ShardId;
 import io.cedarline.common.runtime.LevelRange;
 import io.cedarline.common.simulation.SimulatedRuntime;
 import io.cedarline.common.transport.Transport;
-import io.cedarline.replication.DiskIncarnation;
 import io.cedarline.search.index.InMemorySearchIndexStore;
 import io.cedarline.shard.DiskExportFiles;
 import io.cedarline.storage.disk.SimulatedDisk;
@@ -136,15 +135,8 @@ public final class SimulatedNode {
   }
 
   private LocalNode describeLocalNode() {
-    DiskIncarnation incarnation = process.getInfo().incarnation();
-    NodeRun run =
-        new NodeRun(
-            incarnation.continuityId(),
-            logStore.getRunNumber(),
-            incarnation.incarnationId(),
-            HostAndPort.parse(config.address()));
     return new LocalNode(
-        run,
+        NodeRun.of(process.getInfo(), logStore.getRunNumber()),
         runtime,
         disk,
         config.getMetadataDirectory().resolve("runs"),

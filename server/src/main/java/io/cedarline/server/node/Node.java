@@ -25,7 +25,6 @@ import io.cedarline.feed.push.HttpSinkClient;
 import io.cedarline.http.HttpServer;
 import io.cedarline.http.HttpServerConfig;
 import io.cedarline.http.Router;
-import io.cedarline.replication.DiskIncarnation;
 import io.cedarline.replication.ReplicationSettings;
 import io.cedarline.search.index.LuceneOptions;
 import io.cedarline.search.index.LuceneSearchIndexStore;
@@ -164,13 +163,8 @@ public final class Node implements AutoCloseable {
   private static LocalNode describeLocalNode(
       ClusterNode node, ClusterConfig config, RestartMarker marker) {
     NodePorts ports = node.getPorts();
-    DiskIncarnation incarnation = node.getInfo().incarnation();
     return new LocalNode(
-        new NodeRun(
-            incarnation.continuityId(),
-            ports.logStore().getRunNumber(),
-            incarnation.incarnationId(),
-            HostAndPort.parse(config.address())),
+        NodeRun.of(node.getInfo(), ports.logStore().getRunNumber()),
         ports.runtime(),
         ports.disk(),
         config.getMetadataDirectory().resolve("runs"),

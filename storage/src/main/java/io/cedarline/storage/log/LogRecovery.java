@@ -163,6 +163,7 @@ record LogRecovery(
       }
     }
     updateRestoreRecord(directory);
+    directory.listRestoreRecords().forEach(record -> LOGGER.warn(record.describeEffect()));
     checkpointer.writeCheckpoint(registry.captureSnapshot(sequence));
     directory.getFingerprint().renewFile();
     // The frames that released these segments may have been only in the page cache until now.

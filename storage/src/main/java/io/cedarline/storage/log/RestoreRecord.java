@@ -7,6 +7,11 @@ import java.nio.file.Path;
  * finds that every group has caught up, or an operator deletes it.
  */
 public record RestoreRecord(Evidence evidence, Path path) {
+  public String describeEffect() {
+    return "The data directory was restored or copied, and may lack acknowledged writes. A group with no other voter waits until you accept that by deleting [%s]."
+        .formatted(path);
+  }
+
   /** What the start found, the stronger evidence first. */
   public enum Evidence {
     /** The restart marker proved that the disk lacks changes. */
@@ -14,7 +19,7 @@ public record RestoreRecord(Evidence evidence, Path path) {
     /** The directory is a copy or on another machine, and no restart marker proved it current. */
     COPIED("copied");
 
-    final String fileName;
+    public final String fileName;
 
     Evidence(String fileName) {
       this.fileName = fileName;
