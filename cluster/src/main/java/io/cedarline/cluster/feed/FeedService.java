@@ -196,7 +196,7 @@ public final class FeedService {
           "[_resolve] needs feature level 3; upgrade every node, and send [PUT"
               + " /_cluster/feature_level?level=3]");
     }
-    if (action != Action.ADOPT && consumer.formerFeeds().isEmpty()) {
+    if (action != Action.ADOPT && consumer.formerFeeds().isEmpty() && !consumer.lacksBacklog()) {
       throw new CedarlineException(
           ErrorType.ILLEGAL_ARGUMENT,
           "consumer [" + consumer.name() + "] has no restored events to skip or replay");
