@@ -15,7 +15,7 @@ only until it is compacted. The case ends one retention after the switch. `j40_u
 ## Outcome in 0.4.0
 
 A UUIDv7 key from before the upgrade gets a 422 through an alias, unless a lookup finds its outcome. The migration must be equal on all nodes, so it
-cannot read a clock: it sets the highest floor, and the metadata leader then logs the time (`DateUpgrade`). A floor for every name was rejected, because it
+cannot read a clock: it sets the highest floor, and the metadata leader then logs the time (`DateUpgrade`), [in a form that 0.3.0 reads](retiring-level-1.md#review-of-the-new-formats). A floor for every name was rejected, because it
 would also refuse the edits that clients of plain indices queued during the stop. The floor does not distinguish 0.2.0 from 0.1.0.
 
 An undated key remains exposed until the retention after the switch ends; refusing all of them failed in [J3](J3-undated-key-after-deletion.md).

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param stateVersion the version of the cluster state that resolved the name
  * @param legacyFenceVersions the fence of each current or former write index with legacy ids
- * @param legacyKeyTimeFloor the highest {@code LegacyIds.keyTimeFloor} of those indices, or 0
+ * @param legacyKeyTimeFloor the time of the upgrade from feature level 1, or 0 without such indices
  * @param recordsName whether outcomes record the addressed name; below feature level 3, only those
  *     in a former write index do
  * @param refusal if not null, the name has no write index: {@code index} is the latest former one,

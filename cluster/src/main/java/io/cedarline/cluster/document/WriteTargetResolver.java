@@ -17,7 +17,6 @@ import io.cedarline.common.index.IndexSettings;
 import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.shard.write.StoredOutcomes;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
@@ -223,7 +222,11 @@ final class WriteTargetResolver {
                 Collectors.toMap(
                     uuid -> uuid, uuid -> state.fenceVersions().getOrDefault(uuid, 0L))),
         legacyIndices.stream()
-            .mapToLong(each -> Objects.requireNonNull(each.legacyIds()).keyTimeFloor())
+            .mapToLong(
+                each ->
+                    IndexMetadata.LegacyIds.MIGRATED.equals(each.legacyIds())
+                        ? Long.MAX_VALUE
+                        : state.getWriteHistory(WriteHistory.UPGRADE_NAME).keyTimeFloor())
             .max()
             .orElse(0),
         state.featureLevel() >= FeatureLevel.THIRD

@@ -47,9 +47,7 @@ public final class WriteHistoryAger implements ClusterController {
           boolean isRetained = index.retainsOutcomes(ageMillis / 2);
           builder.putIndex(
               index.withLegacyIds(
-                  isRetained
-                      ? new LegacyIds(ageMillis, state.version() + 1, legacyIds.keyTimeFloor())
-                      : null));
+                  isRetained ? new LegacyIds(ageMillis, state.version() + 1) : null));
         }
       }
       return builder.build();
@@ -76,10 +74,12 @@ public final class WriteHistoryAger implements ClusterController {
       ClusterStateBuilder builder = state.toBuilder();
       for (IndexMetadata index : state.indices().values()) {
         if (LegacyIds.MIGRATED.equals(index.legacyIds())) {
-          builder.putIndex(index.withLegacyIds(new LegacyIds(0, state.version() + 1, epochMillis)));
+          builder.putIndex(index.withLegacyIds(new LegacyIds(0, state.version() + 1)));
         }
       }
-      return builder.build();
+      return builder
+          .putWriteHistory(WriteHistory.UPGRADE_NAME, new WriteHistory(List.of(), epochMillis))
+          .build();
     }
   }
 

@@ -48,19 +48,10 @@ public record IndexMetadata(
    *
    * @param ageMillis the monotonic time that has certainly passed since the raise or the restore
    * @param stateVersion the version that last set {@code ageMillis}
-   * @param keyTimeFloor the epoch milliseconds of an upgrade from level 1, or 0. The outcome of an
-   *     earlier key may lie under an id or in a former index that no lookup covers.
    */
-  public record LegacyIds(
-      long ageMillis,
-      long stateVersion,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long keyTimeFloor) {
+  public record LegacyIds(long ageMillis, long stateVersion) {
     /** Marks a migrated index until the metadata leader has logged the time of the upgrade. */
-    public static final LegacyIds MIGRATED = new LegacyIds(0, 0, Long.MAX_VALUE);
-
-    public LegacyIds(long ageMillis, long stateVersion) {
-      this(ageMillis, stateVersion, 0);
-    }
+    public static final LegacyIds MIGRATED = new LegacyIds(0, 0);
   }
 
   /**

@@ -23,6 +23,13 @@ public record WriteHistory(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hadConsumers) {
   public static final WriteHistory EMPTY = new WriteHistory(List.of(), 0);
 
+  /**
+   * No index or alias can have this name. Its {@code keyTimeFloor} is the time of the upgrade from
+   * feature level 1: the outcome of an earlier key may lie under an id or in a former index that no
+   * lookup covers. Unlike a new field, release 0.3.0 can read it.
+   */
+  public static final String UPGRADE_NAME = "_upgrade";
+
   /** How far a client's clock may be ahead of the metadata leader's when it dates a key. */
   private static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(1);
 
