@@ -50,7 +50,7 @@ def main():
         failures = {}
         for path in [
             "/listings/_count",
-            "/listings/_backup",
+            "/listings/_backup?include_histories=false",
             "/listings",
             "/_settings",
             "/_cluster/state",

@@ -1,7 +1,7 @@
 """metadata-12 (L10): at feature level 1, the leader of all groups reports green while the link
 between its followers is cut. Stopping it then stops writes.
 
---control forms the cluster at level 2.
+The upgrade now migrates the cluster to level 2. --control forms it with this build.
 """
 
 import os
@@ -18,6 +18,7 @@ def main() -> str | None:
         launcher = ["env", f"CEDARLINE_JAVA_OPTS={SERVER_JAVA_OPTIONS}", CURRENT_EXECUTABLE]
         for node in cluster.nodes:
             node["command"][: node["command"].index("node")] = launcher
+            node["command"].append("--all-nodes-stopped")
         network, url = Network(cluster), cluster.urls[0]
         names = {f"listings-{number}" for number in range(6)}
         for name in names:

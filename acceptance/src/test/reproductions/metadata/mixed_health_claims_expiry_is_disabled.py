@@ -1,10 +1,12 @@
 """metadata-5 (H8, O8): during a rolling upgrade, health says that no document of an index with
 expiry.after "6M" expires, while a shard leader of 0.2.0 deletes day-old documents.
 
-PREVIOUS_CEDARLINE is the executable of 0.2.0. --control upgrades all three nodes.
+A node must refuse that upgrade, and no document may expire after a full stop. PREVIOUS_CEDARLINE is
+the executable of 0.2.0. --control does not try the rolling upgrade.
 """
 
 import os
+import subprocess
 import time
 
 from cluster import CONTROL, Cluster, run_reproduction, send_checked, send_request, wait_until
@@ -27,12 +29,18 @@ def main():
                 "mappings": {"properties": {"at": {"type": "date"}}},
             },
         )
-        for node in cluster.nodes[: 3 if CONTROL else 2]:
+        for node in cluster.nodes:
             cluster.kill(node)
             arguments = node["command"][node["command"].index("node") :]
             node["command"] = ["env", "CEDARLINE_JAVA_OPTS=-Xmx700m", "bin/cedarline", *arguments]
+            if not CONTROL:
+                result = subprocess.run(node["command"], capture_output=True, text=True, timeout=60)
+                if result.returncode != 1 or "--all-nodes-stopped" not in result.stderr:
+                    return f"a rolling upgrade from level 1 was not refused: {result.stderr}"
+        for node in cluster.nodes:
+            node["command"].append("--all-nodes-stopped")
             cluster.restart(node)
-            cluster.wait_for_green()
+        cluster.wait_for_green()
         wait_until(
             lambda: any(
                 row["node"] == "n2" and row["prirep"] == "p"

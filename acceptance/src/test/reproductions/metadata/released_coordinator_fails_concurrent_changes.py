@@ -1,5 +1,5 @@
-"""metadata-2 (O8): during an upgrade, a coordinator of 0.2.0 fails concurrent changes of one
-object.
+"""metadata-2 (O8): during an upgrade, a coordinator of the previous release fails concurrent
+changes of one object.
 
 --control sends the changes one at a time.
 """
@@ -21,7 +21,7 @@ from cluster import CONTROL, run_reproduction, wait_until
 
 def main():
     with Deployment() as deployment:
-        nodes = deployment.form_cluster(3, executable=os.environ["PREVIOUS_CEDARLINE"])
+        nodes = deployment.form_cluster(3, executable=os.environ["CEDARLINE_0_3_0"])
         *upgraded_nodes, coordinator = nodes
         for node in upgraded_nodes:
             node.stop()

@@ -1,7 +1,7 @@
 """O3, O9: 0.1.0 calls a backup from feature level 1 intact, creates its index, and then fails.
 
-OLD_CEDARLINE and PREVIOUS_CEDARLINE are the launchers of 0.1.0 and 0.2.0. --control raises the
-level first, so that the manifest has a version which 0.1.0 refuses.
+OLD_CEDARLINE and PREVIOUS_CEDARLINE are the launchers of 0.1.0 and 0.2.0. The upgrade now
+migrates to level 2, whose manifests 0.1.0 refuses. --control raises the level to 3.
 """
 
 import os
@@ -28,7 +28,7 @@ def main() -> str | None:
         wait_for_green([node.start()])
         call_checked(node.url, "PUT", "/listings/_doc/L1", {})
         if CONTROL:
-            call_checked(node.url, "PUT", "/_cluster/feature_level?level=2")
+            call_checked(node.url, "PUT", "/_cluster/feature_level?level=3")
         directory = deployment.directory / "backup"
         run_checked("backup", directory, "--url", node.url)
         node.stop()

@@ -1,12 +1,19 @@
 """J16 (O4, W13): a backup of 0.2.0 restores a document under a later mapping, whose analysis
 exceeds the token limit. Searches on its other field then miss it.
 
+If `restore` stops and says so, the script follows its advice.
 --control makes the backup with this build.
 """
 
 import os
 
-from operations_support import CURRENT_EXECUTABLE, Deployment, call_checked, run_checked
+from operations_support import (
+    CURRENT_EXECUTABLE,
+    Deployment,
+    call_checked,
+    is_restore_refused,
+    run_checked,
+)
 
 from cluster import CONTROL, run_reproduction
 
@@ -32,7 +39,15 @@ def main():
         run_checked(
             "backup", deployment.directory / "backup", "--url", source, executable=executable
         )
-        run_checked("restore", deployment.directory / "backup", "--url", target)
+        directory, option = deployment.directory / "backup", "--accept-latest-mappings"
+        if is_restore_refused(directory, target, option):
+            run_checked("restore", directory, "--url", target, option)
+            correction = {
+                "mappings": {
+                    "properties": {"description": {"type": "text", "analyzer": "standard"}}
+                }
+            }
+            call_checked(target, "POST", "/listings/_rollover?wait_for_completion=true", correction)
         call_checked(target, "POST", "/listings/_refresh")
         query = {"query": {"match": {"title": "lamp"}}}
         if call_checked(target, "POST", "/listings/_count", query)["count"] != 1:

@@ -1,11 +1,18 @@
 """O4, S4: a backup of release 0.2.0 restores an old document under a later mapping, which hides it.
 
+If `restore` stops and says so, the script follows its advice.
 --control makes the backup with this build.
 """
 
 import os
 
-from operations_support import CURRENT_EXECUTABLE, Deployment, call_checked, run_checked
+from operations_support import (
+    CURRENT_EXECUTABLE,
+    Deployment,
+    call_checked,
+    is_restore_refused,
+    run_checked,
+)
 
 from cluster import CONTROL, run_reproduction
 
@@ -34,7 +41,11 @@ def main():
         run_checked(
             "backup", deployment.directory / "backup", "--url", source, executable=executable
         )
-        run_checked("restore", deployment.directory / "backup", "--url", target)
+        directory, option = deployment.directory / "backup", "--accept-latest-mappings"
+        if is_restore_refused(directory, target, option):
+            run_checked("restore", directory, "--url", target, option)
+            correction = {"mappings": {"properties": {"brand": {**brand, "ignore_above": 100}}}}
+            call_checked(target, "POST", "/listings/_rollover?wait_for_completion=true", correction)
         if (expected := count_matches(source)) != (actual := count_matches(target)):
             return f"the restored index has {actual} matches, expected {expected}"
 

@@ -1,12 +1,19 @@
 """clients-31 (O6, H10): 0.2.0 backs up an alias's write index and then its other member, which is
 restored first and takes the writes.
 
+If `restore` stops for the operator's choice, the script adds the alias.
 --control makes the backups with this build.
 """
 
 import os
 
-from operations_support import CURRENT_EXECUTABLE, Deployment, call_checked, run_checked
+from operations_support import (
+    CURRENT_EXECUTABLE,
+    Deployment,
+    call_checked,
+    is_restore_refused,
+    run_checked,
+)
 
 from cluster import CONTROL, run_reproduction
 
@@ -33,7 +40,9 @@ def main():
                 executable=executable,
             )
         for index in INDICES:
-            run_checked("restore", deployment.directory / index, "--url", target)
+            directory = deployment.directory / index
+            if is_restore_refused(directory, target, "--alias listings=add"):
+                run_checked("restore", directory, "--url", target, "--alias", "listings=add")
         if (
             index := call_checked(target, "PUT", "/listings/_doc/L1", {})["_index"]
         ) != "listings-2":

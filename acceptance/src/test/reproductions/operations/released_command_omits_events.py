@@ -12,6 +12,7 @@ from operations_support import (
     call_checked,
     read_feed,
     run_checked,
+    run_command,
     write_documents,
 )
 
@@ -28,7 +29,11 @@ def main() -> str | None:
         write_documents(url, "listings", ((f"L{n}", {"price": n}) for n in range(EVENT_COUNT)))
         directory = deployment.directory / "backup"
         executable = CURRENT_EXECUTABLE if CONTROL else os.environ["PREVIOUS_CEDARLINE"]
-        run_checked("backup", directory, "--url", url, executable=executable)
+        exit_code, output = run_command("backup", directory, "--url", url, executable=executable)
+        if exit_code != 0:
+            if "release 0.4.0 or later" not in output or (directory / "SHA256SUMS").exists():
+                return f"the backup failed for another reason, or counts as complete: {output}"
+            run_checked("backup", directory, "--url", url)
         call_checked(url, "DELETE", "/_feed/audit")
         call_checked(url, "DELETE", "/listings")
         run_checked("restore", directory, "--url", url)

@@ -24,7 +24,7 @@ def create_uuid_v7():
     return f"{timestamp[:8]}-{timestamp[8:]}-7{random[:3]}-8{random[3:6]}-{random[20:]}"
 
 
-def main(source_executable=CURRENT_EXECUTABLE):
+def main(source_executable=CURRENT_EXECUTABLE, has_histories=True):
     with Deployment() as deployment:
         nodes = deployment.form_cluster(3, executable=source_executable)
         url = nodes[0].url
@@ -68,7 +68,12 @@ def main(source_executable=CURRENT_EXECUTABLE):
             if event["idempotency_key"] == edit[3]["Idempotency-Key"]
         ]
         print(f"original: {original}\nretry:    {retry}")
-        if retry != original or price != 200 or events:
+        is_expected = (
+            retry == original
+            if has_histories or CONTROL
+            else retry[1].get("error", {}).get("type") == "idempotency_key_expired_exception"
+        )
+        if not is_expected or price != 200 or events:
             return (
                 "the retry of a backed-up write was applied again in "
                 f"[{retry[1].get('_index')}]: price is {price}, "

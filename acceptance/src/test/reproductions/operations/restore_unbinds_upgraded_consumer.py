@@ -17,7 +17,7 @@ from operations_support import (
     wait_for_green,
 )
 
-from cluster import CONTROL, run_reproduction, wait_until
+from cluster import CONTROL, run_reproduction
 
 SETTINGS = {"number_of_replicas": 0}
 MOVE = {
@@ -28,7 +28,7 @@ MOVE = {
 }
 
 
-def main(level=2) -> str | None:
+def main(uses_first_level_backup=False) -> str | None:
     with Deployment() as deployment:
         (node,) = deployment.form_cluster(1, executable=os.environ["OLD_CEDARLINE"])
         url = node.url
@@ -36,18 +36,20 @@ def main(level=2) -> str | None:
         call_checked(url, "PUT", "/listings-2", {"settings": SETTINGS})
         if not CONTROL:
             call_checked(url, "PUT", "/_feed/pricing", {"index": "listings"})
+        backup_directory = deployment.directory / "backup"
+        backup = "backup", backup_directory, "--url", url, "--index", "listings-1"
+        if uses_first_level_backup:
+            run_checked(*backup, executable=node.executable)
         node.stop()
         node.executable = CURRENT_EXECUTABLE
         wait_for_green([node.start()])
-        level_path = f"/_cluster/feature_level?level={level}"
-        wait_until(lambda: call_api(url, "PUT", level_path)[0] == 200, 20, f"feature level {level}")
         if CONTROL:
             call_checked(url, "PUT", "/_feed/pricing", {"index": "listings"})
         if (status := call_api(url, "POST", "/_aliases", MOVE)[0]) != 409:
             raise RuntimeError(f"the move before the restore got {status}, expected 409")
 
-        backup_directory = deployment.directory / "backup"
-        run_checked("backup", backup_directory, "--url", url, "--index", "listings-1")
+        if not uses_first_level_backup:
+            run_checked(*backup)
         call_checked(url, "DELETE", "/_feed/pricing")
         call_checked(url, "DELETE", "/listings-1")
         run_checked("restore", backup_directory, "--url", url)

@@ -17,7 +17,7 @@ from operations_support import (
 
 from cluster import run_reproduction, wait_until
 
-PREVIOUS_EXECUTABLE = os.environ["PREVIOUS_CEDARLINE"]
+PREVIOUS_EXECUTABLE = os.environ["CEDARLINE_0_3_0"]
 
 
 def main() -> str | None:
@@ -71,7 +71,7 @@ def main() -> str | None:
             write_events()
             read_without_shard("gap-mixed")
             read_page("slow", 5, False)
-        call_checked(url, "PUT", "/_cluster/feature_level?level=2")
+        call_checked(url, "PUT", "/_cluster/feature_level?level=3")
         read_without_shard("gap-new")
         for number in range(3):
             directory = deployment.directory / f"backup-{number}"

@@ -21,7 +21,7 @@ EXPECTED_COUNT = 100
 
 def main() -> str | None:
     with Deployment() as deployment:
-        nodes = deployment.form_cluster(4, executable=os.environ["PREVIOUS_CEDARLINE"])
+        nodes = deployment.form_cluster(4, executable=os.environ["CEDARLINE_0_3_0"])
         url = nodes[0].url
         call_checked(url, "PUT", "/listings", {"settings": {"number_of_shards": 8}})
         write_documents(url, "listings", [(str(n), {"price": 3 + n % 50}) for n in range(500)])
