@@ -27,3 +27,5 @@ As for operations-10.
 - **Remains:** the same restore from a backup without histories. A budget for each field would limit the loss to that field, but would no
   longer bound the memory of a document, and replicas of two releases would index it differently.
 - **Remains:** if indexing a saved document throws, it is found by id only, and only the log tells. No input is known that does so.
+
+Since 0.4.0, the restore of a backup without histories stops first, and names the document; see [first-level-backups](first-level-backups.md).

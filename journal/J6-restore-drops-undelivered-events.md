@@ -50,7 +50,7 @@ pull cursors, whose keys are in the backup. The first plan refused to commit suc
 
 ## Remaining cases
 
-- A backup from feature level 1 has no events. `restore` prints the lag, but the consumer's status shows no gap.
+- A backup from feature level 1 has no events. `restore` prints the lag, and since 0.4.0 the consumer's status [shows the gap](first-level-backups.md).
 - A second restore of one backup repeats the restored events that the first delivered, because it cannot know that consumer's UUID. A pull client gets a 400
   for its cursor. For a sink, it takes events that the source never delivered. [One attempt](#the-attempt-at-a-shared-cursor) failed, and these were weighed:
   - Deliver restored events under the source's feed id. That is exact, but needs a second delivery path by the source's shard ranges, and moves the cursor of a source that still runs.

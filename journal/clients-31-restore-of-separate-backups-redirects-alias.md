@@ -15,3 +15,5 @@ Found by a model tester of the loader, the relay and restores, at d76fd6aa.
   `unfinishedRestoreOfAnotherMemberDoesNotKeepTheAlias` shows it.
 - Backups by 0.2.0 have no such file. There, the later backup decides, from feature level 2. If the write index has the earlier backup, the case looks like
   [operations-22](operations-22-restore-takes-over-alias.md), so `restore` still leaves the alias as it is and says so.
+
+Since 0.4.0, the operator decides instead of the later backup; see [first-level-backups](first-level-backups.md).

@@ -17,3 +17,5 @@ an election, so health evaluates such a shard again for up to 2 s, as it does a 
 `GreenToleratesAStopTest.voterThatIsCutFromItsLeaderIsYellowWhileItsSearchLeaseLasts` failed before.
 
 Health takes up to 2 s longer while a searchable voter lags. A cut between two followers appears in no report, so only those two nodes show it.
+
+That case needed [level 1](retiring-level-1.md), and ended with it.

@@ -25,3 +25,5 @@ In `DelayedCommandTest`, `identicalConcurrentCreationsOfAConsumerShareCommits` a
 
 One comparison of two states for each conflict. Concurrent requests that each change one object still take one commit each, and a coordinator
 of 0.2.0 passes their 503 on. By the code, repetitions that reach every commit can delay a real change of their object until its `timeout`.
+
+Since 0.4.0, [no node of 0.2.0 shares a cluster](retiring-level-1.md) with the current release. The script passes with a coordinator of 0.3.0.

@@ -29,3 +29,5 @@ Manifest version 2, a shard command, and version 4 of a restored shard's definit
 - A history in every page would repeat whole definitions. It only grows within a generation, so one read at the end covers all pages.
 - Replaying each definition between groups of pages needs one pass over the backup for each period, and new sequence numbers.
 - **Remains:** a backup of a released build or of feature level 1 has no history, so nothing can recover it. It restores under the latest mappings.
+
+Since 0.4.0, `restore` stops first if those mappings omit a value; see [first-level-backups](first-level-backups.md).

@@ -28,3 +28,5 @@ All indices of a restore open at its end, so a small one waits for a large one. 
 
 - Opening each index when its pages are complete would let a retry miss its outcome in a former index that is still being imported.
 - **Remains:** a backup without histories does not record the switch.
+
+Since 0.4.0, such a retry gets a 422 if its key is a UUIDv7; see [first-level-backups](first-level-backups.md).
