@@ -35,3 +35,20 @@ because a late expiry loses nothing. Expiry ignores a forward step of over 10 s 
 
 A sole clock that stays wrong, or is wrong at the start, still deletes early. No fix is possible: a node that starts two days ahead has the same
 inputs as one that was off for two days, and that one must delete. Ignoring a step for ever would leave expiry behind after each suspension.
+
+## Confirmation instead of ten minutes
+
+"No fix is possible" was wrong: the node cannot know, but it can ask. `ConfirmedClock` replaces the ten-minute rule. A sole node stores its time
+every minute, and a jump beyond that time counts only after `POST /_cluster/confirm_clock`. Health is yellow meanwhile, if an index has expiry.
+
+| Option | Verdict |
+|---|---|
+| Compare with the time of the shard's last entry | Needs no file, but one write under the fast clock hides the jump, and an idle shard looks like one. |
+| Suspend expiry until the confirmation | An unattended node would fill its disk after a long outage. |
+| Continue from the stored time by the monotonic clock | Chosen. That is a lower bound of the real time, so expiry is only late. |
+| Ask after every restart | Exact, but a node would be yellow after each one. A start within ten minutes is accepted, which bounds how early expiry can be. |
+| Ask if the file is missing | Every upgraded sole node would start yellow. Its first start is trusted. |
+
+The confirmed time follows the wall clock backwards, so a node that boots in 1970 asks once its clock is set. Keeping the higher time would
+disable the check after a wrong confirmation. Clusters of several nodes write no file. The test is
+`ClockErrorTest.soleNodeExpiresByAForwardJumpOnlyOnceItIsConfirmed`, for a jump while running and while stopped.

@@ -31,6 +31,8 @@ def main(source_executable=CURRENT_EXECUTABLE):
         status = call_checked(target, "GET", "/_feed/audit")
         if status["state"] != "running" or status["last_error"]:
             return None
+        if status.get("former_uuids"):
+            call_checked(target, "POST", "/_feed/audit/_resolve?action=replay")
         events += read_feed(target, "audit")[0]
         if len(events) < 10:
             return f"the consumer is running and caught_up with {len(events)} of 10 events"

@@ -548,6 +548,8 @@ class Operator:
             "restore", directory, "--url", self.join_urls(), "--shards", self.shard_count
         )
         for name in names:
+            if self.is_raised:
+                self.send_request("POST", f"/_feed/{name}/_resolve?action=adopt")
             self.send_request("POST", f"/_feed/{name}/_resume")
         history.restored_consumers, history.is_paused = set(names), False
 

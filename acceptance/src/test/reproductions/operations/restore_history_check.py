@@ -182,6 +182,7 @@ def main() -> str | None:
             if missing_ids := required_ids - set(history.writes):
                 return f"the backup lacks {len(missing_ids)} earlier writes"
             for name in history.events:
+                send("POST", f"/_feed/{name}/_resolve?action=adopt")
                 send("POST", f"/_feed/{name}/_resume")
         history.start_load()
         send("POST", "/listings/_reshard", {"number_of_shards": shard_count * 2})

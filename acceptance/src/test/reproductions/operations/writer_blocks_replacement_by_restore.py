@@ -29,6 +29,7 @@ def main():
         if status == 404:
             response = call_checked(url, *edit)
             call_checked(url, "POST", "/_feed/pricing/_resume")
+            call_checked(url, "POST", "/_feed/pricing/_resolve?action=replay")
             events = call_checked(url, "POST", "/_feed/pricing/_read", {})["events"]
             if [event["id"] for event in events] != ["L1", "L2"]:
                 return "the restored consumer lacks the event of the repeated write"

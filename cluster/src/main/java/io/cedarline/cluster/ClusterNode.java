@@ -57,8 +57,11 @@ import io.cedarline.shard.ShardListener;
 import io.cedarline.shard.ShardReplica;
 import io.cedarline.shard.host.ShardHost;
 import io.cedarline.shard.housekeeping.ClusterClock;
+import io.cedarline.shard.housekeeping.ConfirmedClock;
 import io.cedarline.storage.log.RestoreRecord;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -84,6 +87,7 @@ public final class ClusterNode {
   private final HeartbeatSender heartbeats;
   private final ReplicationHost replication;
   private final ClusterClock clusterClock;
+  private final ConfirmedClock confirmedClock;
   private final ShardHost shards;
   private final ShardRouter router;
   private final FenceWaiter fenceWaiter;
@@ -151,6 +155,12 @@ public final class ClusterNode {
             this::readLatestState);
     replication.setMembershipCheck(membershipCheck);
     clusterClock = new ClusterClock(runtime, transport, this::listNodesLiveFirst);
+    confirmedClock =
+        new ConfirmedClock(
+            clusterClock,
+            ports.disk(),
+            config.dataDirectory().resolve("confirmed-time"),
+            shortJobs);
     metadataGroup =
         new MetadataGroup(
             runtime,
@@ -174,6 +184,7 @@ public final class ClusterNode {
             ports.searchIndexStore(),
             new MetadataMappingRegistry(metadata, runtime.getExecutor(WorkerPool.PREFETCH)),
             clusterClock,
+            confirmedClock,
             config.shards(),
             config.maxInFlightWriteBytes());
     router = new RetryingShardRouter(clock, leaders, endpoint, shards);
@@ -300,6 +311,7 @@ public final class ClusterNode {
         });
     localState.startListeners();
     clusterClock.checkPeriodically(controlLoop);
+    confirmedClock.storePeriodically(controlLoop);
     reconciler.reconcilePeriodically();
     heartbeats.runStep();
     progress.samplePeriodically();
@@ -325,6 +337,16 @@ public final class ClusterNode {
     List<NodeId> tunneledNodes = ports.transport().listTunneledNodes();
     if (!tunneledNodes.isEmpty()) {
       problems.add("reaches nodes " + tunneledNodes + " only through another node");
+    }
+    Duration jump = confirmedClock.measureUnconfirmedJump();
+    if (jump.isPositive()
+        && metadata.getState().indices().values().stream()
+            .anyMatch(index -> index.parseSettings().findEnabledExpiryField().isPresent())) {
+      problems.add(
+          ("delays expiry by %d s, because its clock jumped or it was stopped for that long; if the"
+                  + " time is %s, send [POST /_cluster/confirm_clock], and otherwise correct the"
+                  + " clock")
+              .formatted(jump.toSeconds(), Instant.ofEpochMilli(clusterClock.getEpochMillis())));
     }
     return problems;
   }
@@ -369,6 +391,10 @@ public final class ClusterNode {
         .map(NodeMetadata::id)
         .sorted(Comparator.comparing(node -> !state.isLive(node)))
         .toList();
+  }
+
+  public ConfirmedClock getConfirmedClock() {
+    return confirmedClock;
   }
 
   public NodePorts getPorts() {

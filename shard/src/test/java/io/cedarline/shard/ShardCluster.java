@@ -22,6 +22,7 @@ import io.cedarline.shard.event.EventPage;
 import io.cedarline.shard.event.Origin;
 import io.cedarline.shard.host.ShardHost;
 import io.cedarline.shard.housekeeping.ClusterClock;
+import io.cedarline.shard.housekeeping.ConfirmedClock;
 import io.cedarline.shard.mutation.ClientMutation;
 import io.cedarline.shard.mutation.WriteOutcome;
 import io.cedarline.storage.document.DocumentStore;
@@ -98,6 +99,8 @@ final class ShardCluster {
                           node, new InMemorySearchIndexStore(new DiskExportFiles(context.disk())))
                       .copy(new DiskExportFiles(context.disk()));
               searchStores.put(node, searchStore);
+              ClusterClock clock =
+                  new ClusterClock(context.runtime(), context.transport(), this::listNodeIds);
               return new ShardHost(
                   context.runtime(),
                   context.transport(),
@@ -105,7 +108,9 @@ final class ShardCluster {
                   store,
                   searchStoreSelector.apply(node, searchStore),
                   (proposed, _) -> compareAndSet(proposed),
-                  new ClusterClock(context.runtime(), context.transport(), this::listNodeIds),
+                  clock,
+                  new ConfirmedClock(
+                      clock, context.disk(), Path.of("/confirmed-time"), Runnable::run),
                   OPTIONS,
                   64 << 20);
             });

@@ -268,20 +268,44 @@ class ClockErrorTest {
         .containsExactly(1L, 2L, 3L, 1L);
   }
 
-  @Test
-  void soleNodeExpiresByAForwardStepOnlyOnceItHasLasted() {
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void soleNodeExpiresByAForwardJumpOnlyOnceItIsConfirmed(boolean jumpsWhileStopped) {
     cluster = SimulatedCluster.start(1, 1);
     createIndex("'expiry': {'field': 'due', 'interval': '10s'}");
     fixture.write("soon", "k", "{'due': %d}".formatted(getEpochMillis() + 30_000));
     fixture.write(
         "tomorrow", "k", "{'due': %d}".formatted(getEpochMillis() + Duration.ofDays(1).toMillis()));
-    cluster.getNode(0).getRuntime().shiftWallClock(CLOCK_ERROR);
-
-    cluster.runFor(Duration.ofMinutes(9));
+    cluster.runFor(SETTLE_DURATION);
+    if (jumpsWhileStopped) {
+      restartSoleNodeAhead();
+    } else {
+      cluster.getNode(0).getRuntime().shiftWallClock(CLOCK_ERROR);
+    }
+    cluster.runFor(Duration.ofMinutes(11));
     assertThat(getDocument("soon")).isNull();
     assertThat(getDocument("tomorrow")).isNotNull();
-    cluster.runFor(Duration.ofMinutes(2));
+    restartSoleNodeAhead();
+    assertThat(getDocument("tomorrow")).isNotNull();
+    assertThat(listHealthProblems()).anyMatch(problem -> problem.contains("confirm_clock"));
+
+    cluster.await(cluster.getProcess(0).getConfirmedClock().confirmWallClock());
+    restartSoleNodeAhead();
     assertThat(getDocument("tomorrow")).isNull();
+    assertThat(listHealthProblems()).noneMatch(problem -> problem.contains("confirm_clock"));
+  }
+
+  private void restartSoleNodeAhead() {
+    SimulatedNode node = cluster.getNode(0);
+    node.kill();
+    node.setWallClockOffset(CLOCK_ERROR);
+    node.start();
+    cluster.awaitAllNodes();
+    cluster.runFor(Duration.ofMinutes(1));
+  }
+
+  private List<String> listHealthProblems() {
+    return cluster.await(cluster.getProcess(0).getHealth().getHealth(INDEX)).listProblems();
   }
 
   @Test

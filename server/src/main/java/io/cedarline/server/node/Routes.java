@@ -24,6 +24,7 @@ import io.cedarline.server.monitoring.NodeInfoRoutes;
 import io.cedarline.server.operations.AliasRoutes;
 import io.cedarline.server.operations.BackupRoutes;
 import io.cedarline.server.operations.BootstrapRoutes;
+import io.cedarline.server.operations.ClockRoutes;
 import io.cedarline.server.operations.FeatureLevelRoutes;
 import io.cedarline.server.operations.FenceRoutes;
 import io.cedarline.server.operations.TaskRoutes;
@@ -75,6 +76,7 @@ final class Routes {
     new ConsoleRoutes(node.getFeed().getRecentEvents()).register(router);
     new MetricsRoutes(node).register(router);
     new FeatureLevelRoutes(node.getMetadata(), node.getPorts().transport()).register(router);
+    new ClockRoutes(node.getConfirmedClock()).register(router);
     new FenceRoutes(node.getMetadata()).register(router);
     new SecurityRoutes(
             node.getMetadata(),

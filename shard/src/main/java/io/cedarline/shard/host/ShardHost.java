@@ -24,6 +24,7 @@ import io.cedarline.shard.ShardReplica;
 import io.cedarline.shard.ShardUnavailableException;
 import io.cedarline.shard.ShardView;
 import io.cedarline.shard.housekeeping.ClusterClock;
+import io.cedarline.shard.housekeeping.ConfirmedClock;
 import io.cedarline.shard.housekeeping.MajorityClock;
 import io.cedarline.shard.housekeeping.SnapshotThrottle;
 import io.cedarline.shard.repair.RepairProtocol;
@@ -70,6 +71,7 @@ public final class ShardHost implements LocalShards, StateMachineFactory {
       SearchIndexStore searchIndexStore,
       MappingRegistry mappingRegistry,
       ClusterClock clusterClock,
+      ConfirmedClock confirmedClock,
       ShardOptions options,
       long maxRequestBytes) {
     this.disk = disk;
@@ -86,7 +88,7 @@ public final class ShardHost implements LocalShards, StateMachineFactory {
             new ShardBudget("gets", maxRequestBytes),
             new ShardBudget("analysis checks", maxRequestBytes),
             new SnapshotThrottle(runtime.getClock().getNanoTime()),
-            new MajorityClock(runtime, transport, clusterClock),
+            new MajorityClock(runtime, transport, clusterClock, confirmedClock),
             clusterClock,
             listeners);
     transport.register(

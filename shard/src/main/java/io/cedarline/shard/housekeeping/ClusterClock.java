@@ -4,7 +4,6 @@ import io.cedarline.common.codec.Empty;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.runtime.Clock;
 import io.cedarline.common.runtime.EventLoop;
-import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.runtime.NodeRuntime;
 import io.cedarline.common.transport.Transport;
 import java.time.Duration;
@@ -20,8 +19,7 @@ import org.slf4j.LoggerFactory;
 /**
  * The clock for times that are stored, and would outlast a wrong wall clock. It follows the node's
  * wall clock, unless a majority of the sampled nodes agrees on another time. A step of the wall
- * clock counts only once they were asked. Nodes of the first feature level report no time, so there
- * it is the wall clock.
+ * clock counts only once they were asked.
  *
  * <p>Clocks are compared by their origin: their epoch milliseconds at this node's monotonic time 0.
  * Thread-safe; {@code this} guards changes.
@@ -30,11 +28,10 @@ public final class ClusterClock implements Clock {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterClock.class);
 
   /** Smaller steps and differences are not corrected. */
-  private static final long TOLERANCE_MILLIS = 10_000;
+  static final long TOLERANCE_MILLIS = 10_000;
 
   private static final int MAX_SAMPLE_COUNT = 5;
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
-  private static final Duration SETTLING_DURATION = Duration.ofMinutes(10);
 
   /** {@code correctedOrigin} is null while the wall clock counts. */
   private record Origins(long wallOrigin, @Nullable Long correctedOrigin) {
@@ -43,15 +40,12 @@ public final class ClusterClock implements Clock {
     }
   }
 
-  private record ForwardStep(long formerOrigin, long settledMonotonicMillis) {}
-
   private final NodeRuntime runtime;
   private final Transport transport;
   private final Supplier<List<NodeId>> clusterNodes;
   private volatile Origins origins;
   private volatile CompletableFuture<Void> stepComparison = CompletableFuture.completedFuture(null);
   private @Nullable Comparison comparison;
-  private @Nullable ForwardStep forwardStep;
   private boolean isConfirmed;
   private boolean isOverruled;
 
@@ -73,7 +67,7 @@ public final class ClusterClock implements Clock {
     return runtime.getClock().getNanoTime();
   }
 
-  private long getMonotonicMillis() {
+  long getMonotonicMillis() {
     return Math.floorDiv(getNanoTime(), 1_000_000);
   }
 
@@ -108,16 +102,6 @@ public final class ClusterClock implements Clock {
     return stepComparison;
   }
 
-  /** Returns the wall-clock time without its recent forward steps, which may yet be reverted. */
-  long getSettledEpochMillis() {
-    long epochMillis = getEpochMillis();
-    synchronized (this) {
-      return forwardStep == null
-          ? epochMillis
-          : Math.min(epochMillis, forwardStep.formerOrigin + getMonotonicMillis());
-    }
-  }
-
   /** Call once; it reschedules itself. */
   public void checkPeriodically(EventLoop loop) {
     checkWallClock();
@@ -136,7 +120,6 @@ public final class ClusterClock implements Clock {
     Origins former = origins;
     long wallOrigin = readWallOrigin();
     boolean hasStepped = !isWithinTolerance(wallOrigin, former.wallOrigin);
-    updateForwardStep(former.wallOrigin, hasStepped && wallOrigin > former.wallOrigin);
     isConfirmed &= !hasStepped;
     if (!hasStepped && (isConfirmed || comparison != null)) {
       origins = new Origins(wallOrigin, former.correctedOrigin);
@@ -153,24 +136,11 @@ public final class ClusterClock implements Clock {
     return comparison;
   }
 
-  private void updateForwardStep(long formerOrigin, boolean hasSteppedForward) {
-    if (hasSteppedForward) {
-      forwardStep =
-          new ForwardStep(
-              forwardStep == null ? formerOrigin : forwardStep.formerOrigin,
-              getMonotonicMillis() + SETTLING_DURATION.toMillis());
-    } else if (forwardStep != null && getMonotonicMillis() >= forwardStep.settledMonotonicMillis) {
-      forwardStep = null;
-    }
-  }
-
   private List<NodeId> selectPeers() {
-    return runtime.getFeatureLevel().getCommitted() < FeatureLevel.SECOND
-        ? List.of()
-        : listNodes().stream()
-            .filter(node -> !node.equals(transport.getLocalNode()))
-            .limit(MAX_SAMPLE_COUNT - 1)
-            .toList();
+    return listNodes().stream()
+        .filter(node -> !node.equals(transport.getLocalNode()))
+        .limit(MAX_SAMPLE_COUNT - 1)
+        .toList();
   }
 
   /** One reading of the peers' clocks. A later step of the wall clock supersedes it. */

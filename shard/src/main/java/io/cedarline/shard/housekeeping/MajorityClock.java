@@ -6,7 +6,6 @@ import io.cedarline.common.codec.Empty;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.NodeId;
-import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.runtime.NodeRuntime;
 import io.cedarline.common.transport.Lane;
 import io.cedarline.common.transport.Rpc;
@@ -43,11 +42,17 @@ public final class MajorityClock {
   private final NodeRuntime runtime;
   private final Transport transport;
   private final ClusterClock clusterClock;
+  private final ConfirmedClock confirmedClock;
 
-  public MajorityClock(NodeRuntime runtime, Transport transport, ClusterClock clusterClock) {
+  public MajorityClock(
+      NodeRuntime runtime,
+      Transport transport,
+      ClusterClock clusterClock,
+      ConfirmedClock confirmedClock) {
     this.runtime = runtime;
     this.transport = transport;
     this.clusterClock = clusterClock;
+    this.confirmedClock = confirmedClock;
     transport.register(
         READ_CLOCK,
         (_, _) -> CompletableFuture.completedFuture(runtime.getClock().getEpochMillis()));
@@ -55,14 +60,13 @@ public final class MajorityClock {
 
   /**
    * Samples the voters of {@code membership}, or other nodes if it has only one. The result is at
-   * most the local time. Nodes of the first feature level report no time, so there, as on a sole
-   * node, it is the local time without its recent steps.
+   * most the local time. On a sole node, it is the confirmed time.
    */
   CompletableFuture<Long> readEpochMillis(Membership membership) {
     long localMillis = runtime.getClock().getEpochMillis();
     List<NodeId> nodes = selectNodes(membership);
-    if (runtime.getFeatureLevel().getCommitted() < FeatureLevel.SECOND || nodes.size() == 1) {
-      return CompletableFuture.completedFuture(clusterClock.getSettledEpochMillis());
+    if (nodes.size() == 1) {
+      return CompletableFuture.completedFuture(confirmedClock.getEpochMillis());
     }
     Samples samples = new Samples(nodes, localMillis);
     for (NodeId node : nodes) {
