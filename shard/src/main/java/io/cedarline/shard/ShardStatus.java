@@ -1,5 +1,6 @@
 package io.cedarline.shard;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.cedarline.common.id.ShardId;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param writeBlockReason why the leader refuses client writes, or null
  * @param diskLow whether rollovers wait for disk space, on this node or, for the leader, any voter
  * @param lastComparedReplica the members up to this number have been compared since their copy
+ * @param unindexedDocument whether the search view lacks the fields of a saved document; false
+ *     below feature level 3
  */
 public record ShardStatus(
     ShardId shardId,
@@ -33,7 +36,8 @@ public record ShardStatus(
     boolean cleanupPending,
     @Nullable String writeBlockReason,
     boolean diskLow,
-    long lastComparedReplica) {
+    long lastComparedReplica,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unindexedDocument) {
 
   /**
    * Progress of a rollover on this replica.

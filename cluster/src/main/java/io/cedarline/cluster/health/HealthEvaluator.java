@@ -285,6 +285,9 @@ final class HealthEvaluator {
     if (!route.membership().isVoter(member)) {
       return Optional.of(subject + "holds a learner that has not been promoted");
     }
+    if (shard.unindexedDocument()) {
+      return Optional.of(subject + "could not index a saved document; [_rollover] tries again");
+    }
     return shard.searchable()
         ? Optional.empty()
         : Optional.of(subject + "has no search view within [index.search.max_staleness]");
@@ -300,10 +303,17 @@ final class HealthEvaluator {
               : "cannot commit, because no majority of the voters syncs its entries";
       return "the leader on node [" + leader.replicaId().node() + "] " + problem;
     }
-    boolean searchable =
+    List<ShardStatus> searchable =
         groups.getReplicas(shardId).stream()
-            .anyMatch(entry -> entry.shard() != null && entry.shard().searchable());
-    return searchable ? null : "no replica has a search view within [index.search.max_staleness]";
+            .flatMap(entry -> Stream.ofNullable(entry.shard()))
+            .filter(ShardStatus::searchable)
+            .toList();
+    if (searchable.isEmpty()) {
+      return "no replica has a search view within [index.search.max_staleness]";
+    }
+    return searchable.stream().allMatch(ShardStatus::unindexedDocument)
+        ? "no replica could index a saved document; replace or delete the one that a search names"
+        : null;
   }
 
   private Copy evaluateCopy(ShardRoute route, ReplicaId member, @Nullable ReplicaId leader) {

@@ -74,8 +74,15 @@ final class NodeSearcher {
     try {
       List<SearchTarget> targets = new ArrayList<>();
       List<HashRange> unservedRanges = new ArrayList<>();
+      CedarlineException indexingError = null;
       for (HashRange range : request.ranges()) {
         List<ShardView> acquired = acquireViews(request, range);
+        Optional<CedarlineException> error = SearchErrors.findIndexingError(acquired);
+        if (error.isPresent()) {
+          indexingError = error.get();
+          acquired.forEach(ShardView::close);
+          acquired = List.of();
+        }
         views.addAll(acquired);
         acquired.forEach(view -> targets.add(createTarget(view, range)));
         if (acquired.isEmpty()) {
@@ -84,6 +91,10 @@ final class NodeSearcher {
       }
       fences.checkLocalFence(request.indexUuid(), request.stateVersion());
       if (views.isEmpty()) {
+        // An error fails all ranges, so it waits for the coordinator's retry of the unserved ones.
+        if (indexingError != null) {
+          throw indexingError;
+        }
         return new QueryResponse(
             QueryResult.EMPTY, unservedRanges, List.of(), 0, List.of(), 0, queueNanos, 0);
       }

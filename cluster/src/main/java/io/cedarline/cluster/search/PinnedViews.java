@@ -154,6 +154,10 @@ final class PinnedViews {
         return false;
       }
       views.forEach(view -> pins.add(new Pin(part.indexUuid(), range, view)));
+      Optional<CedarlineException> error = SearchErrors.findIndexingError(views);
+      if (error.isPresent()) {
+        throw error.get();
+      }
     }
     return true;
   }

@@ -5,7 +5,10 @@ import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.runtime.Futures;
 import io.cedarline.common.transport.TransportException;
+import io.cedarline.shard.ShardView;
 import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,6 +24,8 @@ final class SearchErrors {
 
   /** A node does not hold its part of a point in time. */
   static final ErrorType CONTEXT_MISSING = new ErrorType(404, "search_context_missing_exception");
+
+  static final ErrorType UNINDEXED_DOCUMENT = new ErrorType(500, "unindexed_document_exception");
 
   static final ErrorType CANCELLED = ErrorType.CANCELLED;
 
@@ -39,6 +44,21 @@ final class SearchErrors {
   static CedarlineException createStaleError(NodeId node) {
     return new CedarlineException(
         UNAVAILABLE, "node [" + node + "] has no replica within [index.search.max_staleness]");
+  }
+
+  /** Returns an error if a search of {@code views} could miss a saved document. */
+  static Optional<CedarlineException> findIndexingError(List<ShardView> views) {
+    for (ShardView view : views) {
+      Optional<String> documentId = view.getReader().findUnindexedId();
+      if (documentId.isPresent()) {
+        return Optional.of(
+            new CedarlineException(
+                UNINDEXED_DOCUMENT,
+                "document [%s] is saved, but could not be indexed; replace or delete it"
+                    .formatted(documentId.get())));
+      }
+    }
+    return Optional.empty();
   }
 
   static CedarlineException createStartingError() {

@@ -41,7 +41,10 @@ final class LuceneDocuments {
     }
   }
 
-  /** A committed source that cannot be indexed is found by id only, so that indexing continues. */
+  /**
+   * A committed source that cannot be indexed is marked, so that searches can fail while indexing
+   * continues.
+   */
   static List<List<IndexableField>> createUnsearchable(IndexedDocument document, Throwable cause) {
     LOGGER.warn(
         "The source with sequence number {} is not searchable: {}",
@@ -49,7 +52,11 @@ final class LuceneDocuments {
         cause instanceof CedarlineException error
             ? error.getType().name()
             : cause.getClass().getName());
-    return addMetadata(List.of(new ArrayList<>()), document);
+    List<IndexableField> root = new ArrayList<>();
+    root.add(
+        new StringField(
+            MetadataFields.UNINDEXED.field(), MetadataFields.UNINDEXED.text(), Field.Store.NO));
+    return addMetadata(List.of(root), document);
   }
 
   private static List<List<IndexableField>> addMetadata(

@@ -275,7 +275,7 @@ final class LuceneSearchIndex implements SearchIndex {
           flushBuffersInParallel();
           readers.maybeRefreshBlocking();
           loadRootDocuments();
-          return new LuceneSearchReader(id, readers.acquire());
+          return LuceneSearchReader.wrapReader(id, readers.acquire());
         });
   }
 

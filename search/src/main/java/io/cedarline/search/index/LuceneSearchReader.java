@@ -28,9 +28,29 @@ import org.apache.lucene.search.ScoreMode;
 import org.apache.lucene.search.Scorer;
 import org.apache.lucene.search.Weight;
 import org.apache.lucene.util.Bits;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link SearchReader} that counts its references in the Lucene reader. */
-record LuceneSearchReader(SearchIndexId id, IndexReader reader) implements SearchReader {
+record LuceneSearchReader(SearchIndexId id, IndexReader reader, @Nullable String unindexedId)
+    implements SearchReader {
+  /** Takes ownership of one reference to {@code reader}. */
+  static LuceneSearchReader wrapReader(SearchIndexId id, IndexReader reader) throws IOException {
+    try {
+      return new LuceneSearchReader(
+          id,
+          reader,
+          findFirstMatch(reader, MetadataFields.UNINDEXED).map(IndexedDocument::id).orElse(null));
+    } catch (IOException | RuntimeException | InternalError e) {
+      reader.decRef();
+      throw e;
+    }
+  }
+
+  @Override
+  public Optional<String> findUnindexedId() {
+    return Optional.ofNullable(unindexedId);
+  }
+
   @Override
   public void release() {
     LuceneCalls.run(id, reader::decRef);
@@ -81,19 +101,20 @@ record LuceneSearchReader(SearchIndexId id, IndexReader reader) implements Searc
 
   @Override
   public Optional<IndexedDocument> findDocument(String documentId) {
+    return LuceneCalls.call(
+        id, () -> findFirstMatch(reader, LuceneDocuments.createIdTerm(documentId)));
+  }
+
+  private static Optional<IndexedDocument> findFirstMatch(IndexReader reader, Term term)
+      throws IOException {
     List<IndexedDocument> matches = new ArrayList<>(1);
-    Term term = LuceneDocuments.createIdTerm(documentId);
-    LuceneCalls.run(
-        id,
-        () -> {
-          for (int i = 0; i < reader.leaves().size() && matches.isEmpty(); i++) {
-            LeafReader leaf = reader.leaves().get(i).reader();
-            PostingsEnum postings = leaf.postings(term, PostingsEnum.NONE);
-            if (postings != null) {
-              visitLeaf(leaf, postings, matches::add);
-            }
-          }
-        });
+    for (int i = 0; i < reader.leaves().size() && matches.isEmpty(); i++) {
+      LeafReader leaf = reader.leaves().get(i).reader();
+      PostingsEnum postings = leaf.postings(term, PostingsEnum.NONE);
+      if (postings != null) {
+        visitLeaf(leaf, postings, document -> !matches.add(document));
+      }
+    }
     return matches.stream().findFirst();
   }
 

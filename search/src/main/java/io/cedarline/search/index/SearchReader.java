@@ -20,6 +20,9 @@ public interface SearchReader {
   /** Returns the number of sources; nested objects do not count. */
   int getDocumentCount();
 
+  /** Returns the id of a document whose source could not be indexed, if any. It reads no file. */
+  Optional<String> findUnindexedId();
+
   /** Returns whether a document outside {@code range}, deleted or not, still takes space. */
   boolean holdsDocumentsOutside(HashRange range);
 

@@ -1,6 +1,7 @@
 package io.cedarline.search.mapping;
 
 import java.util.Set;
+import org.apache.lucene.index.Term;
 
 /** The Lucene fields that every document has, besides those of its source. */
 public final class MetadataFields {
@@ -30,6 +31,9 @@ public final class MetadataFields {
 
   /** One term for each field of the document that has neither doc values nor norms. */
   static final String FIELD_NAMES = "_field_names";
+
+  /** Marks a document whose source could not be indexed. No field can have the term's name. */
+  public static final Term UNINDEXED = new Term(FIELD_NAMES, "_source");
 
   private static final Set<String> RESERVED_NAMES =
       Set.of(

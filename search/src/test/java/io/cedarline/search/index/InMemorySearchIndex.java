@@ -43,7 +43,8 @@ final class InMemorySearchIndex implements SearchIndex {
   public SearchReader refresh() {
     requireOpen();
     if (lastReader == null || !lastReader.tryRetain()) {
-      lastReader = new InMemorySearchReader(List.copyOf(entries.values()));
+      lastReader =
+          new InMemorySearchReader(List.copyOf(entries.values()), store.getUnindexableId());
     }
     return lastReader;
   }

@@ -28,6 +28,7 @@ public final class InMemorySearchIndexStore implements SearchIndexStore {
   private final NavigableMap<SearchIndexId, InMemoryCommit> commits = new TreeMap<>();
   private final SortedMap<SearchIndexId, InMemorySearchIndex> openIndices = new TreeMap<>();
   private int mergeCount;
+  private String unindexableId;
 
   public InMemorySearchIndexStore(ExportFiles files) {
     this.files = files;
@@ -36,6 +37,15 @@ public final class InMemorySearchIndexStore implements SearchIndexStore {
   /** Sets the number of merges that every index reports as running. */
   public void setMergeCount(int mergeCount) {
     this.mergeCount = mergeCount;
+  }
+
+  /** Makes each later reader that holds {@code documentId} report it as unindexed. */
+  public void setUnindexableId(String documentId) {
+    unindexableId = documentId;
+  }
+
+  String getUnindexableId() {
+    return unindexableId;
   }
 
   int getMergeCount() {

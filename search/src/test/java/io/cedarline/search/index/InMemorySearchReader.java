@@ -26,10 +26,12 @@ import org.apache.lucene.store.ByteBuffersDirectory;
 final class InMemorySearchReader implements SearchReader {
   private final List<Entry> entries;
   private final Map<String, IndexedDocument> documentsById = new HashMap<>();
+  private final String unindexableId;
   private int referenceCount = 1;
   private IndexReader luceneReader;
 
-  InMemorySearchReader(List<Entry> entries) {
+  InMemorySearchReader(List<Entry> entries, String unindexableId) {
+    this.unindexableId = unindexableId;
     this.entries = entries;
   }
 
@@ -69,6 +71,11 @@ final class InMemorySearchReader implements SearchReader {
   @Override
   public int getDocumentCount() {
     return entries.size();
+  }
+
+  @Override
+  public Optional<String> findUnindexedId() {
+    return Optional.ofNullable(unindexableId).flatMap(this::findDocument).map(IndexedDocument::id);
   }
 
   @Override

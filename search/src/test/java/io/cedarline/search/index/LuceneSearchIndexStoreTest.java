@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -35,6 +36,8 @@ import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.FSDirectory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.platform.commons.support.ReflectionSupport;
 
 class LuceneSearchIndexStoreTest extends SearchIndexStoreContract {
@@ -304,6 +307,31 @@ class LuceneSearchIndexStoreTest extends SearchIndexStoreContract {
       assertThat(scanAll(index))
           .hasSize(documents.size())
           .allMatch(document -> document.version() == 3);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{\"end\": \"never\"}", "{"})
+  void unindexedDocumentIsReportedAfterReopeningUntilItIsReplaced(String source) {
+    IndexSchema schema = TestSchemas.createSchema("{'properties': {'end': {'type': 'keyword'}}}");
+    try (SearchIndex index = store.open(ID)) {
+      upsertDocuments(index, 0, 20);
+      index.upsert(schema, "1", RoutingHash.compute("1"), 99, 3, source.getBytes(UTF_8));
+      index.commit(1, USER_DATA);
+    }
+    try (SearchIndex index = store.open(ID)) {
+      assertThat(findUnindexedId(index)).contains("1");
+      upsertDocuments(index, 0, 2);
+      assertThat(findUnindexedId(index)).isEmpty();
+    }
+  }
+
+  private static Optional<String> findUnindexedId(SearchIndex index) {
+    SearchReader reader = index.refresh();
+    try {
+      return reader.findUnindexedId();
+    } finally {
+      reader.release();
     }
   }
 

@@ -2,7 +2,9 @@ package io.cedarline.shard.host;
 
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.index.IndexDefinition;
+import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.shard.ShardStatus;
+import io.cedarline.shard.ShardView;
 import io.cedarline.shard.state.Generations;
 import io.cedarline.shard.state.RepairRound;
 import io.cedarline.shard.state.ShardState;
@@ -43,7 +45,15 @@ final class StatusReports {
         summary.cleanupPending() || !state.copyJobs().isEmpty(),
         writeBlockReason,
         context.isDiskLow(),
-        state.repair().lastComparedReplica());
+        state.repair().lastComparedReplica(),
+        context.runtime().getFeatureLevel().getCommitted() >= FeatureLevel.THIRD
+            && hasUnindexedDocument(views));
+  }
+
+  private static boolean hasUnindexedDocument(ReplicaViews views) {
+    try (ShardView view = views.tryAcquireActiveView()) {
+      return view != null && view.getReader().findUnindexedId().isPresent();
+    }
   }
 
   private static ShardStatus.@Nullable Rollover describeRollover(
