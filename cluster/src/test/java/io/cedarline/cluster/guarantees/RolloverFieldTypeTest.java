@@ -140,4 +140,30 @@ class RolloverFieldTypeTest {
     fixture.saveDocuments("c", 1, "{'weight': 2.5}");
     assertThat(getProperties(cluster).path("weight").path("type").asText()).isEqualTo("float");
   }
+
+  /** The writes start 2 ms apart, so some wait for their fields when the shard is to begin. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void onlySavedDocumentsAddFieldsAtTheStartOfARollover(int seed) {
+    SimulatedCluster cluster = SimulatedCluster.start(seed, 3);
+    GuaranteeFixture fixture =
+        new GuaranteeFixture(cluster, "{'settings': {'number_of_shards': 1}}");
+    ObjectNode body =
+        parseJson("{\"mappings\": {\"properties\": {\"size\": {\"type\": \"long\"}}}}");
+    cluster.await(fixture.getProcess().getTasks().startRollover(INDEX, body, TIMEOUT));
+    Map<String, CompletableFuture<WriteResult>> writesByField = new TreeMap<>();
+    for (int i = 0; i < 200; i++) {
+      String field = "f" + i;
+      writesByField.put(
+          field, startWrite(fixture, field, "{'size': 'XL', '%s': 1}".formatted(field)));
+      cluster.runFor(Duration.ofMillis(2));
+    }
+
+    writesByField.forEach(
+        (field, write) ->
+            assertThat(TestDocuments.getStatus(cluster.await(write)))
+                .as(field)
+                .isEqualTo(getProperties(cluster).has(field) ? 200 : 400));
+    cluster.awaitState(state -> state.tasks().values().stream().allMatch(Task::isCompleted));
+  }
 }

@@ -250,6 +250,12 @@ final class LocalReplica implements ShardReplica, ShardStateMachine.Observer {
             throw new ShardUnavailableException(
                 "shard [" + getShardId() + "] is splitting or changing its leader", false);
           }
+          // The new generation could reject a write whose fields are already in the mappings.
+          if (command instanceof ShardCommand.BeginRollover
+              && leadership.queue().hasFieldProposals()) {
+            throw new ShardUnavailableException(
+                "shard [" + getShardId() + "] has writes that wait for new fields", false);
+          }
           ShardState pending = leadership.log().getPendingState();
           return leadership
               .log()

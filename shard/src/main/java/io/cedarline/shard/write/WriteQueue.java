@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -80,6 +81,9 @@ public final class WriteQueue {
 
   /** Requests with new fields that wait until a proposal ends. */
   private final List<ClientItem> awaitingFields = new ArrayList<>();
+
+  /** The proposals of new fields whose requests are not answered yet. */
+  private final AtomicInteger openProposalCount = new AtomicInteger();
 
   private final OvertakenRequests overtaken = new OvertakenRequests();
 
@@ -141,6 +145,11 @@ public final class WriteQueue {
     items.add(new BackgroundItem(evaluator, applied, context.getNanoTime()));
     scheduleDrain();
     return applied;
+  }
+
+  /** Returns whether the mappings may have gained fields for a write that is not answered yet. */
+  public boolean hasFieldProposals() {
+    return openProposalCount.get() > 0;
   }
 
   private void scheduleDrain() {
@@ -346,6 +355,8 @@ public final class WriteQueue {
     long byteCount = builder.getByteCount();
     proposedByteCount += byteCount;
     proposingFields.add(item);
+    openProposalCount.incrementAndGet();
+    item.request.getResult().whenComplete((_, _) -> openProposalCount.decrementAndGet());
     extendDefinition(extended, builder.createExtender())
         .whenComplete(
             (_, failure) -> {
