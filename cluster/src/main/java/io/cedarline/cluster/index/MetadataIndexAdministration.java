@@ -24,7 +24,6 @@ import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.common.index.IndexSettings;
 import io.cedarline.common.json.Json;
 import io.cedarline.common.runtime.Clock;
-import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.runtime.Futures;
 import io.cedarline.common.runtime.RequestAge;
 import io.cedarline.search.mapping.IndexSchema;
@@ -154,7 +153,8 @@ public final class MetadataIndexAdministration implements IndexAdministration {
     IndexNames.validateIndexName(name);
     JsonOptions options = new JsonOptions("create index", body, ErrorType.ILLEGAL_ARGUMENT);
     IndexSettings settings =
-        requireNonNullElse(options.find("settings", IndexSettings::parse), IndexSettings.DEFAULT);
+        requireNonNullElse(options.find("settings", IndexSettings::parse), IndexSettings.DEFAULT)
+            .withCreationDefaults(metadata.getState().featureLevel());
     JsonNode mappings = requireNonNullElse(options.find("mappings"), Json.MAPPER.missingNode());
     List<AliasAction> aliases =
         requireNonNullElse(
@@ -250,12 +250,11 @@ public final class MetadataIndexAdministration implements IndexAdministration {
       ClusterState state, IndexMetadata index, boolean refreshes, Deadline deadline) {
     ShardCommand fence =
         new ShardCommand.Fence(state.fenceVersions().getOrDefault(index.uuid(), 0L));
-    // From feature level 2, the state shows a lowered bound, also to a repeated request.
+    // The state shows a lowered bound, also to a repeated request.
     boolean awaitsLeases =
         refreshes
-            && (state.featureLevel() < FeatureLevel.SECOND
-                || state.hasPendingChange(
-                    change -> change.matches(PendingFence.Type.MAX_STALENESS, index.name())));
+            && state.hasPendingChange(
+                change -> change.matches(PendingFence.Type.MAX_STALENESS, index.name()));
     // During a rollover, a shard may enforce either generation, or both.
     IndexDefinition pending = index.pendingDefinition();
     return logInShards(index.definition(), deadline)

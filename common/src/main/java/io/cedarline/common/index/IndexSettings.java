@@ -11,6 +11,7 @@ import com.fasterxml.jackson.databind.node.IntNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.json.Json;
+import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.runtime.TimeValues;
 import java.time.Duration;
 import java.util.List;
@@ -32,6 +33,7 @@ public final class IndexSettings {
   /** Replicas cannot renew the leases of their views often enough for a lower bound. */
   private static final Duration MIN_STALENESS = Duration.ofMillis(200);
 
+  private static final int LATEST_ANALYSIS_VERSION = 2;
   private static final String ANALYSIS_PREFIX = "index.analysis.";
 
   private static final Setting<Integer> SHARD_COUNT =
@@ -45,6 +47,9 @@ public final class IndexSettings {
       Setting.ofDynamic("index.refresh_interval", "1s", IndexSettings::parseInterval);
   private static final Setting<Integer> MAX_RESULT_WINDOW =
       Setting.ofInteger("index.max_result_window", 10_000, 1, 1_000_000, DYNAMIC);
+  // An index of release 0.3.0 or earlier lacks this setting.
+  private static final Setting<Integer> ANALYSIS_VERSION =
+      Setting.ofInteger("index.analysis_version", 1, 1, LATEST_ANALYSIS_VERSION, FIXED);
   private static final Setting<Integer> MAX_NGRAM_DIFF =
       Setting.ofInteger("index.max_ngram_diff", 1, 0, 255, FIXED);
   private static final Setting<Integer> MAX_SHINGLE_DIFF =
@@ -83,6 +88,7 @@ public final class IndexSettings {
               REPLICATION_TYPE,
               REFRESH_INTERVAL,
               MAX_RESULT_WINDOW,
+              ANALYSIS_VERSION,
               MAX_NGRAM_DIFF,
               MAX_SHINGLE_DIFF,
               TOTAL_FIELDS_LIMIT,
@@ -197,6 +203,25 @@ public final class IndexSettings {
     return applyChanges(changes, key -> !key.equals(SHARD_COUNT.key()));
   }
 
+  /**
+   * Returns these settings for a new index, with the latest analysis version unless they have one.
+   */
+  public IndexSettings withCreationDefaults(int featureLevel) {
+    return featureLevel < FeatureLevel.THIRD || flatSettings.has(ANALYSIS_VERSION.key())
+        ? this
+        : updateForRollover(
+            Json.MAPPER.createObjectNode().put(ANALYSIS_VERSION.key(), LATEST_ANALYSIS_VERSION));
+  }
+
+  /** Throws if a node of a cluster at {@code featureLevel} may be unable to read these settings. */
+  public void checkFeatureLevel(int featureLevel) {
+    if (featureLevel < FeatureLevel.THIRD && flatSettings.has(ANALYSIS_VERSION.key())) {
+      throw SettingsTree.createError(
+          "[%s] requires feature level %d, but the cluster is at level %d"
+              .formatted(ANALYSIS_VERSION.key(), FeatureLevel.THIRD, featureLevel));
+    }
+  }
+
   /** Returns the settings after a reshard. */
   public IndexSettings withShardCount(int shardCount) {
     return applyChanges(
@@ -258,6 +283,10 @@ public final class IndexSettings {
   /** Returns a copy of the nested {@code index.analysis} object, or a missing node. */
   public JsonNode getAnalysis() {
     return nestedSettings.path("index").path("analysis").deepCopy();
+  }
+
+  public int getAnalysisVersion() {
+    return get(ANALYSIS_VERSION);
   }
 
   public int getMaxNgramDiff() {

@@ -144,9 +144,16 @@ final class ComponentResolver {
   }
 
   private Filter createFilter(JsonNode reference, Analyzer ruleAnalyzer) {
+    // In OpenSearch, the predefined filter has another max_gram than the default of its type.
+    boolean isPredefinedEdgeNgram =
+        reference.asText().equals("edge_ngram")
+            && !analysis.path("filter").has("edge_ngram")
+            && settings.getAnalysisVersion() > 1;
     return resolve(
         "filter",
-        reference,
+        isPredefinedEdgeNgram
+            ? Json.MAPPER.createObjectNode().put("type", "edge_ngram").put("max_gram", 1)
+            : reference,
         (type, parameters) -> {
           Filter filter = TokenFilters.create(type, parameters, settings, ruleAnalyzer);
           FilterCost cost = FilterCost.of(type, parameters);

@@ -68,6 +68,8 @@ final class TokenFilters {
   static Filter create(
       String type, JsonOptions parameters, IndexSettings settings, Analyzer ruleAnalyzer)
       throws IOException {
+    // Stored terms and positions must stay searchable, so an index keeps its version's filters.
+    boolean isVersion1 = settings.getAnalysisVersion() == 1;
     return switch (type) {
       case "lowercase" ->
           new Filter(NORMALIZING, parameters.getChoice("language", "default", LOWERCASE_FILTERS));
@@ -95,7 +97,9 @@ final class TokenFilters {
         yield new Filter(NORMALIZING, input -> new ElisionFilter(input, effective));
       }
       case "stop" -> {
-        boolean ignoresCase = parameters.getBoolean("ignore_case", false);
+        boolean ignoresCase =
+            parameters.getBoolean("ignore_case", false)
+                && (isVersion1 || parameters.find("stopwords") != null);
         CharArraySet words =
             new CharArraySet(Languages.readStopWords(parameters, "_english_"), ignoresCase);
         yield new Filter(REWRITING, input -> new StopFilter(input, words));
@@ -123,7 +127,7 @@ final class TokenFilters {
               REWRITING,
               parameters.getBoolean("only_on_same_position", false)
                   ? RemoveDuplicatesTokenFilter::new
-                  : UniqueTokenFilter::new);
+                  : input -> new UniqueTokenFilter(input, /* leavesGaps= */ isVersion1));
       case "length" -> {
         int minimum = parameters.getInt("min", 0, 0, Integer.MAX_VALUE);
         int maximum = parameters.getInt("max", Integer.MAX_VALUE, minimum, Integer.MAX_VALUE);
@@ -150,7 +154,10 @@ final class TokenFilters {
       case "shingle" -> createShingle(parameters, settings.getMaxShingleDiff());
       case "cjk_bigram" -> createCjkBigram(parameters);
       case "dictionary_decompounder" -> {
-        CharArraySet words = new CharArraySet(parameters.getStrings("word_list"), true);
+        CharArraySet words =
+            isVersion1
+                ? new CharArraySet(parameters.getStrings("word_list"), true)
+                : readWords(parameters, "word_list", "word_list_case");
         yield new Filter(EXPANDING, input -> new DictionaryCompoundWordTokenFilter(input, words));
       }
       case "synonym" -> new Filter(EXPANDING, Synonyms.create(parameters, ruleAnalyzer, false));

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.index.IndexSettings;
 import io.cedarline.common.json.Json;
+import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.search.analysis.AnalysisBudget;
 import io.cedarline.search.analysis.IndexAnalyzers;
 import io.cedarline.search.parse.JsonOptions;
@@ -49,7 +50,9 @@ public final class AnalyzeRequest {
       throw options.createError("requires [text]");
     }
     IndexAnalyzers analyzers =
-        schema == null ? IndexAnalyzers.of(IndexSettings.DEFAULT) : schema.getAnalyzers();
+        schema == null
+            ? IndexAnalyzers.of(IndexSettings.DEFAULT.withCreationDefaults(FeatureLevel.THIRD))
+            : schema.getAnalyzers();
     StringFieldType field = findField(schema);
     Analyzer analyzer = field == null ? selectAnalyzer(analyzers) : field.getIndexAnalyzer();
     options.rejectUnreadKeys();

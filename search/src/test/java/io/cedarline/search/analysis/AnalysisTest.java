@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.search.mapping.AnalyzeRequest;
 import io.cedarline.search.mapping.IndexSchema;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -28,6 +29,38 @@ class AnalysisTest {
           {'properties': {'title': {'type': 'text', 'analyzer': 'listing'},
                           'brand': {'type': 'keyword', 'normalizer': 'folded'}}}
           """);
+
+  /** The tokens of version 2 are those of OpenSearch 3.5. Each is followed by its position. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          'unique'                              | oak oak desk | oak0 desk2 | oak0 desk1
+          'stop', 'unique'                      | oak a desk   | oak0 desk2 | oak0 desk2
+          'edge_ngram'                          | oak          | o0 oa0     | o0
+          {'type': 'edge_ngram'}                | oak          | o0 oa0     | o0 oa0
+          {'type': 'stop', 'ignore_case': true} | IT desk      | desk1      | IT0 desk1
+          {'type': 'stop', 'ignore_case': true, 'stopwords': '_english_'} | IT desk | desk1 | desk1
+          {'type': 'dictionary_decompounder', 'word_list': ['Top']} | laptop | laptop0 top0 | laptop0
+          """)
+  void indexKeepsTheTokensOfItsAnalysisVersion(
+      String filters, String text, String oldTokens, String newTokens) {
+    String body =
+        "{'tokenizer': 'standard', 'filter': [%s], 'text': '%s'}".formatted(filters, text);
+
+    assertThat(formatTokens(body, "{}")).isEqualTo(oldTokens);
+    assertThat(formatTokens(body, "{'analysis_version': 2}")).isEqualTo(newTokens);
+  }
+
+  private static String formatTokens(String body, String settings) {
+    return AnalyzeRequest.execute(parseJson(body), createSchema(settings, "{}"))
+        .get("tokens")
+        .valueStream()
+        .map(token -> token.get("token").asText() + token.get("position"))
+        .collect(Collectors.joining(" "));
+  }
 
   @ParameterizedTest
   @CsvSource(

@@ -88,7 +88,7 @@ class LinearAnalysisTest {
         IntStream.range(0, 1_000_000).mapToObj(Integer::toString).collect(Collectors.joining(" "));
     int termCount = 0;
     WhitespaceTokenizer tokenizer = new WhitespaceTokenizer();
-    TokenStream stream = new UniqueTokenFilter(tokenizer);
+    TokenStream stream = new UniqueTokenFilter(tokenizer, /* leavesGaps= */ false);
     for (int i = 0; i <= 2_000_000; i++) {
       tokenizer.setReader(Reader.of(i == 0 ? longValue : "a"));
       stream.reset();
