@@ -399,4 +399,20 @@ class StorefrontIT {
     assertError(
         send("POST", "/_search/scroll", "{'scroll_id':'abc'}"), 400, "illegal_argument_exception");
   }
+
+  @Test
+  void dryRunOfRolloverListsChangesAndStartsNothing() throws Exception {
+    loadProducts("previewed", 2);
+    String body = "{'mappings':{'properties':{'seller':null,'title':{'analyzer':'german'}}}}";
+
+    assertFields(
+        post("/previewed/_rollover?dry_run", body),
+        """
+        {"dry_run": true, "changes": [
+          {"path": "mappings.properties.seller", "before": {"type": "keyword"}, "after": null},
+          {"path": "mappings.properties.title.analyzer", "before": null, "after": "german"}]}
+        """);
+    // A running rollover would refuse this request.
+    send("PUT", "/previewed/_mapping", "{'properties':{'title':{'type':'text'}}}").requireSuccess();
+  }
 }

@@ -17,6 +17,7 @@ import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.common.index.IndexSettings;
 import io.cedarline.common.runtime.Clock;
 import io.cedarline.common.runtime.EventLoop;
+import io.cedarline.search.mapping.DefinitionChange;
 import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.search.parse.JsonOptions;
 import java.time.Duration;
@@ -67,7 +68,19 @@ public final class TaskService {
         timeout);
   }
 
-  private static IndexDefinition deriveGeneration(IndexMetadata index, ObjectNode body) {
+  /** Returns what {@link #startRollover} would change. It checks no document. */
+  public CompletableFuture<List<DefinitionChange>> previewRollover(
+      String indexName, ObjectNode body, Duration timeout) {
+    return metadata
+        .readLatestState(timeout)
+        .thenApply(state -> IndexNames.resolveForWrite(state, indexName))
+        .thenApplyAsync(
+            index ->
+                DefinitionChange.listChanges(index.definition(), deriveGeneration(index, body)),
+            editor.executor());
+  }
+
+  private IndexDefinition deriveGeneration(IndexMetadata index, ObjectNode body) {
     JsonOptions options = new JsonOptions("rollover", body, ErrorType.ILLEGAL_ARGUMENT);
     JsonNode settingChanges = options.find("settings");
     JsonNode mappings = options.find("mappings");
@@ -77,6 +90,7 @@ public final class TaskService {
         settingChanges == null
             ? index.parseSettings()
             : index.parseSettings().updateForRollover(settingChanges);
+    settings.checkFeatureLevel(metadata.getState().featureLevel());
     return new IndexDefinition(
         active.name(),
         active.uuid(),

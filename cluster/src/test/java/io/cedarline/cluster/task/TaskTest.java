@@ -162,7 +162,7 @@ class TaskTest {
     String expected =
         """
         {"dynamic": "strict", "properties": {
-          "title": {"type": "text", "analyzer": "english", "fields": {"raw": {"type": "keyword"}}},
+          "title": {"type": "text", "analyzer": "english", "norms": false, "fields": {"raw": {"type": "keyword"}}},
           "offers": {"type": "nested", "properties": {"color": {"type": "keyword"}, "price": {"type": "double"}}},
           "category": {"type": "keyword"}}}
         """;

@@ -162,10 +162,16 @@ public final class IndexSchema {
    */
   public String deriveMappings(IndexSettings newSettings, @Nullable JsonNode update) {
     JsonNode current = parseMappingsJson();
-    return normalizeMappings(
-        newSettings,
-        update == null ? current : MappingOverlay.applyUpdate(current, update),
-        new DefinitionValidator(this));
+    JsonNode next = update == null ? current : MappingOverlay.applyUpdate(current, update);
+    try {
+      return normalizeMappings(newSettings, next, new DefinitionValidator(this));
+    } catch (CedarlineException e) {
+      // The reason may name a parameter that the request does not contain.
+      throw new CedarlineException(
+          e.getType(),
+          e.getReason() + "; a rollover keeps omitted parameters, and [null] resets one",
+          e);
+    }
   }
 
   private String validateMappings(ObjectNode canonicalMappings) {
@@ -184,7 +190,7 @@ public final class IndexSchema {
             definition.version(),
             definition.generation(),
             definition.settingsJson(),
-            MappingOverlay.applyUpdate(parseMappingsJson(), earlier.parseMappingsJson())
+            MappingOverlay.addMissingFields(earlier.parseMappingsJson(), parseMappingsJson())
                 .toString()));
   }
 

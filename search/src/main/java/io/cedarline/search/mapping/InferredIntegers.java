@@ -49,11 +49,15 @@ public final class InferredIntegers {
     return definition.path(META).has(MARKER);
   }
 
+  static void removeMarker(JsonNode definition) {
+    if (hasMarker(definition) && definition.withObjectProperty(META).without(MARKER).isEmpty()) {
+      ((ObjectNode) definition).remove(META);
+    }
+  }
+
   /** Returns {@code mappings} after removing the markers, which OpenSearch's mappings lack. */
   public static JsonNode removeMarkers(JsonNode mappings) {
-    if (hasMarker(mappings) && mappings.withObjectProperty(META).without(MARKER).isEmpty()) {
-      ((ObjectNode) mappings).remove(META);
-    }
+    removeMarker(mappings);
     mappings.path("properties").forEach(InferredIntegers::removeMarkers);
     mappings.path("fields").forEach(InferredIntegers::removeMarkers);
     return mappings;

@@ -7,8 +7,8 @@ import java.util.List;
 
 /**
  * Applies the {@code mappings} of a rollover to the current ones. Unlike a mapping update, it may
- * redefine a field, and remove a field or parameter with null. Fields, multi-fields and parameters
- * of objects that it omits are kept. {@link MappingNormalizer} reports whatever is malformed.
+ * redefine a field, and remove a field or parameter with null. Whatever it omits is kept. {@link
+ * MappingNormalizer} reports whatever is malformed.
  */
 final class MappingOverlay {
   private static final String PROPERTIES = "properties";
@@ -23,10 +23,13 @@ final class MappingOverlay {
     if (!update.isObject()) {
       return update;
     }
-    ObjectNode result = Json.MAPPER.createObjectNode();
-    if (current instanceof ObjectNode kept && isObject(current) == isObject(update)) {
-      result.setAll(isObject(current) ? kept : kept.retain(FIELDS));
-    }
+    boolean statesKind = update.has("type") || update.has(PROPERTIES);
+    ObjectNode result =
+        current instanceof ObjectNode kept && (!statesKind || isObject(kept) == isObject(update))
+            ? kept
+            : Json.MAPPER.createObjectNode();
+    boolean isInferred = InferredIntegers.hasMarker(result);
+    InferredIntegers.removeMarker(result);
     update.forEachEntry(
         (key, value) -> {
           if (value.isNull()) {
@@ -37,9 +40,12 @@ final class MappingOverlay {
             value.forEachEntry(
                 (name, child) -> applyChild(children, FieldPaths.splitNames(name), child));
           } else {
-            result.set(key, value);
+            result.set(key, value.deepCopy());
           }
         });
+    if (isInferred) {
+      InferredIntegers.addMarker(result);
+    }
     return result;
   }
 
@@ -50,15 +56,36 @@ final class MappingOverlay {
       children.remove(name);
     } else if (names.size() == 1) {
       children.set(name, applyUpdate(current, update));
-    } else if (isObject(current)) {
+    } else if (isObject(current) || current.path(FIELDS).has(names.get(1))) {
       ObjectNode implied = Json.MAPPER.createObjectNode();
-      implied.putObject(PROPERTIES).set(String.join(".", names.subList(1, names.size())), update);
+      implied
+          .putObject(isObject(current) ? PROPERTIES : FIELDS)
+          .set(String.join(".", names.subList(1, names.size())), update);
       children.set(name, applyUpdate(current, implied));
     } else {
       throw FieldType.createError(
           "cannot map [%s], because [%s] is not an object"
               .formatted(String.join(".", names), name));
     }
+  }
+
+  /**
+   * Returns {@code target} after adding the fields that only {@code source} has. Both are
+   * canonical.
+   */
+  static JsonNode addMissingFields(JsonNode target, JsonNode source) {
+    for (String section : List.of(PROPERTIES, FIELDS)) {
+      source
+          .path(section)
+          .forEachEntry(
+              (name, child) -> {
+                JsonNode existing = target.withObjectProperty(section).putIfAbsent(name, child);
+                if (existing != null) {
+                  addMissingFields(existing, child);
+                }
+              });
+    }
+    return target;
   }
 
   private static boolean isObject(JsonNode definition) {

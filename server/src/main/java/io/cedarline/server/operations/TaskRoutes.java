@@ -30,11 +30,13 @@ import org.jspecify.annotations.Nullable;
 public record TaskRoutes(TaskService tasks) {
   public void register(Router router) {
     addStartRoute(router, "/{index}/_reshard", this::startReshard);
-    addStartRoute(
-        router,
-        "/{index}/_rollover",
-        (index, request) ->
-            tasks.startRollover(index, request.parseJsonBody(), parseTimeout(request)));
+    router.add(
+        Route.of(Role.ADMIN, POST)
+            .at("/{index}/_rollover")
+            .withParameters(TIMEOUT_PARAMETERS)
+            .withParameters("wait_for_completion", "dry_run")
+            .withBody()
+            .handledBy(this::handleRollover));
     addStartRoute(router, "/{index}/_repair", this::startRepair);
     router.add(Route.of(Role.MONITOR, GET).at("/_tasks").handledBy(this::listTasks));
     router.add(
@@ -69,6 +71,25 @@ public record TaskRoutes(TaskService tasks) {
                     : RestResponse.ofJson(
                             200, Json.MAPPER.createObjectNode().put("task", task.id()))
                         .toFuture());
+  }
+
+  private CompletableFuture<RestResponse> handleRollover(RestRequest request) {
+    if (!request.getParameters().getBoolean("dry_run", false)) {
+      return startTask(
+          request,
+          (index, _) -> tasks.startRollover(index, request.parseJsonBody(), parseTimeout(request)));
+    }
+    return tasks
+        .previewRollover(
+            request.getPathParameter("index"), request.parseJsonBody(), parseTimeout(request))
+        .thenApply(
+            changes ->
+                RestResponse.ofJson(
+                    200,
+                    Json.MAPPER
+                        .createObjectNode()
+                        .put("dry_run", true)
+                        .putPOJO("changes", changes)));
   }
 
   private CompletableFuture<Task> startReshard(String index, RestRequest request) {

@@ -1,0 +1,68 @@
+package io.cedarline.search.mapping;
+
+import static io.cedarline.search.mapping.TestSchemas.createSchema;
+import static io.cedarline.search.mapping.TestSchemas.parseJson;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cedarline.common.index.IndexDefinition;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class MappingOverlayTest {
+  private static final IndexSchema SCHEMA =
+      createSchema(
+          """
+          {'properties': {'price': {'type': 'long', 'index': false},
+            'title': {'type': 'text', 'analyzer': 'english', 'search_analyzer': 'stop',
+              'fields': {'de': {'type': 'text', 'analyzer': 'german', 'norms': false}}}}}
+          """);
+
+  private static IndexDefinition applyProperties(String properties) {
+    return SCHEMA
+        .getDefinition()
+        .withMappings(
+            SCHEMA.deriveMappings(
+                SCHEMA.getSettings(), parseJson("{'properties': {" + properties + "}}")));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          'title': {'type': 'text', 'fields': {'de': {'type': 'text', 'analyzer': 'dutch'}}} | title.fields.de.analyzer german>dutch
+          'title': {'fields': {'de': {'analyzer': 'dutch'}}} | title.fields.de.analyzer german>dutch
+          'title.de': {'analyzer': 'dutch'}  | title.fields.de.analyzer german>dutch
+          'title': {'search_analyzer': null} | title.search_analyzer stop>
+          'price': {'type': 'double'}        | price.type long>double
+          'price': {'index': true}           | price.index false>
+          """)
+  void changesOnlyTheStatedParameter(String properties, String expectedChange) {
+    assertThat(DefinitionChange.listChanges(SCHEMA.getDefinition(), applyProperties(properties)))
+        .map(
+            change ->
+                change.path() + " " + change.before().asText() + ">" + change.after().asText())
+        .containsExactly("mappings.properties." + expectedChange);
+  }
+
+  @Test
+  void refusesATypeThatLacksAKeptParameter() {
+    assertThatThrownBy(() -> applyProperties("'title.de': {'type': 'keyword'}"))
+        .hasMessageContainingAll("[analyzer]", "[null] resets");
+    assertThat(applyProperties("'title.de': {'type': 'keyword', 'analyzer': null}").mappingsJson())
+        .contains("\"de\":{\"type\":\"keyword\"}");
+  }
+
+  @Test
+  void pinnedFieldGainsNoLaterParameter() {
+    IndexSchema earlier =
+        createSchema("{'properties': {'title': {'type': 'text', 'analyzer': 'english'}}}");
+
+    assertThat(SCHEMA.keepFieldsOf(earlier).getDefinition().mappingsJson())
+        .contains("price", "german")
+        .doesNotContain("search_analyzer");
+  }
+}
