@@ -34,7 +34,7 @@ def main() -> str | None:
             uses_deposed_broker = choice_is_forced.is_set() and client_id.startswith("admin")
             if api_key == METADATA and uses_deposed_broker != (node_id == 1):
                 raise ConnectionResetError
-            if api_key == END_TXN and len(kafka.relays) == 1 and segment.stat().st_size:
+            if api_key == END_TXN and len(kafka.relays) == 1 and b"price" in segment.read_bytes():
                 kafka.relays[0].kill()
 
         return filter_request
