@@ -104,6 +104,10 @@ record HistogramAggregation(
     ValueSource source = new ValueSource(values, context);
     BucketTable buckets = new BucketTable(context, children);
     ValueFormat format = source.getFormat();
+    Rounding valueRounding =
+        source.isScaledFloat() && rounding instanceof NumberRounding numbers
+            ? numbers.withDecimalTolerance()
+            : rounding;
     long firstCode = findFirstAllowedCode(format);
     long lastCode = findLastAllowedCode(format);
     return new Aggregator() {
@@ -115,7 +119,7 @@ record HistogramAggregation(
             () -> openSingleLeaf(leaf, collector),
             run -> {
               for (int i = 0; i < run.count; i++) {
-                run.codes[i] = rounding.findBucket(run.numbers[i]);
+                run.codes[i] = valueRounding.findBucket(run.numbers[i]);
               }
               collector.collectRun(run, firstCode, lastCode);
             });
@@ -127,7 +131,7 @@ record HistogramAggregation(
         return (doc, owner) -> {
           long previousCode = Long.MIN_VALUE;
           for (int i = numbers.advance(doc); i > 0; i--) {
-            long code = rounding.findBucket(numbers.nextDouble());
+            long code = valueRounding.findBucket(numbers.nextDouble());
             if (code != previousCode && code >= firstCode && code <= lastCode) {
               collector.collect(doc, owner, code);
             }

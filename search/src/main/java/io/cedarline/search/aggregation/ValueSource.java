@@ -78,6 +78,10 @@ final class ValueSource {
     return field instanceof NumberFieldType number ? number.roundToPrecision(bound) : bound;
   }
 
+  boolean isScaledFloat() {
+    return field != null && field.getTypeName().equals("scaled_float");
+  }
+
   /** Returns whether the codes of a {@link ValueRun} are its numbers. */
   boolean isIntegral() {
     return field instanceof NumericFieldType type && type.isIntegral();

@@ -74,7 +74,7 @@ class TextQueryBuilder extends QueryBuilder {
       case BOOLEAN -> createBooleanQuery(name, text, occur);
       case BOOLEAN_PREFIX -> {
         Query query = createBooleanQuery(name, text, occur);
-        yield query != null && endsInToken(text)
+        yield query != null && field instanceof StringFieldType && endsInToken(text)
             ? replaceLastTermWithPrefix(query, lastTerm)
             : query;
       }

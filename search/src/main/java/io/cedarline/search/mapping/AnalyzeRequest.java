@@ -56,6 +56,10 @@ public final class AnalyzeRequest {
     StringFieldType field = findField(schema);
     Analyzer analyzer = field == null ? selectAnalyzer(analyzers) : field.getIndexAnalyzer();
     options.rejectUnreadKeys();
+    // As in OpenSearch, a built-in analyzer has no position gap outside an index.
+    boolean hasGap =
+        schema != null || CHAIN_KEYS.stream().anyMatch(key -> options.find(key) != null);
+    int defaultGap = hasGap ? TextFieldType.DEFAULT_POSITION_GAP : 0;
     for (String text : texts) {
       try (TokenStream stream = analyzer.tokenStream("", text)) {
         appendTokens(stream);
@@ -64,10 +68,7 @@ public final class AnalyzeRequest {
       } catch (StackOverflowError _) {
         throw options.createError("has a pattern that overflows the stack on this [text]");
       }
-      position +=
-          field instanceof TextFieldType type
-              ? type.getPositionGap()
-              : TextFieldType.DEFAULT_POSITION_GAP;
+      position += field instanceof TextFieldType type ? type.getPositionGap() : defaultGap;
     }
   }
 

@@ -313,4 +313,22 @@ class AggregationExamplesTest {
     assertThat(result).isEqualTo(aggregate(NODES, terms.formatted("")));
     assertThat(result.findValuesAsText("key")).containsExactly("a", "b");
   }
+
+  @Test
+  void scaledFloatAtABucketBoundStartsThatBucket() {
+    TestNodes nodes =
+        new TestNodes()
+            .addNode(
+                "{'price': {'type': 'scaled_float', 'scaling_factor': 100}}",
+                IntStream.range(-500, 2000)
+                    .mapToObj(cents -> "{'price': " + cents / 100.0 + "}")
+                    .toArray(String[]::new));
+
+    for (String offset : List.of("0", "0.15")) {
+      JsonNode result =
+          aggregate(
+              nodes, "'histogram': {'field': 'price', 'interval': 0.05, 'offset': " + offset + "}");
+      assertThat(result.findValuesAsText("doc_count")).hasSize(500).containsOnly("5");
+    }
+  }
 }

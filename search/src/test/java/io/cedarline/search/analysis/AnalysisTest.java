@@ -148,4 +148,13 @@ class AnalysisTest {
                 AnalyzeRequest.execute(parseJson("{'text': '" + "a ".repeat(10_001) + "'}"), null))
         .hasMessageContaining("more than 10000 tokens");
   }
+
+  @Test
+  void builtInAnalyzerHasAPositionGapOnlyInAnIndex() {
+    String body = "{'analyzer': 'standard', 'text': ['x', 'y']}";
+
+    assertThat(AnalyzeRequest.execute(parseJson(body), null).findValuesAsText("position"))
+        .containsExactly("0", "1");
+    assertThat(formatTokens(body, "{}")).isEqualTo("x0 y101");
+  }
 }

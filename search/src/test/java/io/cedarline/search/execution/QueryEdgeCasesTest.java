@@ -29,6 +29,8 @@ class QueryEdgeCasesTest {
           """
           {'bool': {'must_not': {'term': {'title': 'oak'}}, 'minimum_should_match': 1}} | [b]
           {'multi_match': {'query': ''}} | []
+          {'multi_match': {'query': '20', 'type': 'bool_prefix'}} | [b]
+          {'match_bool_prefix': {'price': '2'}} | []
           {'multi_match': {'query': '', 'type': 'cross_fields'}} | []
           {'range': {'price': {'gte': 19.994}}} | [a, b]
           {'range': {'price': {'gt': 19.996}}} | []
