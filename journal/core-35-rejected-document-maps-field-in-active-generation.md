@@ -15,3 +15,13 @@ Found by a model tester, on real processes; see [its findings](findings/last-fix
 - **Cost.** Such a rejection takes a read of the metadata instead of a change.
 - **Limit.** By the code, a shard that begins the rollover between a document's proposal and its second evaluation can still reject it after
   its fields are stored.
+
+## Outcome: the start of a rollover
+
+A shard's leader now refuses `BeginRollover`, which is retried, while a write that has proposed fields is unanswered. So a write is evaluated under the same generations before and after its proposal.
+If it does not fit the new mappings, it is saved, and the rollover fails and names it, like any earlier document.
+
+Making the proposal conditional on the metadata's rollover state was rejected on paper: the rollover can begin just after the proposal is stored, and still precede the second evaluation.
+
+An unbroken stream of new fields delays the start; `index.mapping.total_fields.limit` bounds it. A write whose leader changes after its proposal can still leave its fields behind, with or without a rollover.
+The test is `RolloverFieldTypeTest.onlySavedDocumentsAddFieldsAtTheStartOfARollover`.

@@ -41,3 +41,8 @@ the others, which are promised to continue. No implementation keeps all three pr
 
 Asking every reachable shard for its definition would help a node that reaches the written shard but not the metadata leader. That was not built: from feature level 2,
 a tunnel ends such a state within seconds.
+
+## Outcome
+
+The read is refused after all, but only where it has mappings: `GET _mapping` and `GET /{index}` need the lease or the metadata leader. `HEAD`, `_settings` and `_alias` are still confirmed by a shard.
+`load` passes `local=true`, and `backup` uses neither route, so metadata-6 does not return. The caller now chooses between a current answer and an available one.
