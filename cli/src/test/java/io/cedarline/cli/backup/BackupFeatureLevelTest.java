@@ -45,7 +45,7 @@ class BackupFeatureLevelTest {
         .as("%s", cluster.output)
         .isZero();
 
-    assertThat(cluster.changesByPath).containsKey("/_restore/target/_finish");
+    assertThat(cluster.changesByPath.keySet()).endsWith("/_restore/target/_finish");
   }
 
   @ParameterizedTest

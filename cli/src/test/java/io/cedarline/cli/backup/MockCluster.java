@@ -12,8 +12,9 @@ import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.extension.AfterEachCallback;
@@ -24,7 +25,7 @@ import picocli.CommandLine;
 /** Answers the backup and the restore of an empty index {@code items}, and records each change. */
 final class MockCluster implements BeforeEachCallback, AfterEachCallback {
   final AtomicInteger level = new AtomicInteger(3);
-  final Map<String, JsonNode> changesByPath = new ConcurrentHashMap<>();
+  final Map<String, JsonNode> changesByPath = Collections.synchronizedMap(new LinkedHashMap<>());
   final StringWriter output = new StringWriter();
   volatile int levelAfterFirstDescription;
 

@@ -39,7 +39,7 @@ public final class FenceCommands {
 
   /**
    * Records that every shard of an index has logged the fence {@code version}, which completes the
-   * changes that await no search lease. Needs feature level 2.
+   * changes that await no search lease.
    */
   public record CompleteLoggedChanges(UUID indexUuid, long version) implements ControllerCommand {
     @Override

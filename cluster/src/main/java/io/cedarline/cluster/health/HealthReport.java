@@ -13,8 +13,7 @@ import java.util.List;
 /**
  * One node's answer to a health request. It maps to JSON.
  *
- * @param problems why the cluster cannot rely on this node, as predicates of a sentence; empty
- *     below feature level 2
+ * @param problems why the cluster cannot rely on this node, as predicates of a sentence
  */
 record HealthReport(
     NodeReport status,

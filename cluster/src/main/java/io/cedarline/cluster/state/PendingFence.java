@@ -22,9 +22,9 @@ public record PendingFence(
     ALIAS,
     CONSUMER,
     CREDENTIAL,
-    /** A request changed the mappings or settings, or added an alias. From feature level 2. */
+    /** A request changed the mappings or settings, or added an alias. */
     DEFINITION,
-    /** A request lowered the duration of search leases. From feature level 2. */
+    /** A request lowered the duration of search leases. */
     MAX_STALENESS;
 
     public String getApiName() {

@@ -61,7 +61,6 @@ class TunnelTest {
 
   private NettyTransport startNode(String name) throws IOException {
     FeatureLevel level = new FeatureLevel(LevelRange.SUPPORTED);
-    level.recordCommitted(FeatureLevel.SECOND);
     NettyTransport node =
         new NettyTransport(TransportConfig.of("test", new NodeId(name), null, 1), level);
     for (Lane lane : Lane.values()) {

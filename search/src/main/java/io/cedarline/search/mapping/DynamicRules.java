@@ -71,7 +71,7 @@ final class DynamicRules {
             .putObject("fields")
             .putObject("keyword")
             .put("type", "keyword")
-            .put("ignore_above", 256);
+            .put("ignore_above", KeywordFieldType.DYNAMIC_IGNORE_ABOVE);
       }
     }
     if (detection.type().equals("long")) {

@@ -46,7 +46,7 @@ public sealed interface ShardCommand {
 
   /**
    * Logs a pull client's {@code acknowledgement}. Fails with a 400 if {@code epochIds} show that it
-   * follows events that the shard has lost. Needs feature level 2.
+   * follows events that the shard has lost.
    */
   record CommitCursor(Acknowledge acknowledgement, RangePositions epochIds)
       implements ShardCommand {}
@@ -60,7 +60,7 @@ public sealed interface ShardCommand {
 
   /**
    * Like {@link SetCursorLimit}, but also lowers a push consumer's acknowledged positions to at
-   * most {@code position}. Fails with a 409 if that is below the trim floor. Needs feature level 2.
+   * most {@code position}. Fails with a 409 if that is below the trim floor.
    */
   record RewindConsumer(UUID consumerUuid, long position, CursorLimit limit)
       implements ShardCommand {}
@@ -73,7 +73,7 @@ public sealed interface ShardCommand {
 
   /**
    * Makes the committed positions of {@code range} the start of the cursors with {@code
-   * firstReadId}, where they have none yet. Needs feature level 2.
+   * firstReadId}, where they have none yet.
    */
   record RecordReadStart(UUID consumerUuid, long firstReadId, HashRange range)
       implements ShardCommand {}
@@ -112,14 +112,12 @@ public sealed interface ShardCommand {
    */
   record BeginImport(long firstSequence, long keyWatermark) implements ShardCommand {}
 
-  /**
-   * Adds a period of the source's mappings to a restore, before its rows. Needs feature level 2.
-   */
+  /** Adds a period of the source's mappings to a restore, before its rows. */
   record ImportMappings(RangePeriod period) implements ShardCommand {}
 
   /**
    * Logs a consumer's {@code events} from a backup, if the restore is in progress and {@code
-   * pageNumber} is higher than that of every earlier page. Needs feature level 2.
+   * pageNumber} is higher than that of every earlier page.
    */
   record ImportEvents(long pageNumber, UUID consumerUuid, List<Event> events)
       implements ShardCommand {}
