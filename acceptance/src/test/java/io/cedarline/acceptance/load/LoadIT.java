@@ -140,35 +140,24 @@ class LoadIT {
   }
 
   @Test
-  void identicalRowsWithoutIdsAreEachLoadedOnceAlsoFromAChangedFile() throws Exception {
+  void identicalRowsWithoutIdsAreEachLoadedOnceThroughAKill() throws Exception {
     writeFile(10);
     killLoad(true, "--bulk-size=20", "--concurrency=3");
     assertExit(runLoad(), 0, "1,000 written");
     Files.writeString(file, "s0,0\ns1,many\n", StandardOpenOption.APPEND);
-    assertExit(runLoad(), 1, "has changed");
+    assertExit(runLoad("--restart"), 1, "--append");
+    assertExit(runLoad("--append"), 1, "1,001 of 1,002 rows repeat");
+    Files.writeString(file, "sku,n\ns0,0\ns1,many\n");
     assertExit(
-        runLoad("--restart"), 3, "Rejected line 1003", "1 written, 1,000 unchanged, 1 rejected");
+        runLoad("--append", "--allow-duplicates"),
+        3,
+        "Rejected line 3",
+        "1 written, 0 unchanged, 1 rejected");
 
     assertThat(feed.readAvailableEvents()).hasSize(ROW_COUNT + 1);
     assertThat(
             cluster.getClient().get("/" + index + "/_count").requireSuccess().get("count").asInt())
         .isEqualTo(ROW_COUNT + 1);
-  }
-
-  @Test
-  void aTypeFromADynamicTemplateChangesNoDerivedId() throws Exception {
-    sendRequest(
-        "PUT",
-        "/" + index + "/_mapping",
-"""
-{"dynamic_templates": [{"n": {"match": "n", "mapping": {"type": "keyword"}}}]}
-""");
-    writeFile(ROW_COUNT);
-    killLoad(true, "--bulk-size=20", "--concurrency=3");
-    assertExit(runLoad(), 0, "1,000 written");
-    Files.writeString(file, "s1,many\n", StandardOpenOption.APPEND);
-    assertExit(runLoad("--restart"), 0, "1 written, 1,000 unchanged");
-    assertThat(feed.readAvailableEvents()).hasSize(ROW_COUNT + 1);
   }
 
   @Test
@@ -178,9 +167,12 @@ class LoadIT {
     try (Stream<Path> files = Files.walk(directory.resolve("state"))) {
       Path path = files.filter(each -> each.toString().endsWith(".checkpoint")).toList().getFirst();
       Codec<ObjectNode> codec = Codec.ofJson(ObjectNode.class);
-      ObjectNode checkpoint = new AtomicFile<>(new FileSystemDisk(), path, 2, codec).read();
+      ObjectNode checkpoint = new AtomicFile<>(new FileSystemDisk(), path, 3, codec).read();
+      checkpoint
+          .put("path", file.toString())
+          .set("options", checkpoint.at("/state/record/options"));
       new AtomicFile<>(new FileSystemDisk(), path, 1, codec)
-          .write(checkpoint.without(List.of("state", "alias")));
+          .write(checkpoint.without(List.of("state", "alias", "rejectedBytes")));
     }
     assertExit(runLoad("--id-field=sku"), 0, "Resuming", "1,000 written");
     assertThat(feed.readAvailableEvents()).hasSize(ROW_COUNT);
@@ -243,45 +235,6 @@ class LoadIT {
   }
 
   @Test
-  void aWholeFirstValueDoesNotSelectTheTemplateOfAFieldWithFractions() throws Exception {
-    sendRequest(
-        "PUT",
-        "/" + index + "/_mapping",
-"""
-{"dynamic_templates": [
-  {"a": {"match": "a*", "match_mapping_type": "double", "mapping": {"type": "scaled_float", "scaling_factor": 100}}},
-  {"b": {"match": "b*", "match_mapping_type": "long", "mapping": {"type": "integer"}}},
-  {"c": {"match": "c*", "mapping": {"type": "{dynamic_type}"}}}]}
-""");
-    assertExit(restartLoad("a.csv", "_id,a,b,c\n1,20.00,20,20\n1,19.99,0.5,0.5\n"), 0, "2 written");
-    assertExit(
-        restartLoad("a.ndjson", "{\"_id\":\"1\",\"a2\":20}\n{\"_id\":\"1\",\"a2\":19.99}\n"),
-        0,
-        "2 written");
-    assertThat(
-            sendRequest("GET", "/" + index + "/_mapping", null)
-                .findPath("properties")
-                .findValuesAsText("type"))
-        .containsExactlyInAnyOrder("scaled_float", "scaled_float", "float", "float");
-  }
-
-  @Test
-  void mapsAFieldWithFractionsAndItsCopyTargetBeforeAWholeFirstValue() throws Exception {
-    sendRequest(
-        "PUT",
-        "/" + index + "/_mapping",
-"""
-{"properties": {"offers": {"type": "nested"}},
- "dynamic_templates": [{"prices": {"match": "price", "mapping": {"copy_to": "offers.amounts"}}}]}
-""");
-    String content = "{\"offers\":[{\"price\":20},{\"price\":19.99}]}\n";
-    assertExit(restartLoad("a.ndjson", content), 0, "1 written");
-    JsonNode offers = sendRequest("GET", "/" + index + "/_mapping", null).findPath("offers");
-    assertThat(offers.findValuesAsText("type"))
-        .containsExactlyInAnyOrder("nested", "double", "double");
-  }
-
-  @Test
   void failsIfTheIndexIsDeleted() throws Exception {
     writeFile(ROW_COUNT);
     sendRequest("DELETE", "/_feed/" + index, null);
@@ -340,25 +293,13 @@ class LoadIT {
               FaultProxy.forwardExchange(cluster, exchange);
             });
     assertExit(runLoadThrough(proxy), 0, "1,000 written");
-    assertExit(runLoad(), 1, "has changed");
-    assertExit(runLoad("--restart"), 0, "1 written, 1,000 unchanged");
+    assertExit(runLoad(), 1, "--append");
+    assertExit(runLoad("--append"), 1, "1,001 of 1,001 rows repeat");
   }
 
   private Result restartLoad(String fileName, String content) throws Exception {
     file = Files.writeString(directory.resolve(fileName), content);
     return runLoad("--restart");
-  }
-
-  @Test
-  void filesKeepTheirDerivedIdsAfterHavingTheSameContent() throws Exception {
-    assertExit(restartLoad("north.csv", "title\nlamp\n"), 0, "1 written");
-    assertExit(restartLoad("south.csv", "title\nchair\ndesk\n"), 0, "2 written");
-    assertExit(restartLoad("north.csv", "title\n"), 0, "0 rows");
-    assertExit(restartLoad("south.csv", "title\n"), 0, "0 rows");
-    assertExit(restartLoad("south.csv", "title\nchair\ndesk\nlamp\n"), 0, "1 written, 2 unchanged");
-    assertExit(restartLoad("north.csv", "title\nchair\ndesk\nlamp\n"), 1, "south.csv");
-    assertExit(runLoad("--restart", "--uncertain-rows=resend"), 0, "2 written, 1 unchanged");
-    assertExit(runLoad(), 0, "nothing is sent");
   }
 
   @Test
@@ -395,20 +336,6 @@ class LoadIT {
     file = firstExport;
     assertExit(runLoad("--id-field=sku"), 0, "Resuming", "1,000 written");
     assertThat(feed.readAvailableEvents()).hasSize(ROW_COUNT + 1);
-  }
-
-  @Test
-  void aRestartLoadsValuesThatTheFirstColumnTypesCannotRepresent() throws Exception {
-    sendRequest(
-        "PUT",
-        "/" + index + "/_mapping",
-"""
-{"dynamic_templates": [{"zip": {"match": "zip", "mapping": {"type": "keyword"}}}]}
-""");
-    String prefix = "zip;region\n90210;NA\n";
-    assertExit(restartLoad("a.csv", prefix + "2134;NA\n"), 0, "2 written");
-    assertExit(restartLoad("a.csv", prefix + "02134;NA\n"), 0, "1 written, 1 unchanged");
-    assertExit(restartLoad("a.csv", prefix + "02134;1.200\n"), 0, "1 written, 1 unchanged");
   }
 
   @Test

@@ -5,10 +5,12 @@ import static io.cedarline.acceptance.load.LoadFixture.createName;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpHandlers;
+import io.cedarline.acceptance.fixture.CommandProcess;
 import io.cedarline.acceptance.fixture.CommandProcess.Result;
 import io.cedarline.acceptance.fixture.FeedReader;
 import io.cedarline.acceptance.fixture.TestCluster;
@@ -19,16 +21,15 @@ import io.cedarline.common.json.Json;
 import io.cedarline.storage.disk.AtomicFile;
 import io.cedarline.storage.disk.FileSystemDisk;
 import java.io.IOException;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.codec.digest.DigestUtils;
@@ -38,15 +39,14 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which rows and files count as loaded before, also by release 0.2.0. */
 class LoadIdentityIT {
   private static final String DATE_PATTERN = "yyyy-MM-dd HH:mm z";
   private static final String DATE_OPTION = "--date-format=" + DATE_PATTERN;
-
-  private static final String RESEND = "--uncertain-rows=resend";
-  private static final String SKIP = "--uncertain-rows=skip";
+  private static final String APPEND = "--append";
+  private static final String ALLOW_DUPLICATES = "--allow-duplicates";
+  private static final String RESTART = "--restart";
 
   @RegisterExtension static final TestCluster cluster = new TestCluster(1);
 
@@ -61,10 +61,7 @@ class LoadIdentityIT {
   void createIndex() throws IOException {
     directory = directory.toRealPath();
     loads = new LoadFixture(cluster, directory);
-    feed =
-        loads.createIndex(
-            index,
-            "{'dynamic_templates': [{'code': {'match': 'code', 'mapping': {'type': 'keyword'}}}]}");
+    feed = loads.createIndex(index, "{'properties': {'code': {'type': 'keyword'}}}");
     file = directory.resolve("items.csv");
   }
 
@@ -78,77 +75,356 @@ class LoadIdentityIT {
         .toList();
   }
 
-  @Test
-  void anotherSpellingIsANewRowOnlyIfItsDocumentDiffers() throws IOException {
-    assertExit(loadText("code,price\n1.1,12.50\n2.50,3.0\n"), 0, "2 written");
-    assertExit(
-        loadText("code,price\n1.10,12.5\n2.50,3\n", "--restart"), 0, "1 written, 1 unchanged");
-    assertExit(
-        loadText("code,price\n2.50,3\n2.50,3.0\n", "--restart"), 0, "1 written, 1 unchanged");
-    assertThat(readValues("code")).containsExactly("1.1", "2.50", "1.10", "2.50");
+  private static String formatSizes(int start, int end) {
+    return IntStream.range(start, end)
+        .mapToObj(size -> size + "\n")
+        .collect(joining("", "size\n", ""));
+  }
+
+  private void assertOneEventForEachSize(int end) throws IOException {
+    assertThat(readValues("size"))
+        .containsExactlyInAnyOrderElementsOf(
+            IntStream.range(0, end).mapToObj(Integer::toString).toList());
+  }
+
+  private static String findInOutput(Result result, String regex) {
+    return Pattern.compile(regex)
+        .matcher(result.output())
+        .results()
+        .findFirst()
+        .orElseThrow()
+        .group(1);
+  }
+
+  private Result interruptLoad(String... options) throws IOException {
+    return loads.runLoadWithFault(file, index, 1, loads.createInterruption(true), options);
   }
 
   @Test
-  void anotherDateFormatLoadsTheRowsThatItChanges() throws IOException {
-    String content = "day\n01/02/2024\n03/03/2024\n";
+  void anIdDependsOnlyOnTheContentAndTheRecordNumber() throws IOException {
+    assertExit(loadText("size\n7\n\n7\n"), 0, "2 written");
+    String other = createName();
+    FeedReader otherFeed =
+        loads.createIndex(other, "{'properties': {'size': {'type': 'keyword'}}}");
+    assertExit(loads.runLoad(Files.move(file, directory.resolve("b.csv")), other), 0, "2 written");
+    for (FeedReader reader : List.of(feed, otherFeed)) {
+      assertThat(reader.readAvailableEvents())
+          .map(event -> event.get("id").asText())
+          .containsExactly("ID1", "ID2");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"csv, 'size\n7'", "ndjson, '{\"size\":7}'"})
+  void aCompletedFileSendsNothingUnderAnyName(String extension, String content) throws Exception {
+    String alias = createName();
+    loads.sendRequest("PUT", "/" + index + "/_alias/" + alias, "");
+    file = Files.writeString(directory.resolve("first." + extension), content);
+    assertExit(loads.runLoad(file, alias), 0, "1 written");
+    loads.rollOver(index, "size", "keyword");
+    Path copy = Files.copy(file, directory.resolve("copy." + extension));
+    Path link = Files.createSymbolicLink(directory.resolve("link." + extension), copy);
+    Path moved = Files.move(file, directory.resolve("moved." + extension));
+    for (Path path : List.of(copy, link, moved)) {
+      assertExit(
+          loads.runLoadWithFault(
+              path, index, 0, loads.createInterruption(false), APPEND, ALLOW_DUPLICATES),
+          0,
+          "nothing is sent",
+          "first." + extension);
+      loads.discardCheckpoints();
+    }
+    assertExit(loads.runLoad(moved, alias), 0, "nothing is sent", "0 written, 1 unchanged");
+    assertThat(readValues("size")).containsExactly("7");
+  }
+
+  @Test
+  void aBackupHasTheRecordsOfItsStart() throws Exception {
+    Path completeFile = Files.writeString(directory.resolve("complete.csv"), formatSizes(0, 3));
+    assertExit(loads.runLoad(completeFile, index), 0, "3 written");
+    Files.writeString(file, formatSizes(3, 20));
+    assertExit(interruptLoad(APPEND), 1, "interrupted");
+    String backup = directory.resolve("backup").toString();
+    HttpHandler completionAfterLastPage =
+        exchange -> {
+          loads.runLoad(file, index);
+          FaultProxy.forwardExchange(cluster, exchange);
+        };
+    try (FaultProxy proxy = new FaultProxy(cluster, "/_backup", 1, completionAfterLastPage)) {
+      runCommand("backup", backup, "--index=" + index, "--url=" + proxy.getUrl());
+    }
+    assertOneEventForEachSize(20);
+    String copy = createName();
+    runCommand("restore", backup, "--as=" + copy, "--url=" + cluster.getNode(0).getUrl());
+    assertExit(loads.runLoad(completeFile, copy), 0, "nothing is sent");
+    assertExit(loads.runLoad(file, copy), 0, "7 written, 10 unchanged");
+  }
+
+  private void runCommand(String... arguments) throws Exception {
+    Result result = CommandProcess.runToExit(directory, List.of(arguments));
+    assertThat(result.exitCode()).as(result.output()).isZero();
+  }
+
+  @Test
+  void anIndexWithAnyDocumentNeedsAppend() throws IOException {
+    loads.sendRequest("PUT", "/" + index + "/_doc/a", "{'size': 0}");
+    assertExit(loadText(formatSizes(1, 3)), 1, APPEND, "no row was written");
+    assertExit(loadText(formatSizes(1, 3), RESTART, ALLOW_DUPLICATES), 1, APPEND);
+    assertExit(loadText(formatSizes(1, 3), APPEND), 0, "2 written");
+    assertExit(loadText("size\n3\n0\n2\n", APPEND), 1, "2 of 3 rows repeat", "lines [3, 4]");
+    assertOneEventForEachSize(3);
+    assertExit(loads.runLoad(file, index, APPEND, ALLOW_DUPLICATES), 0, "3 written");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'zip,price\n11,12.50', zip, 'zip,price\n12,1\n11,12.5'",
+    "'zip,price\n11,12.50', price, 'price;zip\r\n1;12\r\n12.50;11'",
+    "'zip,day\n11,31/01/2024', day, 'day,zip\nsoon,12\n31/01/2024,11'",
+    "'zip,day\n11,31/01/2024', zip, 'zip,day\n12,2024-01-31\n11,2024-01-31'",
+    "'zip,note\n11,', zip, 'zip,note\n12,used\n11,NULL'"
+  })
+  void aRowRepeatsUnderAnotherTypeSpellingOrOrder(String first, String retypedField, String second)
+      throws Exception {
+    assertExit(loadText(first), 0, "1 written");
+    loads.rollOver(index, retypedField, "keyword");
+    loads.discardCheckpoints();
+    assertExit(loadText(second, APPEND), 1, "1 of 2 rows repeat", "lines [3]");
+    assertThat(readValues("zip")).containsExactly("11");
+  }
+
+  @Test
+  void aRestartCreatesDeletedDocumentsAndKeepsEditedOnes() throws IOException {
+    assertExit(loadText(formatSizes(0, 2)), 0, "2 written");
+    List<JsonNode> events = feed.readAvailableEvents();
+    String path = "/" + index + "/_doc/";
+    loads.sendRequest("PUT", path + events.get(0).get("id").asText(), "{'size': 9}");
+    loads.sendRequest("DELETE", path + events.get(1).get("id").asText(), "");
+    assertExit(loadText(formatSizes(0, 3), APPEND), 1, "1 of 3 rows repeat", "lines [2]");
+    assertExit(loadText(formatSizes(0, 2), RESTART), 0, "1 written, 1 unchanged");
+    assertThat(readValues("size")).containsExactly("0", "1", "9", "", "1");
+  }
+
+  @Test
+  void aRestartWithAnotherDateFormatReplacesTheDocuments() throws IOException {
+    String content = "day\n01/02/2024\n25/12/2024\n";
     assertExit(loadText(content, "--date-format=d/M/yyyy"), 0, "2 written");
-    assertExit(loadText(content, "--date-format=M/d/yyyy", "--restart"), 0, "1 written");
-    assertThat(readValues("day")).containsExactly("2024-02-01", "2024-03-03", "2024-01-02");
+    loads.discardCheckpoints();
+    assertExit(loadText(content, "--date-format=M/d/yyyy", APPEND), 1, "other options", "d/M/yyyy");
+    assertExit(loadText(content, "--date-format=M/d/yyyy", RESTART), 3, "1 written", "1 rejected");
+    assertThat(loads.sendRequest("GET", "/" + index + "/_search", "").findValuesAsText("day"))
+        .containsExactly("2024-01-02");
+    assertExit(loadText(content, "--date-format=d/M/yyyy", "--skip-lines=1", RESTART), 1, APPEND);
   }
 
   @Test
-  void digitsAreANewRowOnlyIfTheyAreReadAsAnotherDate() throws Exception {
-    String content = "day\n20240102\n";
-    assertExit(loadText(content), 0, "1 written");
-    loads.rollOver(index, "day", "date");
-    assertExit(loadText(content, "--date-format=yyyyMMdd", "--restart"), 0, "0 written");
-    file = directory.resolve("dates.csv");
-    content = "day\n01022024\n03032024\n";
-    assertExit(loadText(content, "--date-format=MMddyyyy"), 0, "2 written");
-    assertExit(loadText(content, "--date-format=ddMMyyyy", "--restart"), 0, "1 written");
-    assertThat(readValues("day"))
-        .containsExactly("20240102", "2024-01-02", "2024-03-03", "2024-02-01");
-  }
-
-  @Test
-  void epochMillisecondsAreANewRowOnlyIfTheyAreReadAsAnotherDate() throws IOException {
-    loads.sendRequest("PUT", "/" + index + "/_mapping", "{'properties':{'day':{'type':'date'}}}");
-    String content = "day\n240131103000\n1706697000000\n";
-    assertExit(loadText(content), 0, "2 written");
-    assertExit(loadText(content, "--date-format=yyMMddHHmmss", "--restart"), 0, "1 written");
-    assertThat(readValues("day"))
-        .containsExactly("240131103000", "1706697000000", "2024-01-31T10:30:00");
-  }
-
-  @Test
-  void aResumedLoadKeepsTheOrderOfAnIdUnderANewMapping() throws IOException {
-    String path = "/" + index + "/_mapping";
-    loads.sendRequest("PUT", path, "{'dynamic': false}");
+  void aRestartKeepsTheOrderOfAnIdUnderANewMapping() throws Exception {
+    loads.sendRequest(
+        "PUT", "/" + index + "/_mapping", "{'properties': {'model': {'type': 'long'}}}");
     Files.writeString(file, "_id,model\na,12b\nb,7\nc,8\na,12\n");
     assertExit(
         loads.runLoadWithFault(file, index, 0, loads.createInterruption(true)), 1, "interrupted");
-    loads.sendRequest("PUT", path, "{'properties': {'model': {'type': 'keyword'}}}");
-    assertExit(loads.runLoad(file, index), 3, "3 written");
-    assertThat(readValues("model")).containsExactly("7", "8", "12");
+    loads.rollOver(index, "model", "keyword");
+    assertExit(loads.runLoad(file, index), 1, RESTART);
+    assertExit(loads.runLoad(file, index, RESTART), 0, "4 written");
+    assertThat(readValues("model")).containsExactly("7", "8", "12", "12b", "7", "8", "12");
   }
 
   @Test
-  void aResumedLoadKeepsItsConversionsInAnIndexThatHasBecomeStrict() throws IOException {
-    String path = "/" + index + "/_mapping";
+  void anUnfinishedLoadResumesWithoutItsCheckpointAndBlocksOtherFiles() throws IOException {
+    Path other = Files.writeString(directory.resolve("other.csv"), formatSizes(12, 20));
+    Files.writeString(file, formatSizes(0, 15));
+    assertExit(interruptLoad(), 1, "interrupted");
+    loads.discardCheckpoints();
+    assertExit(loads.runLoad(other, index, APPEND), 1, "items.csv", "is unfinished");
+    assertExit(loads.runLoad(file, index), 0, "5 written, 10 unchanged");
+    assertExit(loads.runLoad(other, index, APPEND), 1, "3 of 8 rows repeat");
+    assertOneEventForEachSize(15);
+  }
+
+  @Test
+  void anAbandonedLoadDoesNotResumeFromItsCheckpoint() throws IOException {
+    Path other = Files.writeString(directory.resolve("other.csv"), formatSizes(10, 20));
+    Files.writeString(file, formatSizes(0, 15));
+    assertExit(interruptLoad(), 1, "interrupted");
+    loads.sendRequest(
+        "DELETE", findInOutput(loads.runLoad(other, index, APPEND), "DELETE (.*)]"), "");
+    assertExit(loads.runLoad(other, index, APPEND), 0, "10 written");
+    assertExit(loads.runLoad(file, index), 1, APPEND);
+    assertOneEventForEachSize(20);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "0, true", "1, false", "1, true"})
+  void aLoadSurvivesAFailureAtEachChangeOfItsRecord(int forwardedCount, boolean appliesChange)
+      throws IOException {
+    Files.writeString(file, formatSizes(0, 7) + "many\n");
+    try (FaultProxy proxy =
+        new FaultProxy(
+            cluster, fetchIndexUuid(), forwardedCount, loads.createInterruption(appliesChange))) {
+      assertExit(loads.runCommand(proxy.getUrl(), file, index), 1, "interrupted");
+    }
+    Result result = loads.runLoad(file, index);
+    assertExit(result, 3, "7 written, 0 unchanged, 1 rejected");
+    assertThat(findRejectedFile(result)).hasContent("size\nmany\n");
+    loads.discardCheckpoints();
+    assertExit(loads.runLoad(file, index), 3, "nothing is sent", "7 unchanged, 1 rejected");
+    assertOneEventForEachSize(7);
+  }
+
+  private String fetchIndexUuid() throws IOException {
+    return loads.sendRequest("GET", "/" + index, "").findPath("uuid").asText();
+  }
+
+  /** The other loader runs after this one's checks, and before its record is stored. */
+  @ParameterizedTest
+  @CsvSource({
+    "0, 5, false, 0, nothing is sent, 5",
+    "5, 8, false, 1, Pass --append, 5",
+    "4, 8, true, 1, 1 of 4 rows repeat, 5",
+    "5, 8, true, 0, 3 written, 8"
+  })
+  void aConcurrentLoadIsNoticed(
+      int start, int end, boolean appends, int exitCode, String expectedText, int sizeCount)
+      throws IOException {
+    Path other = Files.writeString(directory.resolve("other.csv"), formatSizes(0, 5));
+    LoadFixture otherLoads = new LoadFixture(cluster, directory);
+    HttpHandler race =
+        exchange -> {
+          otherLoads.runLoad(other, index);
+          FaultProxy.forwardExchange(cluster, exchange);
+        };
+    Files.writeString(file, formatSizes(start, end));
+    try (FaultProxy proxy = new FaultProxy(cluster, fetchIndexUuid(), 0, race)) {
+      assertExit(
+          loads.runCommand(proxy.getUrl(), file, index, APPEND + "=" + appends),
+          exitCode,
+          expectedText);
+    }
+    assertOneEventForEachSize(sizeCount);
+  }
+
+  @Test
+  void twoLoadersOfOneFileWriteEachRowOnce() throws IOException {
+    Files.writeString(file, formatSizes(0, 12));
+    LoadFixture otherLoads = new LoadFixture(cluster, directory);
+    HttpHandler race =
+        exchange -> {
+          otherLoads.runLoad(file, index);
+          FaultProxy.forwardExchange(cluster, exchange);
+        };
+    assertExit(loads.runLoadWithFault(file, index, 1, race), 0, "5 written, 7 unchanged");
+    assertOneEventForEachSize(12);
+  }
+
+  @Test
+  void belowFeatureLevel3TheCheckpointHoldsTheRecordUntilTheRaise() throws IOException {
+    Files.writeString(file, formatSizes(0, 3));
+    HttpHandler level = HttpHandlers.of(200, Headers.of(), "{\"level\":2}");
+    try (FaultProxy proxy = new FaultProxy(cluster, "feature_level", 0, level)) {
+      String url = proxy.getUrl();
+      assertExit(loads.runCommand(url, file, index), 0, "3 written");
+      assertExit(loads.runCommand(url, file, index), 0, "nothing is sent");
+      LoadFixture otherLoads = new LoadFixture(cluster, directory);
+      assertExit(otherLoads.runCommand(url, file, index), 1, APPEND);
+      assertExit(otherLoads.runCommand(url, file, index, APPEND), 1, "3 of 3 rows repeat");
+      assertExit(
+          otherLoads.runCommand(url, file, index, APPEND, ALLOW_DUPLICATES), 0, "3 unchanged");
+    }
+    assertExit(loads.runLoad(file, index), 0, "nothing is sent");
+    loads.discardCheckpoints();
+    assertExit(loads.runLoad(file, index), 0, "nothing is sent");
+    assertOneEventForEachSize(3);
+  }
+
+  @Test
+  void theComparisonFitsTheLimitsOfASearchAndAcceptsNoPartialPage() throws IOException {
+    assertExit(loadText(formatSizes(0, 12)), 0, "12 written");
+    loads.sendRequest("PUT", "/" + index + "/_settings", "{'index.max_result_window': 8}");
+    Files.writeString(file, formatSizes(0, 13));
+    HttpHandler limit =
+        exchange -> {
+          ApiResponse response = FaultProxy.forwardRequest(cluster, exchange);
+          int status = response.parseJson().at("/hits/hits").size() > 2 ? 413 : response.status();
+          HttpHandlers.of(status, Headers.of(), response.getText()).handle(exchange);
+        };
+    try (FaultProxy proxy = new FaultProxy(cluster, "_search", 0, limit)) {
+      assertExit(loads.runCommand(proxy.getUrl(), file, index, APPEND), 1, "12 of 13 rows repeat");
+    }
+    HttpHandler partialPage =
+        HttpHandlers.of(200, Headers.of(), "{\"_shards\":{\"failed\":1},\"hits\":{\"hits\":[]}}");
+    try (FaultProxy proxy = new FaultProxy(cluster, "_search", 0, partialPage)) {
+      assertExit(loads.runCommand(proxy.getUrl(), file, index, APPEND), 1, "cannot read all");
+    }
+  }
+
+  private static Path findRejectedFile(Result result) {
+    return Path.of(findInOutput(result, "The rejected rows are in \\[(.*?)]"));
+  }
+
+  @Test
+  void rejectedRowsAreListedOnceAndAppendedWithTheSameOptions() throws Exception {
     loads.sendRequest(
         "PUT",
-        path,
-"""
-{'dynamic_templates': [
-  {'a': {'match_mapping_type': 'double', 'mapping': {'type': 'double'}}},
-  {'b': {'match': 'day', 'mapping': {'type': 'date', 'format': 'yyyy-MM-dd||epoch_millis'}}}]}
-""");
-    Files.writeString(file, "_id,price,day\n" + "a,20.00,31/01/2024\n".repeat(7));
-    assertExit(
-        loads.runLoadWithFault(file, index, 0, loads.createInterruption(true)), 1, "interrupted");
-    loads.sendRequest("PUT", path, "{'dynamic': 'strict'}");
-    assertExit(loads.runLoad(file, index), 0, "7 written");
-    assertThat(readValues("day")).hasSize(7).containsOnly("2024-01-31");
+        "/" + index + "/_mapping",
+        "{'properties': {'size': {'type': 'long'}, 'host': {'type': 'ip'}}}");
+    Charset charset = Charset.forName("UTF-16");
+    String header = "code;size;host\n";
+    String rejected = "\"ä;\"\"b\"\"\nc\";many;::1\nd;1;nowhere\n";
+    Files.writeString(file, "Report\n" + header + (rejected + "ok;2;::1\n").repeat(4), charset);
+    String[] options = {"--encoding=UTF-16", "--skip-lines=1", APPEND};
+    assertExit(interruptLoad(options), 1, "interrupted");
+    Result result = loads.runLoad(file, index, options);
+    assertExit(result, 3, "4 written", "8 rejected");
+    Path rejectedFile = findRejectedFile(result);
+    String text = Files.readString(rejectedFile, charset);
+    assertThat(text).isEqualTo("\n" + header + rejected.repeat(4));
+
+    Files.writeString(rejectedFile, text.replace("many", "3").replace("nowhere", "::2"), charset);
+    assertExit(loads.runLoad(file, index, options), 3, "nothing is sent");
+    assertExit(loads.runLoad(rejectedFile, index, options), 0, "8 written");
+    assertThat(readValues("code")).hasSize(12).contains("ä;\"b\"\nc");
+  }
+
+  @Test
+  void aRejectedBulkItemKeepsItsActionLine() throws IOException {
+    file = directory.resolve("a.ndjson");
+    String rejected = "{\"update\":{\"_id\":\"missing\"}}\n{\"doc\":{}}\n{\"index\":{}}\n{broken\n";
+    Result result = loadText("{\"index\":{}}\n{\"size\":1}\n" + rejected);
+    assertExit(result, 3, "1 written", "2 rejected");
+    assertThat(findRejectedFile(result)).hasContent(rejected);
+  }
+
+  @Test
+  void aRestartDoesNotRepeatRejectedRowsThatWereAppended() throws Exception {
+    Result result = loadText(formatSizes(0, 3) + "many\n");
+    loads.rollOver(index, "size", "keyword");
+    assertExit(loads.runLoad(findRejectedFile(result), index, APPEND), 0, "1 written");
+    assertExit(loads.runLoad(file, index, RESTART), 1, "1 of 4 rows repeat", "lines [5]");
+  }
+
+  @Test
+  void aFileWhoseRowsWereAllRejectedIsSentAgain() throws Exception {
+    loads.sendRequest(
+        "PUT", "/" + index + "/_mapping", "{'properties': {'size': {'type': 'long'}}}");
+    assertExit(loadText("size\nmany\n"), 3, "1 rejected");
+    loads.rollOver(index, "size", "keyword");
+    assertExit(loads.runLoad(file, index), 0, "1 written");
+  }
+
+  @Test
+  void expiredKeysLeaveNoDoubtAboutRowsWithoutIds() throws IOException {
+    Files.writeString(file, formatSizes(0, 12));
+    assertExit(interruptLoad(), 1, "interrupted");
+    Path path =
+        loads
+            .getStateDirectory()
+            .resolve(fetchIndexUuid(), DigestUtils.sha256Hex(formatSizes(0, 12)) + ".checkpoint");
+    AtomicFile<ObjectNode> checkpoint =
+        new AtomicFile<>(new FileSystemDisk(), path, 3, Codec.ofJson(ObjectNode.class));
+    checkpoint.write(checkpoint.read().put("keyMillis", 1_000_000_000_000L));
+    assertExit(loads.runLoad(file, index), 0, "7 written, 5 unchanged");
+    assertOneEventForEachSize(12);
   }
 
   @Test
@@ -157,59 +433,6 @@ class LoadIdentityIT {
     String content =
         "{\"index\":{\"require_alias\":true}}\n{}\n" + "{\"index\":{}}\n{}\n".repeat(6);
     assertExit(loadText(content), 3, "Rejected line 1", "6 written");
-  }
-
-  @Test
-  void aLookupThatExceedsTheResponseLimitIsDivided() throws IOException {
-    writeLegacyLoad("code\n7\n", "{'code':7}", null, true);
-    Files.writeString(file, "code\n7\n8\n");
-    HttpHandler limit =
-        exchange -> {
-          ApiResponse response = FaultProxy.forwardRequest(cluster, exchange);
-          String body =
-              response.parseJson().path("docs").size() > 1
-                  ? "{\"docs\":[{\"error\":{\"type\":\"content_too_long_exception\"}}]}"
-                  : response.getText();
-          HttpHandlers.of(200, Headers.of(), body).handle(exchange);
-        };
-    try (FaultProxy proxy = new FaultProxy(cluster, "_mget", 0, limit)) {
-      assertExit(
-          loads.runCommand(proxy.getUrl(), file, index, "--restart", "--retry-timeout=10s"),
-          0,
-          "1 written, 1 unchanged");
-    }
-  }
-
-  @Test
-  void anIndexWithTemplatesIsLoadedIfMappingsAreForbidden() throws IOException {
-    Files.writeString(file, "price\n20\n19.99\n");
-    HttpHandler refusal = HttpHandlers.of(403, Headers.of(), "forbidden");
-    try (FaultProxy proxy = new FaultProxy(cluster, "_mapping", 0, refusal)) {
-      assertExit(loads.runCommand(proxy.getUrl(), file, index), 0, "Warning", "2 written");
-    }
-    assertThat(loads.sendRequest("GET", "/" + index + "/_mapping", "").findPath("price"))
-        .hasToString("{\"type\":\"float\"}");
-    assertExit(loads.runLoad(file, index, "--restart"), 0, "0 written");
-  }
-
-  @Test
-  void aCopyHasItsOwnIdsAndAMovedFileKeepsThem() throws IOException {
-    assertExit(loadText("title\nlamp\n"), 0, "1 written");
-    file = directory.resolve("copy.csv");
-    assertExit(loadText("title\nlamp\n"), 1, "has the content", "items.csv");
-    assertExit(loadText("title\nlamp\n", "--restart"), 1, "has the content");
-    assertExit(loadText("title\nlamp\n", RESEND), 0, "1 written");
-    assertExit(loadText("title\nlamp\nsofa\n", "--restart"), 0, "1 written, 1 unchanged");
-    file = Files.move(file, directory.resolve("moved.csv"));
-    assertExit(loads.runLoad(file, index, "--restart"), 0, "0 written, 2 unchanged");
-    assertExit(loadText("title\nsofa\ndesk\n", "--restart"), 0, "1 written, 1 unchanged");
-    file = directory.resolve("items.csv");
-    assertExit(
-        loadText("title\nlamp\nsofa\n", "--restart", "--uncertain-rows=resend"),
-        0,
-        "1 written, 1 unchanged");
-    file = directory.resolve("copy.csv");
-    assertExit(loadText("title\ndesk\n", "--restart"), 1, "have changed separately");
   }
 
   @ParameterizedTest
@@ -288,75 +511,11 @@ class LoadIdentityIT {
         .put("unchangedCount", 0)
         .put("rejectedCount", 0)
         .put("skippedCount", 0);
-    String uuid = loads.sendRequest("GET", "/" + index, "").findPath("uuid").asText();
     Path path =
-        Files.createDirectories(loads.getStateDirectory().resolve(uuid))
+        Files.createDirectories(loads.getStateDirectory().resolve(fetchIndexUuid()))
             .resolve(DigestUtils.sha256Hex(content) + ".checkpoint");
     new AtomicFile<>(new FileSystemDisk(), path, 1, Codec.ofJson(ObjectNode.class))
         .write(checkpoint);
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"resumed", "restarted", "without checkpoint"})
-  void findsTheRowsOfALegacyLoad(String scenario) throws IOException {
-    String content = "code,listed,region,note\n7,2024-01-31 10:30 PST,NA,NULL\n";
-    writeLegacyLoad(
-        content, "{'code':7,'listed':'2024-01-31T10:30:00'}", null, !scenario.equals("resumed"));
-    if (scenario.equals("without checkpoint")) {
-      loads.discardCheckpoints();
-    } else {
-      assertExit(loadText(content, DATE_OPTION), 0, "1 written");
-    }
-    content += "8,2024-01-31 10:30 PST,NA,scratched\n";
-    assertExit(loadText(content, DATE_OPTION, "--restart"), 0, "1 written, 1 unchanged");
-    loads.discardCheckpoints();
-    assertExit(loadText(content, DATE_OPTION), 1, "line 2", "null marker");
-    assertExit(loadText(content, DATE_OPTION, SKIP), 0, "2 unchanged");
-    assertThat(readValues("region")).containsExactly("", "NA");
-  }
-
-  @Test
-  void aLegacyRowInFlightGetsItsOutcomeAndLaterRowsKeepNa() throws IOException {
-    String content = "_id,code,region\na,7,NA\nb,8,NA\n";
-    writeLegacyLoad(content, "{'code':7}", "a", false);
-    assertExit(loadText(content, DATE_OPTION), 0, "2 written");
-    assertThat(readValues("region")).containsExactly("", "NA");
-  }
-
-  @Test
-  void stopsIfTheTypesOfALegacyLoadAreUnknown() throws Exception {
-    String content = "size\n7\n";
-    writeLegacyLoad(content, "{'size':'7'}", null, true);
-    loads.rollOver(index, "size", "long");
-    assertExit(loadText(content, DATE_OPTION), 0, "nothing is sent");
-    assertExit(loadText(content, DATE_OPTION, "--restart"), 1, "only 0 of them", "line 2");
-    assertThat(feed.readAvailableEvents()).hasSize(1);
-    assertExit(loadText("size\n8\n", "--restart", "--uncertain-rows=resend"), 0, "1 written");
-  }
-
-  @Test
-  void stopsIfALegacyLoadMayHaveUsedTheSymbolicLink() throws IOException {
-    writeLegacyLoad("size\n7\n", "{'size':7}", null, true);
-    Path link = directory.resolve("latest.csv");
-    Files.createSymbolicLink(
-        link, Files.writeString(directory.resolve("next.csv"), "size\n7\n8\n"));
-    assertExit(loads.runLoad(link, index, DATE_OPTION, "--restart"), 1, "symbolic link");
-    Files.copy(link, file);
-    Files.delete(link);
-    Files.createSymbolicLink(link, file);
-    assertExit(loads.runLoad(link, index, DATE_OPTION, "--restart"), 0, "1 written, 1 unchanged");
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"7,", "8,DE"})
-  void aLegacyRowThatGainsNaIsANewRow(String unchangedRow) throws IOException {
-    loads.sendRequest(
-        "PUT", "/" + index + "/_mapping", "{'properties': {'country': {'type': 'keyword'}}}");
-    writeLegacyLoad("size,country\n7,\n", "{'size':7}", null, true);
-    writeLegacyLoad("size,country\n8,DE\n", "{'size':8,'country':'DE'}", null, true);
-    assertExit(
-        loadText("size,country\n7,NA\n" + unchangedRow, "--restart"), 0, "1 written, 1 unchanged");
-    assertThat(readValues("country")).containsExactly("", "DE", "NA");
   }
 
   @Test
@@ -373,229 +532,6 @@ class LoadIdentityIT {
   }
 
   @Test
-  void rotatedAndArchivedFilesKeepTheirIds() throws IOException {
-    Path yesterday = Files.writeString(directory.resolve("yesterday.csv"), "title\nlamp\n");
-    assertExit(loads.runLoad(yesterday, index), 0, "1 written");
-    assertExit(loadText("title\nsofa\n"), 0, "1 written");
-    Path archive = Files.move(yesterday, directory.resolve("archive.csv"));
-    Files.move(file, yesterday);
-    assertExit(loads.runLoad(yesterday, index), 0, "nothing is sent");
-    assertExit(loadText("title\ndesk\n", "--restart"), 0, "1 written");
-    assertExit(loads.runLoad(yesterday, index, "--restart"), 0, "1 unchanged");
-    assertExit(loads.runLoad(archive, index, "--restart"), 0, "1 unchanged");
-    assertExit(loadText("title\ndesk\nrug\n", "--restart"), 0, "1 written");
-    assertThat(readValues("title")).containsExactly("lamp", "sofa", "desk", "rug");
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"price,size\n12.5,7\n", "size,price\n7,12.50\n"})
-  void aRespelledRowKeepsItsIdInACopyOfItsIndex(String content) throws IOException {
-    assertExit(loadText("price,size\n12.50,7\n"), 0, "1 written");
-    assertExit(loadText(content, "--restart"), 0, "1 unchanged");
-    String copy = createName();
-    loads.createIndex(copy, "{}");
-    String id = feed.readAvailableEvents().getFirst().get("id").asText();
-    loads.sendRequest("PUT", "/" + copy + "/_doc/" + id, "{'price':12.5}");
-    assertExit(loads.runLoad(file, copy), 0, "0 written, 1 unchanged");
-  }
-
-  @Test
-  void aCorrectionOfAMisreadDateIsANewRow() throws IOException {
-    assertExit(loadText("day\n03/02/2024\n12/25/2024\n"), 0, "2 written");
-    assertExit(loadText("day\n03/02/2024\n25/12/2024\n", "--restart"), 0, "1 written");
-    assertExit(loadText("day\n2024-02-03\n2024-12-25\n", "--restart"), 0, "0 written");
-    assertThat(readValues("day")).containsExactly("2024-03-02", "2024-12-25", "2024-02-03");
-  }
-
-  @Test
-  void otherOptionsAndSpellingsAddNoRowWithoutTheStateDirectory() throws IOException {
-    assertExit(loadText("price,day\n12.50,2024-01-31\n"), 0, "1 written");
-    loads.discardCheckpoints();
-    assertExit(
-        loadText("price;day\n12,5;31/01/2024\n", "--date-format=d/M/yyyy"), 0, "1 unchanged");
-  }
-
-  @Test
-  void otherOptionsAndSpellingsAddNoRowAfterAChangeOfType() throws Exception {
-    String content = "zip,price,day\n90210,12.50,25/12/2024\n";
-    assertExit(loadText(content), 0, "1 written");
-    loads.rollOver(index, "zip", "keyword");
-    assertExit(loadText(content, "--restart", "--date-format=d/M/yyyy"), 0, "1 unchanged");
-    assertExit(loadText(content.replace(".50", ".5"), "--restart"), 0, "1 unchanged");
-  }
-
-  @Test
-  void anEarlierTargetOfALinkKeepsItsIdsInACopyOfItsIndex() throws IOException {
-    assertExit(loadThroughLink("1", index), 0, "1 written");
-    assertExit(loadThroughLink("2", index), 0, "1 written");
-    String copy = createName();
-    loads.createIndex(copy, "{}");
-    String id = feed.readAvailableEvents().getLast().get("id").asText();
-    loads.sendRequest("PUT", "/" + copy + "/_doc/" + id, "{'size':2}");
-    assertExit(loadThroughLink("3", copy), 0, "1 written");
-    assertExit(loadThroughLink("2", copy), 0, "0 written");
-    assertExit(loadThroughLink("3-4", copy), 0, "1 written, 1 unchanged");
-    assertExit(loadThroughLink("2-3", copy), 1, "rows of two loaded files");
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "day-%d.csv, 'size\n%d'",
-    "day-%d/items.csv, 'size\n%d'",
-    "day-%d.ndjson, '{\"size\":%d}'"
-  })
-  void aSecondLinkTargetKeepsItsIdsWithoutTheStateDirectory(String pathFormat, String contentFormat)
-      throws IOException {
-    Path link = directory.resolve("current" + pathFormat.substring(pathFormat.indexOf('.')));
-    for (int day = 1; day <= 2; day++) {
-      Path target = directory.resolve(pathFormat.formatted(day));
-      Files.createDirectories(target.getParent());
-      Files.deleteIfExists(link);
-      Files.createSymbolicLink(link, Files.writeString(target, contentFormat.formatted(day)));
-      assertExit(loads.runLoad(link, index, "--restart"), 0, "1 written");
-    }
-    loads.discardCheckpoints();
-    assertExit(loads.runLoad(link, index), 1, "day-1", "no row was written");
-    assertExit(loads.runLoad(link, index, SKIP), 0, "0 written, 1 unchanged");
-    assertExit(loads.runLoad(link, index, "--restart"), 0, "0 written, 1 unchanged");
-    assertThat(readValues("size")).containsExactly("1", "2");
-  }
-
-  @ParameterizedTest
-  @CsvSource({SKIP + ", '1 written, 1 unchanged'", RESEND + ", 2 written"})
-  void aPartlyLoadedLinkTargetNeedsADecisionWithoutTheStateDirectory(
-      String option, String expectedCounts) throws IOException {
-    assertExit(loadThroughLink("1", index), 0, "1 written");
-    assertExit(loadThroughLink("2", index), 0, "1 written");
-    loads.discardCheckpoints();
-    assertExit(loadThroughLink("2-3", index), 1, "1.csv", "no row was written");
-    assertExit(loads.runLoad(file, index, option), 0, expectedCounts);
-    loads.discardCheckpoints();
-    Result result = loads.runLoad(file, index);
-    if (option.equals(SKIP)) {
-      assertExit(result, 1, "1.csv", "no row was written");
-      result = loads.runLoad(file, index, SKIP);
-    }
-    assertExit(result, 0, "0 written, 2 unchanged");
-  }
-
-  @Test
-  void aLinkTargetDoesNotTakeTheIdsOfARecordedSibling() throws IOException {
-    Path sibling = Files.writeString(directory.resolve("sibling.csv"), "size\n1\n2\n");
-    assertExit(loads.runLoad(sibling, index), 0, "2 written");
-    assertExit(loadThroughLink("1", index), 0, "1 written");
-  }
-
-  @Test
-  void aRowThatOneLoadLacksKeepsItsIdInACopyOfItsIndex() throws IOException {
-    assertExit(loadText("price,size\n1,7\n2,8\n"), 0, "2 written");
-    String copy = createName();
-    loads.createIndex(copy, "{}");
-    for (var event : feed.readAvailableEvents()) {
-      String path = "/" + copy + "/_doc/" + event.get("id").asText();
-      loads.sendRequest("PUT", path, event.get("after").toString());
-    }
-    assertExit(loads.runLoad(Files.writeString(file, "price,size\n1,7\n"), copy), 0, "0 written");
-    Files.writeString(file, "size,price\n7,1\n8,2\n9,3\n");
-    assertExit(loads.runLoad(file, copy, "--restart"), 0, "1 written, 2 unchanged");
-  }
-
-  @Test
-  void onlyAnEmptyIndexLimitsTheLookupsForEarlierIndices() throws IOException {
-    assertExit(loadThroughLink("0", index), 0, "1 written");
-    assertExit(loadThroughLink("1", index), 0, "1 written");
-    List<Integer> lookupCounts = new ArrayList<>();
-    for (int day = 2; day <= 5; day++) {
-      String emptyIndex = createName();
-      loads.createIndex(emptyIndex, "{}");
-      Files.delete(file);
-      Files.createSymbolicLink(
-          file, Files.writeString(directory.resolve(day + ".csv"), "size\n" + day));
-      AtomicInteger lookupCount = new AtomicInteger();
-      HttpHandler counter =
-          exchange -> {
-            lookupCount.incrementAndGet();
-            FaultProxy.forwardExchange(cluster, exchange);
-          };
-      try (FaultProxy proxy = new FaultProxy(cluster, "_mget", 0, counter)) {
-        assertExit(loads.runCommand(proxy.getUrl(), file, emptyIndex), 0, "1 written");
-      }
-      lookupCounts.add(lookupCount.get());
-    }
-    assertThat(lookupCounts.get(3)).isEqualTo(lookupCounts.get(2));
-    String copy = createName();
-    loads.createIndex(copy, "{}");
-    String id = feed.readAvailableEvents().getLast().get("id").asText();
-    loads.sendRequest("PUT", "/" + copy + "/_doc/" + id, "{'size':1}");
-    assertExit(loadThroughLink("1", copy), 0, "0 written");
-  }
-
-  /** {@code sizes} names the link's target, and has its rows between hyphens. */
-  private Result loadThroughLink(String sizes, String indexName) throws IOException {
-    Files.deleteIfExists(file);
-    Files.createSymbolicLink(
-        file,
-        Files.writeString(directory.resolve(sizes + ".csv"), "size\n" + sizes.replace('-', '\n')));
-    return loads.runLoad(file, indexName, "--restart");
-  }
-
-  @Test
-  void aLoadedPathWithTheContentOfAnotherLegacyFileNeedsADecision() throws IOException {
-    writeLegacyLoad("size\n7\n", "{'size':7}", null, true);
-    file = directory.resolve("north.csv");
-    assertExit(loadText("size\n8\n"), 0, "1 written");
-    assertExit(loadText("size\n7\n", "--restart"), 1, "has the content");
-    assertExit(loadText("size\n7\n", "--restart", RESEND), 0, "1 written");
-  }
-
-  @Test
-  void aFileThatEqualsADeletedOneNeedsADecision() throws IOException {
-    Path next = Files.writeString(directory.resolve("next.csv"), "title\nlamp\n");
-    assertExit(loadText("title\nlamp\n"), 0, "1 written");
-    Files.delete(file);
-    assertExit(loads.runLoad(next, index), 1, "has the content");
-    assertExit(loads.runLoad(next, index, RESEND), 0, "1 written");
-    assertExit(loads.runLoad(next, index, RESEND), 0, "nothing is sent");
-    file = directory.resolve("download.csv");
-    assertExit(loadText("title\nlamp\n", SKIP), 0, "nothing is sent");
-    assertExit(loadText("title\nlamp\nsofa\n", "--restart"), 0, "1 written");
-    assertThat(readValues("title")).containsExactly("lamp", "lamp", "sofa");
-  }
-
-  @Test
-  void aFileThatIsRenamedOntoALoadedPathKeepsItsIdsAsItGrows() throws IOException {
-    Path today = Files.writeString(directory.resolve("today.csv"), "title\nsofa\n");
-    assertExit(loadText("title\nlamp\n"), 0, "1 written");
-    assertExit(loads.runLoad(today, index), 0, "1 written");
-    Files.move(today, file, StandardCopyOption.REPLACE_EXISTING);
-    assertExit(loads.runLoad(file, index), 0, "nothing is sent");
-    assertExit(loadText("title\nsofa\ndesk\n", "--restart"), 0, "1 written");
-    assertExit(loadText("title\nsofa\nlamp\n", "--restart"), 1, "rows of two loaded files");
-    assertExit(loadText("title\nlamp\nrug\n", "--restart"), 0, "1 written");
-    assertThat(readValues("title")).containsExactly("lamp", "sofa", "desk", "rug");
-  }
-
-  @ParameterizedTest
-  @CsvSource({"csv, 'size\n7'", "ndjson, '{\"size\":7}'"})
-  void aRenamedFileKeepsItsIdsOnlyInACopyOfItsIndex(String extension, String content)
-      throws IOException {
-    file = directory.resolve("first." + extension);
-    assertExit(loadText(content), 0, "1 written");
-    Path renamed = Files.move(file, directory.resolve("second." + extension));
-    assertExit(loads.runLoad(renamed, index), 0, "nothing is sent");
-    String copy = createName();
-    loads.createIndex(copy, "{}");
-    String id = feed.readAvailableEvents().getFirst().get("id").asText();
-    loads.sendRequest("PUT", "/" + copy + "/_doc/" + id, "{'size':7}");
-    assertExit(loads.runLoad(renamed, copy), 0, "0 written, 1 unchanged");
-    String unrelated = createName();
-    loads.createIndex(unrelated, "{}");
-    assertExit(loads.runLoad(renamed, unrelated), 0, "1 written");
-    loads.discardCheckpoints();
-    assertExit(loads.runLoad(renamed, unrelated), 0, "0 written, 1 unchanged");
-  }
-
-  @Test
   void aLoadAfterALegacyOneStaysTheLatestIfTheFileTimesChange() throws IOException {
     writeLegacyLoad("_id,size\na,7\n", "{'size':7}", "a", true);
     assertExit(loadText("_id,size\na,8\n", DATE_OPTION, "--restart"), 0, "1 written");
@@ -607,12 +543,37 @@ class LoadIdentityIT {
     assertExit(loadText("_id,size\na,7\n", DATE_OPTION), 1, "has changed");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "true, true, 0, nothing is sent",
+    "false, true, 1, an earlier release began",
+    "true, false, 1, Pass --append"
+  })
+  void theRowsOfALegacyLoadAreNotRepeated(
+      boolean isFinished, boolean hasCheckpoint, int exitCode, String expectedText)
+      throws IOException {
+    String content = "code,listed,region,note\n7,2024-01-31 10:30 PST,NA,NULL\n";
+    writeLegacyLoad(content, "{'code':7,'listed':'2024-01-31T10:30:00'}", null, isFinished);
+    if (!hasCheckpoint) {
+      loads.discardCheckpoints();
+    }
+    for (int run = 0; run < 2; run++) {
+      assertExit(loadText(content, DATE_OPTION), exitCode, expectedText);
+      assertExit(loadText(content, DATE_OPTION, RESTART, APPEND), 1, "no row was written");
+    }
+    content += "8,2024-01-31 10:30 PST,NA,scratched\n";
+    assertExit(loadText(content, DATE_OPTION, RESTART), 1, APPEND);
+    assertExit(loadText(content, DATE_OPTION, APPEND), 1, "1 of 2 rows repeat");
+    assertThat(readValues("code")).containsExactly("7");
+  }
+
   @Test
-  void findsLegacyRowsThatDifferedOnlyInANullMarker() throws IOException {
-    String content = "size,note\n7,NULL\n7,\n";
-    writeLegacyLoad(content, "{'size':7}", null, true);
-    String id = feed.readAvailableEvents().getFirst().get("id").asText().replaceFirst("1$", "2");
-    loads.sendRequest("PUT", "/" + index + "/_doc/" + id, "{'size':7}");
-    assertExit(loadText(content + "8,used\n", "--restart"), 0, "1 written, 2 unchanged");
+  void aLegacyRowInFlightWithOtherBytesNeedsADecision() throws IOException {
+    String content = "_id,code,region\na,7,NA\nb,8,NA\n";
+    writeLegacyLoad(content, "{'code':7}", "a", false);
+    assertExit(loadText(content, DATE_OPTION), 1, "lines 2 to 2", "--uncertain-rows");
+    assertExit(
+        loadText(content, DATE_OPTION, "--uncertain-rows=skip"), 3, "1 written", "1 skipped");
+    assertThat(readValues("region")).containsExactly("", "NA");
   }
 }

@@ -4,7 +4,7 @@ import static io.cedarline.acceptance.load.LoadFixture.assertExit;
 import static io.cedarline.acceptance.load.LoadFixture.createName;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sun.net.httpserver.HttpHandler;
+import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.acceptance.fixture.CommandProcess.Result;
 import io.cedarline.acceptance.fixture.FeedReader;
 import io.cedarline.acceptance.fixture.TestCluster;
@@ -14,10 +14,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import org.apache.commons.io.function.IOFunction;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Runs random sequences of loads, faults and edits of files without ids. In the model, an index has
- * each row of a file as often as any loaded version of that file had it.
+ * the rows of each accepted content once, and every refusal is predicted.
  */
 class LoadSequenceIT {
   private static final int STEP_COUNT = 60;
@@ -34,35 +34,32 @@ class LoadSequenceIT {
       List.of(
           "{}",
           "{'properties': {'zip': {'type': 'long'}}}",
-          "{'dynamic_templates': [{'zip': {'match': 'zip', 'mapping': {'type': 'keyword'}}}]}");
+          "{'properties': {'zip': {'type': 'keyword'}}}");
 
   @RegisterExtension static final TestCluster cluster = new TestCluster(1);
 
-  /** What one index has received from one file. */
-  private static final class FileModel {
-    final List<String> loadedRows = new ArrayList<>();
+  /** What one index has received of one content. */
+  private static final class LoadModel {
+    int loadedRowCount;
+    int checkpointRow;
+    boolean isComplete;
 
-    /** The content of the latest load with a checkpoint, or null. */
-    List<String> checkpointRows;
+    /** False once a rollover has changed a column's type. */
+    boolean hasCurrentMappings = true;
 
-    int nextRow;
+    boolean replacesRows;
 
-    /** The loaded rows that no load has read since the state directory was lost. */
-    List<String> unrecordedRows = new ArrayList<>();
+    /** Whether the batch at {@code checkpointRow} was applied under the checkpoint's keys. */
+    boolean isBatchApplied;
 
-    void discardState() {
-      checkpointRows = null;
-      unrecordedRows = new ArrayList<>(loadedRows);
-    }
-
-    void addRows(List<String> rows) {
-      List<String> newRows = new ArrayList<>(rows);
-      loadedRows.forEach(newRows::remove);
-      loadedRows.addAll(newRows);
+    void discardCheckpoint() {
+      checkpointRow = 0;
+      isBatchApplied = false;
     }
   }
 
-  private record IndexModel(String name, FeedReader feed, Map<Path, FileModel> files) {}
+  private record IndexModel(
+      String name, FeedReader feed, Map<List<String>, LoadModel> loads, List<String> eventRows) {}
 
   @TempDir Path directory;
 
@@ -81,7 +78,11 @@ class LoadSequenceIT {
     for (int i = 0; i < 2; i++) {
       String name = createName();
       FeedReader feed = loads.createIndex(name, MAPPINGS.get((seed + i) % MAPPINGS.size()));
-      indices.add(new IndexModel(name, feed, new HashMap<>()));
+      loads.sendRequest(
+          "PUT",
+          "/" + name + "/_mapping",
+          "{'properties': {'note': {'type': 'text'}, 'region': {'type': 'keyword'}}}");
+      indices.add(new IndexModel(name, feed, new LinkedHashMap<>(), new ArrayList<>()));
     }
     loads.sendRequest("PUT", "/" + indices.getFirst().name + "/_alias/" + alias, "");
     List<List<String>> contents = List.of(createRows(8), createRows(3));
@@ -89,10 +90,15 @@ class LoadSequenceIT {
       int fileIndex = random.nextInt(contents.size());
       if (step % 25 == 0) {
         steps.add("rollover");
-        loads.rollOver(indices.getFirst().name, "zip", "keyword");
+        rollOver(indices.getFirst());
       }
       applyChange(contents.get(fileIndex), contents.get(1 - fileIndex));
       runLoad(directory.resolve(fileIndex + ".csv"), List.copyOf(contents.get(fileIndex)));
+      for (var entry : List.copyOf(indices.getFirst().loads.entrySet())) {
+        if (!entry.getValue().isComplete && random.nextBoolean()) {
+          runLoad(directory.resolve("archive.csv"), entry.getKey());
+        }
+      }
       for (IndexModel index : indices) {
         checkFeed(index);
       }
@@ -104,13 +110,13 @@ class LoadSequenceIT {
     List<String> rows = new ArrayList<>();
     for (int i = 0; i < rowCount; i++) {
       boolean hasValues = ++titleCount > 20 && random.nextBoolean();
-      rows.add("lamp" + titleCount + (hasValues ? ",02134,scratched,EU" : ",90210,NULL,NA"));
+      rows.add("lamp" + titleCount + (hasValues ? ",2134,scratched,EU" : ",90210,NULL,NA"));
     }
     return rows;
   }
 
   private void applyChange(List<String> rows, List<String> otherRows) throws IOException {
-    int change = random.nextInt(11);
+    int change = random.nextInt(14);
     steps.add("change " + change);
     switch (change) {
       case 0, 1 -> rows.addAll(createRows(2));
@@ -120,74 +126,115 @@ class LoadSequenceIT {
       case 5 -> Collections.shuffle(rows, random);
       case 6 -> {
         loads.discardCheckpoints();
-        indices.forEach(index -> index.files.values().forEach(FileModel::discardState));
+        indices.forEach(index -> index.loads.values().forEach(LoadModel::discardCheckpoint));
       }
       case 7 -> {
         loads.moveAlias(alias, indices.getFirst().name, indices.getLast().name);
         Collections.reverse(indices);
       }
+      case 8, 9 -> {
+        rows.clear();
+        rows.addAll(createRows(7));
+      }
+      case 10 -> {
+        rows.clear();
+        rows.addAll(otherRows);
+      }
       default -> {}
     }
   }
 
-  private void runLoad(Path file, List<String> rows) throws IOException {
-    Files.writeString(file, "title,zip,note,region\n" + String.join("\n", rows));
-    FileModel model = indices.getFirst().files.computeIfAbsent(file, _ -> new FileModel());
-    boolean hasChanged = model.checkpointRows != null && !model.checkpointRows.equals(rows);
-    if (hasChanged) {
-      assertExit(loads.runLoad(file, alias), 1, "has changed");
-    }
-    boolean restarts = hasChanged || random.nextBoolean();
-    if (!rows.equals(model.checkpointRows) || (restarts && model.nextRow == rows.size())) {
-      model.checkpointRows = rows;
-      model.nextRow = 0;
-    }
-    String option = "--restart=" + restarts;
-    int bulkCount = random.nextInt(6);
-    model.nextRow = Math.min(rows.size(), model.nextRow + bulkCount * BULK_SIZE);
-    steps.add("load " + file.getFileName() + " " + option + " up to row " + model.nextRow);
-    if (model.nextRow == rows.size()) {
-      assertExit(
-          runAndConfirmRows(model, rows, action -> loads.runLoad(file, alias, option, action)),
-          0,
-          "0 rejected");
-      model.addRows(rows);
-    } else {
-      boolean appliesBulk = random.nextBoolean();
-      HttpHandler fault = loads.createInterruption(appliesBulk);
-      assertExit(
-          runAndConfirmRows(
-              model,
-              rows,
-              action -> loads.runLoadWithFault(file, alias, bulkCount, fault, option, action)),
-          1,
-          "interrupted");
-      model.addRows(
-          rows.subList(0, Math.min(rows.size(), model.nextRow + (appliesBulk ? BULK_SIZE : 0))));
-    }
+  private void rollOver(IndexModel index) throws Exception {
+    String type =
+        loads.sendRequest("GET", "/" + index.name, "").findPath("zip").path("type").asText();
+    index.loads.values().forEach(load -> load.hasCurrentMappings &= type.equals("keyword"));
+    loads.rollOver(index.name, "zip", "keyword");
   }
 
-  /** A load may ask only about rows whose record was lost, and only once. */
-  private static Result runAndConfirmRows(
-      FileModel model, List<String> rows, IOFunction<String, Result> load) throws IOException {
-    Result result = load.apply("--uncertain-rows=stop");
-    if (result.output().contains("pass --uncertain-rows skip")) {
-      assertExit(result, 1, "no row was written");
-      assertThat(model.unrecordedRows).containsAnyElementsOf(rows);
-      result = load.apply("--uncertain-rows=skip");
+  private void runLoad(Path file, List<String> rows) throws IOException {
+    Files.writeString(file, "title,zip,note,region\n" + String.join("\n", rows));
+    IndexModel index = indices.getFirst();
+    boolean restarts = random.nextInt(3) == 0;
+    boolean appends = random.nextInt(4) > 0;
+    boolean allowsDuplicates = random.nextInt(3) == 0;
+    String[] options = {
+      "--restart=" + restarts, "--append=" + appends, "--allow-duplicates=" + allowsDuplicates
+    };
+    int bulkCount = random.nextInt(4);
+    boolean appliesBulk = random.nextBoolean();
+    steps.add("load %s %s %d %b".formatted(rows.size(), List.of(options), bulkCount, appliesBulk));
+    Result result =
+        loads.runLoadWithFault(
+            file, alias, bulkCount, loads.createInterruption(appliesBulk), options);
+
+    LoadModel load = index.loads.get(rows);
+    if (load != null && !restarts && load.isComplete) {
+      assertExit(result, 0, "nothing is sent");
+      return;
     }
-    rows.forEach(model.unrecordedRows::remove);
-    return result;
+    if (load == null || load.isComplete || !load.hasCurrentMappings) {
+      String refusal = predictRefusal(rows, restarts, appends, allowsDuplicates);
+      if (refusal != null) {
+        assertExit(result, 1, refusal);
+        return;
+      }
+      load = index.loads.computeIfAbsent(rows, _ -> new LoadModel());
+      load.replacesRows = !load.hasCurrentMappings;
+      load.hasCurrentMappings = true;
+      load.discardCheckpoint();
+    }
+    for (int i = 0; i < bulkCount; i++) {
+      applyBatch(load, rows);
+      load.checkpointRow += BULK_SIZE;
+      load.isBatchApplied = false;
+    }
+    if (appliesBulk) {
+      applyBatch(load, rows);
+    }
+    load.isComplete = load.checkpointRow >= rows.size();
+    assertExit(result, load.isComplete ? 0 : 1, load.isComplete ? " 0 rejected" : "interrupted");
+  }
+
+  /** Returns null if a new load of {@code rows} begins. */
+  private String predictRefusal(
+      List<String> rows, boolean restarts, boolean appends, boolean allowsDuplicates) {
+    Map<List<String>, LoadModel> others = new HashMap<>(indices.getFirst().loads);
+    boolean isKnown = others.remove(rows) != null;
+    if (isKnown && !restarts) {
+      return "--restart";
+    } else if (!isKnown && !appends && !others.isEmpty()) {
+      return "Pass --append";
+    } else if (allowsDuplicates) {
+      return null;
+    } else if (others.values().stream().anyMatch(other -> !other.isComplete)) {
+      return "is unfinished";
+    }
+    long repeatedCount =
+        rows.stream()
+            .filter(row -> others.keySet().stream().anyMatch(other -> other.contains(row)))
+            .count();
+    return repeatedCount == 0 ? null : "%d of %d rows repeat".formatted(repeatedCount, rows.size());
+  }
+
+  private void applyBatch(LoadModel load, List<String> rows) {
+    int endRow = Math.min(rows.size(), load.checkpointRow + BULK_SIZE);
+    for (int i = load.checkpointRow; i < endRow && !load.isBatchApplied; i++) {
+      if (load.replacesRows || i >= load.loadedRowCount) {
+        indices.getFirst().eventRows.add(rows.get(i));
+      }
+    }
+    load.loadedRowCount = Math.max(load.loadedRowCount, endRow);
+    load.isBatchApplied = true;
   }
 
   private void checkFeed(IndexModel index) throws IOException {
-    assertThat(index.feed.readAvailableEvents())
+    List<JsonNode> events = index.feed.readAvailableEvents();
+    assertThat(events)
         .as("%s", steps)
         .map(event -> event.at("/after/title").asText())
         .containsExactlyInAnyOrderElementsOf(
-            index.files.values().stream()
-                .flatMap(file -> file.loadedRows.stream())
-                .map(row -> row.substring(0, row.indexOf(',')))
-                .toList());
+            index.eventRows.stream().map(row -> row.substring(0, row.indexOf(','))).toList());
+    assertThat(events.stream().map(event -> event.get("id")).distinct())
+        .hasSize(index.loads.values().stream().mapToInt(load -> load.loadedRowCount).sum());
   }
 }

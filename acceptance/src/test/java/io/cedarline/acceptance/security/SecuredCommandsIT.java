@@ -92,18 +92,41 @@ class SecuredCommandsIT {
   }
 
   @Test
-  void backsUpAndRestoresOnlyAsAnAdmin() throws Exception {
-    cluster.getClient().send("PUT", "/original", null).checkSuccess();
-    cluster.getClient().send("PUT", "/original/_doc/1?timeout=50s", "{}").checkSuccess();
-    String readerKey =
+  void loadsAndAppendsRowsWithoutIdsWithOnlyReadAndWrite() throws Exception {
+    cluster.createIndex("sales", "{\"mappings\":{\"properties\":{\"price\":{\"type\":\"long\"}}}}");
+    String keyOption = createKeyOption("writer", "[\"read\",\"write\"]");
+    for (int price = 0; price < 2; price++) {
+      Path input = Files.writeString(directory.resolve("sales.csv"), "price\n" + price);
+      Result result =
+          runCommand(
+              "load",
+              input.toString(),
+              "--index=sales",
+              "--append",
+              "--state-directory=" + directory,
+              formatTrustOption(),
+              keyOption);
+      assertThat(result.exitCode()).as(result.output()).isZero();
+    }
+    assertThat(countDocuments("sales")).isEqualTo(2);
+  }
+
+  private String createKeyOption(String name, String rolesJson) throws IOException {
+    String key =
         cluster
             .getClient()
-            .send("PUT", "/_security/api_keys/reader", "{\"roles\":[\"read\"]}")
+            .send("PUT", "/_security/api_keys/" + name, "{\"roles\":" + rolesJson + "}")
             .requireSuccess()
             .get("api_key")
             .asText();
-    String readerOption =
-        "--api-key-file=" + Files.writeString(directory.resolve("reader.apikey"), readerKey);
+    return "--api-key-file=" + Files.writeString(directory.resolve(name + ".apikey"), key);
+  }
+
+  @Test
+  void backsUpAndRestoresOnlyAsAnAdmin() throws Exception {
+    cluster.getClient().send("PUT", "/original", null).checkSuccess();
+    cluster.getClient().send("PUT", "/original/_doc/1?timeout=50s", "{}").checkSuccess();
+    String readerOption = createKeyOption("reader", "[\"read\"]");
     String backup = directory.resolve("backup").toString();
 
     Result refused =

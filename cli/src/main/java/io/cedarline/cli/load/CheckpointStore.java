@@ -52,13 +52,14 @@ final class CheckpointStore implements AutoCloseable {
     return new AtomicFile<>(disk, path, OLDEST_FORMAT_VERSION, FORMAT_VERSION, Codec.ofJson(type));
   }
 
-  LoadHistory readHistory() throws IOException {
+  /** {@code rowCount} is that of the locked content. */
+  LoadHistory readHistory(long rowCount) throws IOException {
     List<Checkpoint> checkpoints = new ArrayList<>();
     try (DirectoryStream<Path> paths = Files.newDirectoryStream(directory, "*" + SUFFIX)) {
       for (Path path : paths) {
         ObjectNode json = createFile(path, ObjectNode.class).read();
         if (json.has("path")) {
-          json.set("state", Json.MAPPER.valueToTree(convertLegacyState(path, json)));
+          json.set("state", Json.MAPPER.valueToTree(convertLegacyState(path, json, rowCount)));
           json.put("rejectedBytes", 0).remove(List.of("path", "options"));
         }
         checkpoints.add(Json.MAPPER.treeToValue(json, Checkpoint.class));
@@ -69,9 +70,10 @@ final class CheckpointStore implements AutoCloseable {
 
   /**
    * Converts format version 1 or 2. The former has no state, so the files' times order its loads.
-   * The result is never complete, so that the next run repeats the final refresh.
+   * Neither says whether all rows were sent, so completion is known only for the locked content.
    */
-  private static LoadState convertLegacyState(Path path, JsonNode json) throws IOException {
+  private static LoadState convertLegacyState(Path path, JsonNode json, long rowCount)
+      throws IOException {
     JsonNode state = json.path("state");
     String firstPath = json.path("path").asText();
     Set<String> paths = new TreeSet<>();
@@ -84,7 +86,7 @@ final class CheckpointStore implements AutoCloseable {
             json.path("options").asText(),
             "",
             false,
-            false,
+            json.path("firstRow").asLong() == rowCount && !state.path("needsRefresh").asBoolean(),
             0);
     return new LoadState(
         record,

@@ -63,6 +63,7 @@ public final class LoadCommand implements Callable<Integer> {
 
   private long rowCount;
   private @Nullable LoadMappings mappings;
+  private boolean hasAddedFields;
 
   @Override
   public Integer call() throws IOException {
@@ -84,16 +85,26 @@ public final class LoadCommand implements Callable<Integer> {
             rowCount,
             repeatOptions,
             () -> resolveMappings(index, description, source));
+    IndexContents contents =
+        new IndexContents(client, retryPolicy, description.name(), description.uuid());
     try (CheckpointStore store = new CheckpointStore(indexDirectory, file.contentHash())) {
-      Checkpoint checkpoint = store.readHistory().findStart(request);
+      RepeatedRowCheck repeatedRows =
+          new RepeatedRowCheck(source, rowCount, contents, indexDirectory, getErrorOutput());
+      Checkpoint checkpoint =
+          source.needsIds()
+              ? new DerivedIdPlanner(request, input, contents, store, repeatedRows)
+                  .findStart(() -> addNewFields(request))
+              : store.readHistory(rowCount).findStart(request);
       RejectedRowFile rejectedRows =
           new RejectedRowFile(
               indexDirectory, checkpoint.getRecord().loadId(), input.isCsv() ? "csv" : "ndjson");
       boolean isComplete = checkpoint.getRecord().complete();
       if (isComplete || (rowCount > 0 && checkpoint.firstRow() == rowCount)) {
-        printResult("This file was loaded before, so nothing is sent; --restart loads it again.");
+        printResult(
+            "This file was loaded before, so nothing is sent; --restart loads it again. Its name was [%s]."
+                .formatted(checkpoint.getRecord().fileName()));
       } else {
-        request.mappings().get().addNewFields(this::printResult);
+        addNewFields(request);
         BulkSender sender =
             new BulkSender(
                 new CedarlineClient(client, retryPolicy),
@@ -110,9 +121,10 @@ public final class LoadCommand implements Callable<Integer> {
         rejectedRows.finishFile(
             checkpoint.rejectedBytes(), source.formatHeader(), input.getEncoding());
         checkpoint = checkpoint.markComplete();
+        recordCompletion(contents, checkpoint.state());
       }
       store.writeCheckpoint(checkpoint);
-      return reportOutcome(checkpoint.counts(), rejectedRows.getPath());
+      return reportOutcome(checkpoint, rejectedRows.getPath());
     }
   }
 
@@ -124,8 +136,30 @@ public final class LoadCommand implements Callable<Integer> {
     return mappings;
   }
 
+  private void addNewFields(LoadRequest request) throws IOException {
+    if (!hasAddedFields) {
+      request.mappings().get().addNewFields(this::printResult);
+      hasAddedFields = true;
+    }
+  }
+
+  private static void recordCompletion(IndexContents index, LoadState state) throws IOException {
+    if (state.kind() == LoadState.Kind.RECORDED
+        && !index.tryStoreRecord(state.record(), state.record().loadId())) {
+      throw new IOException(
+          "all rows were sent, but another command has restarted this load or deleted its record."
+              + " If it had other options, the documents may be a mixture of both.");
+    }
+  }
+
   /** Returns the exit code. */
-  private int reportOutcome(RowCounts counts, Path rejectedRowPath) {
+  private int reportOutcome(Checkpoint checkpoint, Path rejectedRowPath) {
+    long rejectedCount = checkpoint.getRecord().rejectedRows();
+    // A command with another state directory may have finished the load.
+    RowCounts counts =
+        checkpoint.firstRow() == rowCount
+            ? checkpoint.counts()
+            : new RowCounts(0, rowCount - rejectedCount, rejectedCount, 0);
     if (Files.exists(rejectedRowPath)) {
       printResult(
           "The rejected rows are in [%s]. Correct that file, and load it with the same options and --append."
@@ -158,6 +192,9 @@ public final class LoadCommand implements Callable<Integer> {
       throws IOException {
     if (start.endRow() > 0) {
       printResult(String.format(Locale.ROOT, "Resuming after %,d rows.", start.firstRow()));
+    }
+    if (start.counts().rejectedCount() > 0 && start.rejectedBytes() == 0) {
+      printWarning("the file of rejected rows will lack those that an earlier release reported");
     }
     try (ProgressBar progress = new ProgressBar(getErrorOutput(), "Loading", rowCount)) {
       int batchRowCount = sendOptions.bulkSize * sendOptions.concurrency;

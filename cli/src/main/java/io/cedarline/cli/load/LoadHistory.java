@@ -53,7 +53,11 @@ final class LoadHistory {
       if (hasSameContent
           && previous.getRecord().options().equals(request.options())
           && request.continuesLoad(previous)) {
-        return previous.withState(previous.state().addPaths(paths));
+        LoadState state = previous.state().addPaths(paths);
+        return previous.withState(
+            state.kind() == LoadState.Kind.LEGACY && !state.record().complete()
+                ? state.withRecord(request.createRecord(false), LoadState.Kind.OWN_IDS)
+                : state);
       }
       if (!request.flags().restarts) {
         throw new IllegalArgumentException(

@@ -45,11 +45,10 @@ record LoadRequest(
    */
   boolean continuesLoad(Checkpoint load) throws IOException {
     LoadRecord record = load.getRecord();
-    boolean hasSentAllRows = load.firstRow() == rowCount;
-    if (record.complete() || (hasSentAllRows && load.state().kind() == LoadState.Kind.LEGACY)) {
+    if (record.complete()) {
       return !flags.restarts;
     }
-    if (hasSentAllRows || hasMappingsOf(record)) {
+    if (load.firstRow() == rowCount || hasMappingsOf(record)) {
       return true;
     }
     if (!flags.restarts) {

@@ -1,0 +1,165 @@
+package io.cedarline.cli.load;
+
+import io.cedarline.cli.input.InputOptions;
+import io.cedarline.cli.load.LoadState.Kind;
+import io.cedarline.cluster.state.LoadRecord;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.commons.io.function.IORunnable;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides from an index's records whether a file with rows without ids may be loaded, and where to
+ * begin. Below feature level 3 the checkpoints hold the records. A missing record only ever causes
+ * a refusal. One thread owns it.
+ */
+record DerivedIdPlanner(
+    LoadRequest request,
+    InputOptions input,
+    IndexContents index,
+    CheckpointStore store,
+    RepeatedRowCheck repeatedRows) {
+
+  /**
+   * When this returns, the index has the load's record if it keeps any.
+   *
+   * @param preparation runs before a new load is recorded, so that its failure leaves no record
+   */
+  Checkpoint findStart(IORunnable preparation) throws IOException {
+    if (!index.keepsRecords()) {
+      store.acquireLock("unrecorded-load");
+      return planLoad(List.of());
+    }
+    while (true) {
+      List<LoadRecord> records = index.fetchRecords();
+      Checkpoint start = planLoad(records);
+      LoadRecord record = start.getRecord();
+      if (start.state().kind() == Kind.LEGACY) {
+        return start;
+      }
+      if (!records.contains(record) && !record.complete()) {
+        request.file().checkUnchanged();
+        preparation.run();
+      }
+      if (records.contains(record)
+          || index.tryStoreRecord(record, LoadRecord.findLastId(records))) {
+        return start.withState(start.state().withRecord(record, Kind.RECORDED));
+      }
+    }
+  }
+
+  private Checkpoint planLoad(List<LoadRecord> indexRecords) throws IOException {
+    LoadHistory history = store.readHistory(request.rowCount());
+    Map<String, LoadRecord> recordsByHash = new LinkedHashMap<>();
+    history
+        .listRecords(Kind.UNRECORDED)
+        .forEach(record -> recordsByHash.put(record.sha256(), record));
+    indexRecords.forEach(record -> recordsByHash.put(record.sha256(), record));
+    LoadRecord own = recordsByHash.remove(request.file().contentHash());
+    if (own != null && own.rejectedRows() > 0 && own.rejectedRows() == request.rowCount()) {
+      own = null;
+    }
+    if (own == null) {
+      Checkpoint legacy =
+          history.findLatest(
+              load -> load.kind() == Kind.LEGACY && request.hasContentOf(load.record()));
+      if (legacy != null && hasSameOptions(legacy.getRecord()) && isFinishedLegacyLoad(legacy)) {
+        return legacy;
+      }
+    } else if (hasSameOptions(own)) {
+      Checkpoint previous = findCheckpoint(history, own);
+      if (request.continuesLoad(previous)) {
+        return previous;
+      }
+    } else if (!request.flags().restarts) {
+      throw new IllegalArgumentException(
+          ("this file was loaded with other options, so no row was written. Repeat them: %s for"
+               + " --id-field, --format, --encoding, --skip-lines, --delimiter, --decimal-separator"
+               + " and --date-format. If only the last two differ, --restart replaces its"
+               + " documents.")
+              .formatted(own.options()));
+    }
+    return beginLoad(history, own, recordsByHash.values());
+  }
+
+  private boolean hasSameOptions(LoadRecord record) {
+    return record.options().equals(request.options());
+  }
+
+  /** Throws if it is unfinished, because the ids of its rows in flight cannot be derived again. */
+  private boolean isFinishedLegacyLoad(Checkpoint legacy) throws IOException {
+    if (legacy.firstRow() == request.rowCount()) {
+      return !request.flags().restarts;
+    }
+    if (request.flags().allowsDuplicates || index.countDocuments() == 0) {
+      return false;
+    }
+    throw new IllegalArgumentException(
+        ("an earlier release began to load this file, under other ids, so no row was written."
+                + " Finish the load with that release, or load the file into a new index. Otherwise"
+                + " remove its first %d rows, and load the rest with --append; up to %d more may be"
+                + " loaded already.")
+            .formatted(legacy.firstRow(), legacy.endRow() - legacy.firstRow()));
+  }
+
+  /** Without a checkpoint all rows are sent again, which their ids make safe. */
+  private Checkpoint findCheckpoint(LoadHistory history, LoadRecord record) {
+    Checkpoint local = history.findLatest(load -> load.record().loadId().equals(record.loadId()));
+    return local == null
+        ? history.createCheckpoint(request, record, Kind.RECORDED, true)
+        : local.withState(local.state().withRecord(record, local.state().kind()));
+  }
+
+  private Checkpoint beginLoad(
+      LoadHistory history, @Nullable LoadRecord replaced, Collection<LoadRecord> others)
+      throws IOException {
+    boolean keepsIds = false;
+    boolean replacesRows = false;
+    if (replaced != null && input.readsSameRecords(replaced.options())) {
+      keepsIds = true;
+      replacesRows = !hasSameOptions(replaced) || !request.hasMappingsOf(replaced);
+    }
+    LoadRecord record = request.createRecord(replacesRows);
+    RepeatOptions flags = request.flags();
+    long documentCount = index.countDocuments();
+    LoadRecord unfinished =
+        others.stream().filter(other -> !other.complete()).findFirst().orElse(null);
+    if ((documentCount > 0 || unfinished != null) && !keepsIds && !flags.appends) {
+      throw new IllegalArgumentException(
+          ("[%s] has rows without ids, and index [%s] has %s, so no row was written. Pass --append"
+               + " to add the rows. To replace an earlier version of the file, load it into a new"
+               + " index; with --id-field, later versions can then update their rows.")
+              .formatted(
+                  request.file().givenPath(),
+                  index.name(),
+                  documentCount > 0 ? "documents" : "an unfinished load"));
+    }
+    if (unfinished != null && !flags.allowsDuplicates) {
+      throw createUnfinishedLoadError(history, unfinished);
+    }
+    if (documentCount > 0 && !flags.allowsDuplicates) {
+      // A restart is checked too, because rows that it rejected before may have been appended
+      // since.
+      DerivedIds ids = new DerivedIds(request.file().contentHash());
+      repeatedRows.checkRows(documentCount, keepsIds ? id -> !ids.containsId(id) : _ -> true);
+    }
+    return history.createCheckpoint(request, record, Kind.UNRECORDED, replaced != null);
+  }
+
+  private IllegalArgumentException createUnfinishedLoadError(
+      LoadHistory history, LoadRecord unfinished) {
+    return new IllegalArgumentException(
+        ("the load of [%s] into index [%s] is unfinished, and its remaining rows cannot be compared"
+                + " with this file's, so no row was written. Finish it first, or pass"
+                + " --allow-duplicates. To abandon it, %s.")
+            .formatted(
+                unfinished.fileName(),
+                index.name(),
+                history.listRecords(Kind.UNRECORDED).contains(unfinished)
+                    ? "delete [" + store.getPath(unfinished) + "]"
+                    : "send [DELETE /%s/_loads/%s]".formatted(index.name(), unfinished.loadId())));
+  }
+}

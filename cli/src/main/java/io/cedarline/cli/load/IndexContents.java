@@ -1,0 +1,125 @@
+package io.cedarline.cli.load;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.client.http.ApiClient;
+import io.cedarline.client.http.ApiResponse;
+import io.cedarline.client.http.RetryPolicy;
+import io.cedarline.cluster.index.RecordLoads;
+import io.cedarline.cluster.state.LoadRecord;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.json.Json;
+import io.cedarline.common.runtime.FeatureLevel;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.apache.commons.io.function.IOBiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** The documents of one index, and its records of loads. Thread-safe. */
+record IndexContents(ApiClient client, RetryPolicy retryPolicy, String name, UUID uuid) {
+  private static final int DEFAULT_RESULT_WINDOW = 10_000;
+  private static final int TARGET_PAGE_BYTES = 2 << 20;
+
+  boolean keepsRecords() throws IOException {
+    JsonNode status =
+        sendRequest("GET", "/_cluster/feature_level?local=true", null).requireSuccess();
+    return status.path("level").asInt() >= FeatureLevel.THIRD;
+  }
+
+  /** Returns the oldest first. */
+  List<LoadRecord> fetchRecords() throws IOException {
+    JsonNode body = sendRequest("GET", formatPath("_loads"), null).requireSuccess();
+    if (!body.path("index_uuid").asText().equals(uuid.toString())) {
+      throw new IOException("index [" + name + "] was replaced; run the same command again");
+    }
+    return List.of(Json.MAPPER.treeToValue(body.path("loads"), LoadRecord[].class));
+  }
+
+  /** Returns false if the load is new to the index, whose last is not {@code ifLastLoadId}. */
+  boolean tryStoreRecord(LoadRecord record, @Nullable UUID ifLastLoadId) throws IOException {
+    ObjectNode body = Json.MAPPER.valueToTree(Map.of("loads", List.of(record)));
+    if (ifLastLoadId != null) {
+      body.put("if_last_load_id", ifLastLoadId.toString());
+    }
+    ApiResponse response =
+        sendRequest("POST", "/_loads/" + uuid + "?timeout=" + client.formatServerTimeout(), body);
+    if (response.status() == RecordLoads.CONFLICT.status()) {
+      return false;
+    }
+    response.checkSuccess();
+    return true;
+  }
+
+  /** Counts every acknowledged document, and makes them visible to {@link #scanDocuments}. */
+  long countDocuments() throws IOException {
+    parseCompleteResponse(sendRequest("POST", formatPath("_refresh"), null));
+    return parseCompleteResponse(sendRequest("GET", formatPath("_count"), null))
+        .required("count")
+        .asLong();
+  }
+
+  /** Passes the id and the source of each document. */
+  void scanDocuments(IOBiConsumer<String, JsonNode> consumer) throws IOException {
+    String pitId =
+        parseCompleteResponse(
+                sendRequest("POST", formatPath("_search/point_in_time?keep_alive=5m"), null))
+            .required("pit_id")
+            .asText();
+    ObjectNode search = Json.MAPPER.createObjectNode().put("track_total_hits", false);
+    search.putObject("pit").put("id", pitId);
+    search.putArray("sort").add("_doc");
+    int maxPageSize = fetchMaxPageSize();
+    int pageSize = 1;
+    while (true) {
+      ApiResponse response = sendRequest("POST", "/_search", search.put("size", pageSize));
+      if (response.status() == 413 && pageSize > 1) {
+        pageSize /= 2;
+        continue;
+      }
+      JsonNode hits = parseCompleteResponse(response).requiredAt("/hits/hits");
+      if (hits.isEmpty()) {
+        break;
+      }
+      for (JsonNode hit : hits) {
+        consumer.accept(hit.required("_id").asText(), hit.required("_source"));
+        search.set("search_after", hit.required("sort"));
+      }
+      pageSize =
+          Math.clamp(
+              (long) TARGET_PAGE_BYTES * hits.size() / response.body().length, 1, maxPageSize);
+    }
+    sendRequest(
+        "DELETE",
+        "/_search/point_in_time",
+        Json.MAPPER.valueToTree(Map.of("pit_id", List.of(pitId))));
+  }
+
+  private int fetchMaxPageSize() throws IOException {
+    JsonNode indices = sendRequest("GET", formatPath("_settings"), null).requireSuccess();
+    return indices.path(name).at("/settings/index/max_result_window").asInt(DEFAULT_RESULT_WINDOW);
+  }
+
+  private JsonNode parseCompleteResponse(ApiResponse response) throws IOException {
+    if (response.isSuccessful()) {
+      JsonNode body = Json.parseEnvelope(response.body(), ErrorType.PARSING, "the response");
+      if (body.at("/_shards/failed").asInt() == 0 && !body.path("timed_out").asBoolean()) {
+        return body;
+      }
+    }
+    throw new IOException(
+        "cannot read all documents of index [%s], so no row was written. Run the same command again. %s"
+            .formatted(
+                name, response.isSuccessful() ? response.parseJson().path("_shards") : response));
+  }
+
+  private String formatPath(String endpoint) {
+    return "/" + ApiClient.encodeComponent(name) + "/" + endpoint;
+  }
+
+  private ApiResponse sendRequest(String method, String path, @Nullable JsonNode body)
+      throws IOException {
+    return client.sendWithRetries(method, path, body == null ? null : body.toString(), retryPolicy);
+  }
+}
