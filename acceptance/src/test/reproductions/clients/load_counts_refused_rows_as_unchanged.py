@@ -48,7 +48,7 @@ def main():
             if CONTROL:
                 restore_may_finish.set()
                 restore.wait()
-            exit_code, output = run_load(cluster, url, file, "listings")
+            exit_code, output = run_load(cluster, url, file, "listings", "--append")
             restore_may_finish.set()
         if restore.returncode:
             raise RuntimeError(f"restore exited with {restore.returncode}")

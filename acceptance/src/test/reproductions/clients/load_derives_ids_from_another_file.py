@@ -7,7 +7,7 @@ that north.csv also had.
 """
 
 from clients_support import read_feed
-from load_support import create_index, run_load
+from load_support import create_index, load_new_rows
 
 from cluster import CONTROL, Cluster, run_reproduction
 
@@ -29,8 +29,11 @@ def main():
         for name, rows in exports:
             file = cluster.directory / f"{name}.csv"
             file.write_text("title,price\n" + "".join(rows))
-            if exit_code := run_load(cluster, url, file, "listings", "--restart"):
+            if exit_code := load_new_rows(cluster, url, file, "listings", "--restart"):
                 raise RuntimeError(f"load exited with {exit_code}")
+        # The row that north.csv also had counts as a repeat, until the user allows it.
+        file.write_text("title,price\n" + lamps[0])
+        assert load_new_rows(cluster, url, file, "listings", "--append", "--allow-duplicates") == 0
         titles = [event["after"]["title"] for event in read_feed(url, "listings")]
         counts = titles.count("chair"), titles.count("lamp")
         summary = (

@@ -8,7 +8,7 @@ CEDARLINE selects the loader.
 import os
 import subprocess
 
-from load_support import create_index, run_load
+from load_support import create_index, load_new_rows
 
 from cluster import CONTROL, Cluster, run_reproduction, send_checked
 
@@ -21,7 +21,7 @@ def main() -> str | None:
 
         def load_file(*options: str) -> None:
             arguments = [file, "listings", "--restart", *options]
-            assert run_load(cluster, url, *arguments, executable=LOADER) == 0
+            assert load_new_rows(cluster, url, *arguments, executable=LOADER) == 0
 
         create_index(url, "listings")
         for step, day in enumerate([1, 2, 3, 2]):

@@ -9,7 +9,7 @@ import os
 import sys
 
 from clients_support import read_feed
-from load_support import create_index, run_load
+from load_support import create_index, load_new_rows
 
 from cluster import CONTROL, Cluster, run_reproduction
 
@@ -23,10 +23,10 @@ def main() -> str | None:
         for name in ("yesterday", "today"):
             file = cluster.directory / f"{name}.csv"
             file.write_text("title,price\n" + "".join(f"{name},{i}\n" for i in range(100)))
-            assert run_load(cluster, url, file, "listings", executable=LOADER) == 0
+            assert load_new_rows(cluster, url, file, "listings", executable=LOADER) == 0
         file = file.rename(cluster.directory / ("archive.csv" if CONTROL else "yesterday.csv"))
-        exit_code = run_load(cluster, url, file, "listings", executable=LOADER)
-        assert run_load(cluster, url, file, "listings", "--restart", executable=LOADER) == 0
+        exit_code = load_new_rows(cluster, url, file, "listings", executable=LOADER)
+        assert load_new_rows(cluster, url, file, "listings", "--restart", executable=LOADER) == 0
         event_count = len(read_feed(url, "listings"))
         if event_count != 200:
             return f"exit code {exit_code}, and after --restart {event_count} events for 200 rows"

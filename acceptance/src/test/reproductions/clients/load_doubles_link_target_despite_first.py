@@ -7,7 +7,7 @@ first exists and no new rows were loaded since. The cases are outside the known 
 import os
 import shutil
 
-from load_support import create_index, run_load
+from load_support import create_index, load_new_rows
 
 from cluster import CONTROL, Cluster, run_reproduction, send_checked
 
@@ -19,7 +19,7 @@ def count_documents_after_loads(cluster: Cluster, case: str) -> int:
     loader = os.environ.get("CEDARLINE", "bin/cedarline")
 
     def load_file(file, index=case):
-        assert run_load(cluster, url, file, index, "--restart", executable=loader) == 0
+        assert load_new_rows(cluster, url, file, index, "--restart", executable=loader) == 0
 
     create_index(url, case)
     targets = []

@@ -5,7 +5,7 @@
 
 import shutil
 
-from load_support import create_index, run_load_with_decision
+from load_support import create_index, load_new_rows
 
 from cluster import CONTROL, Cluster, run_reproduction, send_checked
 
@@ -25,7 +25,7 @@ def main(deletes_first_target=False):
                 if deletes_first_target:
                     (cluster.directory / "day-1.csv").unlink()
             arguments = [cluster, url, file, "listings", "--restart"]
-            assert run_load_with_decision("skip", *arguments) == 0
+            assert load_new_rows(*arguments) == 0
         if (count := send_checked(url, "GET", "/listings/_count")["count"]) != 4:
             return f"4 rows have {count} documents"
 

@@ -8,7 +8,7 @@ restored, and the last command is repeated. With --renamed, the file is renamed 
 import subprocess
 import sys
 
-from load_support import create_index, run_load
+from load_support import create_index, load_new_rows
 
 from cluster import CONTROL, Cluster, run_reproduction, send_checked
 
@@ -23,12 +23,12 @@ def main() -> str | None:
             rows = "".join(f"lamp,{price}\n" for price in range(row_count))
             target.write_text("title,price\n" + rows)
             if is_renamed:
-                assert run_load(cluster, url, target, "listings") == 0
+                assert load_new_rows(cluster, url, target, "listings") == 0
                 target.rename(file)
             else:
                 file.unlink(missing_ok=True)
                 file.symlink_to(target)
-            assert run_load(cluster, url, file, "listings", "--restart") == 0
+            assert load_new_rows(cluster, url, file, "listings", "--restart") == 0
         assert send_checked(url, "GET", "/listings/_count")["count"] == 101
         if not CONTROL:
             arguments = [cluster.directory / "backup", f"--url={url}"]
@@ -36,7 +36,7 @@ def main() -> str | None:
             send_checked(url, "DELETE", "/_feed/listings")
             send_checked(url, "DELETE", "/listings")
             subprocess.run(["bin/cedarline", "restore", *arguments], check=True)
-        exit_code = run_load(cluster, url, file, "listings", "--restart")
+        exit_code = load_new_rows(cluster, url, file, "listings", "--restart")
         if (document_count := send_checked(url, "GET", "/listings/_count")["count"]) != 101:
             return f"exit code {exit_code}, and {document_count} documents for 101 rows"
         return None

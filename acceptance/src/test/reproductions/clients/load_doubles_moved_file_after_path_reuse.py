@@ -10,7 +10,7 @@ import os
 import sys
 
 from clients_support import read_feed
-from load_support import create_index, run_load
+from load_support import create_index, load_new_rows
 
 from cluster import CONTROL, Cluster, run_reproduction
 
@@ -24,10 +24,12 @@ def main() -> str | None:
         inbox = cluster.directory / "inbox.csv"
         for name in ("monday",) if CONTROL else ("monday", "tuesday"):
             inbox.write_text("title,price\n" + "".join(f"{name},{i}\n" for i in range(100)))
-            assert run_load(cluster, url, inbox, "listings", "--restart", executable=LOADER) == 0
+            assert (
+                load_new_rows(cluster, url, inbox, "listings", "--restart", executable=LOADER) == 0
+            )
             inbox.rename(cluster.directory / f"{name}.csv")
         file = cluster.directory / "monday.csv"
-        assert run_load(cluster, url, file, "listings", "--restart", executable=LOADER) == 0
+        assert load_new_rows(cluster, url, file, "listings", "--restart", executable=LOADER) == 0
         titles = [event["after"]["title"] for event in read_feed(url, "listings")]
         event_count = titles.count("monday")
         return f"{event_count} events for 100 moved rows" if event_count != 100 else None

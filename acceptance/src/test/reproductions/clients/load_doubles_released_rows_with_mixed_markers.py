@@ -8,7 +8,7 @@ Each of 50 titles has one row with NULL and one with an empty cell.
 import os
 
 from clients_support import read_feed
-from load_support import create_index, run_load
+from load_support import create_index, load_new_rows
 
 from cluster import CONTROL, Cluster, run_reproduction
 
@@ -21,9 +21,9 @@ def main() -> str | None:
         text = "title,note\n" + "".join(f"lamp {i},{note}\n" for i in range(50) for note in notes)
         file.write_text(text)
         previous_loader = os.environ["PREVIOUS_CEDARLINE"]
-        assert run_load(cluster, url, file, "listings", executable=previous_loader) == 0
+        assert load_new_rows(cluster, url, file, "listings", executable=previous_loader) == 0
         file.write_text(text + "desk,used\n")
-        assert run_load(cluster, url, file, "listings", "--restart") == 0
+        assert load_new_rows(cluster, url, file, "listings", "--restart") == 0
         event_count = len(read_feed(url, "listings"))
         return f"{event_count} events for 101 rows" if event_count != 101 else None
 

@@ -6,7 +6,7 @@
 import os
 
 from clients_support import read_feed
-from load_support import create_index, run_load
+from load_support import create_index, load_new_rows
 
 from cluster import CONTROL, Cluster, run_reproduction
 
@@ -24,7 +24,9 @@ def main():
         ):
             rows = "".join(f"lamp {row},{date}\n" for row in range(row_count))
             file.write_text("title,listed\n" + rows)
-            if code := run_load(cluster, url, file, "listings", *OPTIONS, executable=executable):
+            if code := load_new_rows(
+                cluster, url, file, "listings", *OPTIONS, executable=executable
+            ):
                 raise RuntimeError(f"{executable} exited with {code}")
         if (id_count := len({event["id"] for event in read_feed(url, "listings")})) != 101:
             return f"101 rows made {id_count} documents"

@@ -10,7 +10,7 @@ checkout 1. resumes that load after a kill -9; 2. loads the finished file, with 
 import os
 
 from clients_support import read_feed, start_http_proxy, start_load
-from load_support import create_index, run_load
+from load_support import create_index, load_new_rows
 
 from cluster import BASE_PORT, CONTROL, Cluster, run_reproduction
 
@@ -45,10 +45,10 @@ def main():
         )
         if process.wait(120) != -9:
             raise RuntimeError(process.stdout.read())
-        run_load(cluster, url, file, "resumed", *options)
-        run_load(cluster, url, file, "restarted", *options, executable=released)
+        load_new_rows(cluster, url, file, "resumed", *options)
+        load_new_rows(cluster, url, file, "restarted", *options, executable=released)
         file.write_text(file.read_text() + f"chair,2024-02-01 09:00:00{zone}\n")
-        run_load(cluster, url, file, "restarted", *options, "--restart")
+        load_new_rows(cluster, url, file, "restarted", *options, "--restart")
         resumed, restarted = read_feed(url, "resumed"), read_feed(url, "restarted")
         print([event["after"] for event in resumed if event["after"]["title"] == "lamp 0"])
         summary = (

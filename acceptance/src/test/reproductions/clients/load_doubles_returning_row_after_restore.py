@@ -6,7 +6,7 @@ is doubled.
 
 import subprocess
 
-from load_support import create_index, run_load
+from load_support import create_index, load_new_rows
 
 from cluster import CONTROL, Cluster, run_reproduction, send_checked
 
@@ -28,7 +28,7 @@ def main():
                 send_checked(url, "DELETE", "/listings")
                 subprocess.run(["bin/cedarline", "restore", *arguments], check=True)
             file.write_text(content)
-            assert run_load(cluster, url, file, "listings", "--restart") == 0
+            assert load_new_rows(cluster, url, file, "listings", "--restart") == 0
         if (count := send_checked(url, "GET", "/listings/_count")["count"]) != 2:
             return f"2 rows have {count} documents"
 

@@ -7,7 +7,7 @@ last load into the restored index's original.
 import os
 import subprocess
 
-from load_support import create_index, run_load
+from load_support import create_index, load_new_rows
 
 from cluster import CONTROL, Cluster, run_reproduction, send_checked
 
@@ -19,7 +19,7 @@ def main() -> str | None:
 
         def load_content(content, index="listings"):
             file.write_text(content)
-            assert run_load(cluster, url, file, index, "--restart", executable=loader) == 0
+            assert load_new_rows(cluster, url, file, index, "--restart", executable=loader) == 0
 
         create_index(url, "listings")
         load_content("title,price\nlamp,1\ndesk,2\n")

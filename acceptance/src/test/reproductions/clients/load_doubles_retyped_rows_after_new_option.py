@@ -6,7 +6,7 @@ doubles every row. The loader asks for that option when the row that proved the 
 
 import os
 
-from load_support import create_index, run_load
+from load_support import create_index, load_new_rows
 
 from cluster import CONTROL, Cluster, run_reproduction, send_checked
 
@@ -19,7 +19,7 @@ def main() -> str | None:
 
         def load_file(*options: str) -> None:
             arguments = [file, "listings", "--restart", *options]
-            assert run_load(cluster, url, *arguments, executable=LOADER) == 0
+            assert load_new_rows(cluster, url, *arguments, executable=LOADER) == 0
 
         create_index(url, "listings")
         rows = "zip,listed\n12,04/02/2024\n13,03/02/2024\n"

@@ -6,7 +6,7 @@ is respelled, as from 12.50 to 12.5, although the row was loaded under the new t
 
 import os
 
-from load_support import create_index, run_load
+from load_support import create_index, load_new_rows
 
 from cluster import CONTROL, Cluster, run_reproduction, send_checked
 
@@ -19,7 +19,7 @@ def main(loads_in_between: bool = True) -> str | None:
 
         def load_file(*options: str) -> None:
             arguments = [file, "listings", "--restart", *options]
-            assert run_load(cluster, url, *arguments, executable=LOADER) == 0
+            assert load_new_rows(cluster, url, *arguments, executable=LOADER) == 0
 
         create_index(url, "listings")
         file.write_text("zip,price\n11,12.50\n12,3.20\n13,7.90\n")

@@ -7,7 +7,7 @@ today.csv replaces yesterday.csv, is loaded there, gains a row, and is loaded wi
 from pathlib import Path
 
 from clients_support import read_feed
-from load_support import create_index, run_load
+from load_support import create_index, load_new_rows
 
 from cluster import CONTROL, Cluster, run_reproduction
 
@@ -23,11 +23,11 @@ def main() -> str | None:
         for name in ("yesterday", "today"):
             file = cluster.directory / f"{name}.csv"
             write_rows(file, name, 100)
-            assert run_load(cluster, url, file, "listings") == 0
+            assert load_new_rows(cluster, url, file, "listings") == 0
         file = file.rename(cluster.directory / ("other.csv" if CONTROL else "yesterday.csv"))
-        assert run_load(cluster, url, file, "listings") == 0
+        assert load_new_rows(cluster, url, file, "listings") == 0
         write_rows(file, "today", 101)
-        exit_code = run_load(cluster, url, file, "listings", "--restart")
+        exit_code = load_new_rows(cluster, url, file, "listings", "--restart")
         if (event_count := len(read_feed(url, "listings"))) > 201:
             return f"exit code {exit_code}, and {event_count} events for 201 rows"
         return None

@@ -11,7 +11,7 @@ import os
 import subprocess
 import sys
 
-from load_support import run_load
+from load_support import load_new_rows
 
 from cluster import CONTROL, Cluster, run_reproduction, send_checked
 
@@ -30,19 +30,19 @@ def main() -> str | None:
         rows = "".join(f"{i}.50,2024-01-31\n" for i in range(99))
         last_date = "2024-02-01" if is_respelled else "2024_02_01"
         file.write_text(f"price,listed\n{rows}99.50,{last_date}\n")
-        assert run_load(cluster, url, file, "listings", executable=LOADER) in (0, 3)
+        assert load_new_rows(cluster, url, file, "listings", executable=LOADER) in (0, 3)
         options = ["--restart"]
         if is_respelled:
             file.write_text(file.read_text().replace(".50", ".5"))
         else:
             options.append("--date-format=yyyy_MM_dd")
-        assert run_load(cluster, url, file, "listings", *options, executable=LOADER) == 0
+        assert load_new_rows(cluster, url, file, "listings", *options, executable=LOADER) == 0
         assert send_checked(url, "GET", "/listings/_count")["count"] == 100
         if not CONTROL:
             run_command("backup")
             send_checked(url, "DELETE", "/listings")
             run_command("restore")
-        assert run_load(cluster, url, file, "listings", *options, executable=LOADER) == 0
+        assert load_new_rows(cluster, url, file, "listings", *options, executable=LOADER) == 0
         document_count = send_checked(url, "GET", "/listings/_count")["count"]
         return f"{document_count} documents for 100 rows" if document_count != 100 else None
 

@@ -6,7 +6,7 @@ its first text value.
 """
 
 from clients_support import read_feed
-from load_support import create_index, run_load
+from load_support import create_index, load_new_rows
 
 from cluster import CONTROL, Cluster, run_reproduction
 
@@ -16,9 +16,9 @@ def main():
         url, file = cluster.urls[0], cluster.directory / "listings.csv"
         create_index(url, "listings")
         file.write_text("title,note\n" + "".join(f"lamp {row},NULL\n" for row in range(100)))
-        assert run_load(cluster, url, file, "listings") == 0
+        assert load_new_rows(cluster, url, file, "listings") == 0
         file.write_text(file.read_text() + ("chair,NULL\n" if CONTROL else "chair,scratched\n"))
-        assert run_load(cluster, url, file, "listings", "--restart") == 0
+        assert load_new_rows(cluster, url, file, "listings", "--restart") == 0
         event_count = len(read_feed(url, "listings"))
         return f"101 rows made {event_count} events" if event_count != 101 else None
 

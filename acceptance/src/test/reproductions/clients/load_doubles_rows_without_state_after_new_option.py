@@ -17,8 +17,8 @@ def main():
         create_index(url, "listings")
         file.write_text("title,price\n" + "".join(f"lamp,{row}\n" for row in range(100)))
         for options in (), () if CONTROL else ("--date-format", "d/M/yyyy"):
-            if exit_code := run_load(cluster, url, file, "listings", *options):
-                raise RuntimeError(f"load exited with {exit_code}")
+            # The index has the first options, so others are refused.
+            assert run_load(cluster, url, file, "listings", *options) == (1 if options else 0)
             shutil.rmtree(next(cluster.directory.glob("*state*")))
         if (event_count := len(read_feed(url, "listings"))) != 100:
             return f"100 rows made {event_count} events"

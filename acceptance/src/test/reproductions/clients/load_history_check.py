@@ -8,9 +8,11 @@ a file without ids, and once for each version of a file with ids.
 import collections
 import json
 import random
+import re
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from clients_support import read_feed, start_load
 
@@ -25,29 +27,33 @@ from cluster import (
 DURATION_SECONDS = 20 if CONTROL else 150
 
 
+def format_lines(name: str, prices: list[float]) -> list[str]:
+    if name.endswith(".ndjson"):
+        return [json.dumps({"file": name, "price": price}) for price in prices]
+    if name == "ids.csv":
+        return ["_id,file,price", *(f"L{price},{name},{price}" for price in prices)]
+    return ["file,price", *(f"{name},{p:.{random.choice((1, 2, 4))}f}" for p in prices)]
+
+
 def load_versions(cluster: Cluster, name: str, deadline: float) -> collections.Counter:
     """Returns the expected number of events by (name, price)."""
     file, prices, expected = cluster.directory / name, [], collections.Counter()
     exit_codes = collections.Counter()
     while time.monotonic() < deadline:
-        prices += [random.randrange(2000) + 0.5 for _ in range(400)]
+        old_prices = set(prices)
+        new_prices = [random.randrange(2000) + 0.5 for _ in range(400)]
+        prices += new_prices
         random.shuffle(prices)
-        if name.endswith(".ndjson"):
-            lines = [json.dumps({"file": name, "price": price}) for price in prices]
-        elif name == "ids.csv":
-            lines = ["_id,file,price", *(f"L{price},{name},{price}" for price in prices)]
-        else:
-            lines = ["file,price", *(f"{name},{p:.{random.choice((1, 2, 4))}f}" for p in prices)]
-        file.write_text("\n".join(lines))
+        file.write_text("\n".join(format_lines(name, prices)))
         if name != "ids.csv":
             expected.clear()
         expected.update((name, price) for price in prices)
         # Only a refusal adds --restart, because a killed load may have finished.
-        options = []
+        source, options = file, []
         while True:
             urls = ",".join(random.sample(cluster.urls, 3))
             bulk_size = f"--bulk-size={random.choice((5, 20, 50))}"
-            load = start_load(cluster, urls, file, "listings", bulk_size, *options)
+            load = start_load(cluster, urls, source, "listings", "--append", bulk_size, *options)
             try:
                 timeout = 200 if CONTROL or random.random() < 0.25 else random.uniform(0.8, 3)
                 output = load.communicate(timeout=timeout)[0]
@@ -56,7 +62,21 @@ def load_versions(cluster: Cluster, name: str, deadline: float) -> collections.C
                 output = load.communicate()[0]
             exit_codes[load.returncode] += 1
             options = ["--restart"] if "has changed since" in output else []
-            if load.returncode > 0 and not options:
+            if advice := re.search(r"load \[(.*)] instead", output):
+                line_count = len(Path(advice[1]).read_text().splitlines())
+                unseen_prices = [price for price in new_prices if price not in old_prices]
+                assert line_count == len(format_lines(name, unseen_prices))
+            if source == file and "--allow-duplicates" in output:
+                # A new row may equal an old one, and only this script knows which rows are new.
+                source = file.with_stem("added")
+                source.write_text("\n".join(format_lines(name, new_prices)))
+            if source != file:
+                options = ["--allow-duplicates"]
+            if (
+                load.returncode > 0
+                and "--allow-duplicates" not in output
+                and "--restart" not in options
+            ):
                 print(name, load.returncode, output[-300:])
             if load.returncode in (0, 3):
                 break

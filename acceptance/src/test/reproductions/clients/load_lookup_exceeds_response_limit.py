@@ -6,7 +6,7 @@ fails if 5,000 of its documents exceed 100 MiB in one shard.
 
 import os
 
-from load_support import create_index, run_load
+from load_support import create_index, load_new_rows
 
 from cluster import CONTROL, Cluster, run_reproduction, send_checked
 
@@ -20,12 +20,12 @@ def main() -> str | None:
         description = "lamp " * (10 if CONTROL else 4400)
         file.write_text("lot,text\n" + "".join(f"{i},{description}\n" for i in range(ROW_COUNT)))
         previous = os.environ["PREVIOUS_CEDARLINE"]
-        assert run_load(cluster, url, file, "listings", executable=previous) == 0
+        assert load_new_rows(cluster, url, file, "listings", executable=previous) == 0
         with file.open("a") as output:
             output.write(f"{ROW_COUNT},desk\n")
         loader = os.environ.get("CEDARLINE", "bin/cedarline")
-        options = ["--restart", "--retry-timeout=3s", "--uncertain-rows=resend"]
-        exit_code = run_load(cluster, url, file, "listings", *options, executable=loader)
+        options = ["--restart", "--retry-timeout=3s"]
+        exit_code = load_new_rows(cluster, url, file, "listings", *options, executable=loader)
         count = send_checked(url, "GET", "/listings/_count")["count"]
         if exit_code or count != ROW_COUNT + 1:
             return f"exit code {exit_code}, and {count} documents for {ROW_COUNT + 1} rows"

@@ -7,7 +7,7 @@ CEDARLINE selects the loader.
 
 import os
 
-from load_support import create_index, run_load
+from load_support import create_index, load_new_rows, run_load
 
 from cluster import CONTROL, Cluster, run_reproduction, send_checked
 
@@ -27,9 +27,17 @@ def main() -> str | None:
         executable = LOADER if CONTROL else os.environ["PREVIOUS_CEDARLINE"]
         for path, rows in [(file, "lamp"), (other, "lamp\ndesk"), (other, "lamp\ndesk\nsofa")]:
             path.write_text(f"title\n{rows}\n")
-            assert run_load(cluster, url, path, "listings", "--restart", executable=executable) == 0
+            options = [
+                "--restart",
+                *(["--allow-duplicates"] if CONTROL and "sofa" not in rows else []),
+            ]
+            assert (
+                load_new_rows(cluster, url, path, "listings", *options, executable=executable) == 0
+            )
         file.write_text("title\nlamp\ndesk\n")
-        load_file("--uncertain-rows=resend")
+        assert run_load(cluster, url, file, "listings", "--restart", executable=LOADER) == 1
+        file.write_text("title\ndesk\n")
+        load_file("--append", "--allow-duplicates")
         if (document_count := send_checked(url, "GET", "/listings/_count")["count"]) != 5:
             return f"every load exited with 0, but 5 rows have {document_count} documents"
         return None

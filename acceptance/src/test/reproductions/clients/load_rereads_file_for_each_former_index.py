@@ -8,7 +8,7 @@ import os
 import time
 
 from clients_support import start_http_proxy
-from load_support import run_load
+from load_support import load_new_rows
 
 from cluster import BASE_PORT, CONTROL, Cluster, run_reproduction, send_checked
 
@@ -31,8 +31,8 @@ def main(is_empty: bool = True) -> str | None:
                 send_checked(url, "PUT", f"/{index}/_doc/other", {})
             paths.clear()
             start_time, source = time.monotonic(), file if CONTROL else link
-            assert run_load(cluster, proxy_url, source, index, executable=loader) == 0
-            lookup_counts.append(sum("/_mget" in path for path in paths))
+            assert load_new_rows(cluster, proxy_url, source, index, executable=loader) == 0
+            lookup_counts.append(sum("/_mget" in path or "/_search" in path for path in paths))
             print(f"night {night}: {time.monotonic() - start_time:.1f} s")
             send_checked(url, "DELETE", f"/{index}")
         if lookup_counts[-1] > lookup_counts[-2] > lookup_counts[-3]:

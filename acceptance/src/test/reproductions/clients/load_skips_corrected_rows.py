@@ -9,7 +9,7 @@ them (02134).
 from clients_support import read_feed
 from load_support import create_index, run_load
 
-from cluster import CONTROL, Cluster, run_reproduction
+from cluster import CONTROL, Cluster, run_reproduction, send_checked
 
 
 def main():
@@ -30,7 +30,15 @@ def main():
             file.write_text(
                 "title,zip\n" + "".join(f"lamp,{prefix}{code}\n" for code in range(2100, 2200))
             )
-            if exit_code := run_load(cluster, url, file, "listings", "--restart"):
+            if not CONTROL and not prefix:
+                # An unmapped column under a template is refused.
+                assert run_load(cluster, url, file, "listings") == 1
+                properties = {"title": {"type": "text"}, "zip": keyword}
+                send_checked(url, "PUT", "/listings/_mapping", {"properties": properties})
+            # The second file's values equal the first's as numbers, so they count as repeats.
+            if exit_code := run_load(
+                cluster, url, file, "listings", "--append", "--allow-duplicates"
+            ):
                 raise RuntimeError(f"load exited with {exit_code}")
         loaded_count = sum(
             str(event["after"]["zip"]).startswith("0") for event in read_feed(url, "listings")

@@ -11,7 +11,7 @@ import os
 import sys
 
 from clients_support import read_feed
-from load_support import create_index, run_load
+from load_support import create_index, load_new_rows
 
 from cluster import CONTROL, Cluster, run_reproduction
 
@@ -25,7 +25,7 @@ def main() -> str | None:
         def load_dates(dates: list[str], *options: str) -> None:
             file.write_text("title,listed\n" + "".join(f"lamp,{date}\n" for date in dates))
             arguments = (cluster, url, file, "listings", "--restart", *options)
-            assert run_load(*arguments, executable=LOADER) == 0
+            assert load_new_rows(*arguments, executable=LOADER) == 0
 
         create_index(url, "listings")
         day_first_dates = [f"{day:02}/02/2024" for day in range(3, 13)]

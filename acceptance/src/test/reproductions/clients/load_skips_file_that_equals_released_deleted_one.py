@@ -1,11 +1,13 @@
-"""clients-43 (C8): a new file without ids equals a deleted one that release 0.2.0 loaded. `load`
-exits with 0, and writes none of its rows.
+"""clients-43 (C8): a new file without ids equals a deleted one that release 0.2.0 loaded. Equal
+content is the same file, so `load` must say so, name the first file, and write nothing. A user who
+means other rows changes a byte, and must then get them with --append --allow-duplicates.
 
 --control loads the first file with this build.
 """
 
 import os
 
+import clients_support
 from load_support import run_load
 
 from cluster import CONTROL, Cluster, run_reproduction, send_checked
@@ -22,8 +24,12 @@ def main() -> str | None:
         assert run_load(cluster, url, first, "sales", executable=executable) == 0
         second.write_text(ROWS)
         first.unlink()
-        if run_load(cluster, url, second, "sales"):
-            return None  # The load may ask whether the file has moved.
+        exit_code, output = clients_support.run_load(cluster, url, second, "sales")
+        if exit_code != 0 or "nothing is sent" not in output or first.name not in output:
+            return f"exit code {exit_code} for a copy of a completed file: {output}"
+        second.write_text(ROWS + "\n")
+        assert run_load(cluster, url, second, "sales", "--append") == 1
+        assert run_load(cluster, url, second, "sales", "--append", "--allow-duplicates") == 0
         count = send_checked(url, "GET", "/sales/_count")["count"]
         return f"exit code 0, but 4 rows have {count} documents" if count != 4 else None
 

@@ -8,7 +8,7 @@ files share their ids from then on, so later rows are skipped too.
 import os
 from types import SimpleNamespace
 
-from load_support import create_index, run_load_with_decision
+from load_support import create_index, run_load
 
 from cluster import CONTROL, Cluster, run_reproduction, send_checked
 
@@ -25,11 +25,13 @@ def main() -> str | None:
         for job, file, rows in (
             (cluster, north_file, "lamp,1\ndesk,1\nchair,2\n"),
             (south_job, south_link, "lamp,1\n"),
-            (south_job, south_link, "lamp,1\nsofa,1\nchair,2\n"),
+            (south_job, south_link, "sofa,1\nchair,2\n"),
         ):
             file.write_text("product,quantity\n" + rows)
-            arguments = [job, url, file, "sales", "--restart"]
-            assert run_load_with_decision("resend", *arguments, executable=loader) == 0
+            arguments = [job, url, file, "sales", "--append"]
+            if file == south_link:
+                assert run_load(*arguments, executable=loader) == 1
+            assert run_load(*arguments, "--allow-duplicates", executable=loader) == 0
         count = send_checked(url, "GET", "/sales/_count")["count"]
         return None if count == 6 else f"exit code 0, but 6 rows have {count} documents"
 

@@ -6,7 +6,7 @@
 from clients_support import read_feed
 from load_support import create_index, run_load
 
-from cluster import CONTROL, Cluster, run_reproduction
+from cluster import CONTROL, Cluster, run_reproduction, send_checked
 
 KEYWORD = {"type": "keyword"}
 MAPPINGS = (
@@ -23,7 +23,15 @@ def main():
         for suffix in (".1", ".10"):
             rows = "".join(f"lamp,{number}{suffix}\n" for number in range(1, 101))
             file.write_text("title,model\n" + rows)
-            if exit_code := run_load(cluster, url, file, "listings", "--restart"):
+            if not CONTROL and suffix == ".1":
+                # An unmapped column under a template is refused.
+                assert run_load(cluster, url, file, "listings") == 1
+                properties = {"title": {"type": "text"}, "model": KEYWORD}
+                send_checked(url, "PUT", "/listings/_mapping", {"properties": properties})
+            # The second file's values equal the first's as numbers, so they count as repeats.
+            if exit_code := run_load(
+                cluster, url, file, "listings", "--append", "--allow-duplicates"
+            ):
                 raise RuntimeError(f"load exited with {exit_code}")
         events = read_feed(url, "listings")
         loaded_count = sum(str(event["after"]["model"]).endswith(".10") for event in events)

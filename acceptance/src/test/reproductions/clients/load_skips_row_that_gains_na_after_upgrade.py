@@ -3,7 +3,7 @@ loaded row whose cell is empty. It is never written, and the exit code is 0.
 
 0.2.0 loads a file without ids, in which the country of 100 rows is empty. The corrected file has NA
 (Namibia) there. With --grown, the old rows also stay, after the new ones, and are doubled.
---control corrects the country to ZA. --previous uses the loader of PREVIOUS_CEDARLINE throughout.
+--control corrects the country to ZA.
 """
 
 import os
@@ -15,7 +15,6 @@ from load_support import create_index, run_load
 from cluster import CONTROL, Cluster, run_reproduction
 
 PREVIOUS_LOADER = os.environ["PREVIOUS_CEDARLINE"]
-LOADER = PREVIOUS_LOADER if "--previous" in sys.argv else "bin/cedarline"
 FIRST_LINES = "title,country\ndesk,DE\nchair,FR\n"
 
 
@@ -32,7 +31,10 @@ def main() -> str | None:
         country = "ZA" if CONTROL else "NA"
         old_rows = format_rows("") if "--grown" in sys.argv else ""
         file.write_text(FIRST_LINES + format_rows(country) + old_rows)
-        assert run_load(cluster, url, file, "listings", "--restart", executable=LOADER) == 0
+        assert run_load(cluster, url, file, "listings", "--restart") == 1
+        assert run_load(cluster, url, file, "listings", "--append") == 1
+        file.write_text("title,country\n" + format_rows(country))
+        assert run_load(cluster, url, file, "listings", "--append", "--allow-duplicates") == 0
         countries = [event["after"].get("country") for event in read_feed(url, "listings")]
         if (countries.count(country), countries.count(None)) != (100, 100):
             return (

@@ -2,7 +2,7 @@
 that both gain later are loaded once, with exit code 0.
 
 north.csv and south.csv have no ids, and begin with one identical row. Each then gains 100 rows,
-the same in both. Every load has --restart.
+the same in both. Every load has --append.
 --control gives south.csv another first row.
 """
 
@@ -20,11 +20,11 @@ def main():
             for name in ("north", "south"):
                 file = cluster.directory / f"{name}.csv"
                 file.write_text(f"title,price\n{name if CONTROL or rows else 'sample'},0\n{rows}")
-                arguments = (cluster, url, file, "listings", "--restart")
+                arguments = (cluster, url, file, "listings", "--append")
                 if run_load(*arguments) != 0:
-                    # Only the copy is ambiguous.
-                    assert (name, rows) == ("south", "")
-                    assert run_load(*arguments, "--uncertain-rows=resend") == 0
+                    # Only the rows that north.csv has gained too need a decision.
+                    assert (name, bool(rows)) == ("south", True)
+                    assert run_load(*arguments, "--allow-duplicates") == 0
         titles = [event["after"]["title"] for event in read_feed(url, "listings")]
         lamp_count = titles.count("lamp")
         return f"{lamp_count} lamp events, expected 200" if lamp_count != 200 else None

@@ -1,5 +1,7 @@
 """Creates indices with a consumer, and runs loads whose output is printed."""
 
+import re
+
 import clients_support
 
 from cluster import send_checked
@@ -23,10 +25,16 @@ def run_load(*arguments, **options):
     return exit_code
 
 
-def run_load_with_decision(decision, *arguments, **options):
-    """Repeats a load with --uncertain-rows=decision if it stops and asks for that option."""
-    exit_code, output = clients_support.run_load(*arguments, **options)
-    print(output.strip())
-    if exit_code == 1 and f"--uncertain-rows {decision}" in output:
-        return run_load(*arguments, f"--uncertain-rows={decision}", **options)
-    return exit_code
+def load_new_rows(cluster, url, file, index, *options, **keywords):
+    """Runs a load, and follows the advice of its refusals: it adds --append, and then loads the
+    file of the rows that repeat no document. Returns 0 if all rows repeat, or else the exit code.
+    """
+    exit_code, output = clients_support.run_load(cluster, url, file, index, *options, **keywords)
+    print(f"load exited with {exit_code}: {output.strip()[-600:]}")
+    if exit_code != 1:
+        return exit_code
+    if "Pass --append" in output and "--append" not in options:
+        return load_new_rows(cluster, url, file, index, *options, "--append", **keywords)
+    if advice := re.search(r"To add only the other rows, load \[(.*)] instead", output):
+        return run_load(cluster, url, advice[1], index, *options, **keywords)
+    return 0 if re.search(r"(?<![\d,])([\d,]+) of \1 rows repeat", output) else exit_code

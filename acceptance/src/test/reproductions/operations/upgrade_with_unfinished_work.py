@@ -92,6 +92,10 @@ def main():
             node.executable, node.options = CURRENT_EXECUTABLE, []
             node.start()
         wait_for_green(nodes)
+        # The ids of an earlier release cannot be derived again, so its own command must finish.
+        if (exit_code := start_command(*load).wait(120)) != 1:
+            return f"the unfinished load of an earlier release got exit code {exit_code}"
+        assert start_command(*load, executable=previous_executable).wait(300) == 0
         run_checked(*load)
         wait_until(
             lambda: call_api(url, "GET", task_path)[1].get("completed"), 120, "end of the rollover"

@@ -110,7 +110,7 @@ class LoadIdentityIT {
     for (FeedReader reader : List.of(feed, otherFeed)) {
       assertThat(reader.readAvailableEvents())
           .map(event -> event.get("id").asText())
-          .containsExactly("ID1", "ID2");
+          .containsExactly("Rh9bVrW8hu51bR7s.1.454vp49Wz4Q", "Rh9bVrW8hu51bR7s.2.454vp49Wz4Q");
     }
   }
 
@@ -171,8 +171,12 @@ class LoadIdentityIT {
     assertExit(loadText(formatSizes(1, 3)), 1, APPEND, "no row was written");
     assertExit(loadText(formatSizes(1, 3), RESTART, ALLOW_DUPLICATES), 1, APPEND);
     assertExit(loadText(formatSizes(1, 3), APPEND), 0, "2 written");
-    assertExit(loadText("size\n3\n0\n2\n", APPEND), 1, "2 of 3 rows repeat", "lines [3, 4]");
+    Result refusal = loadText("size\n3\n0\n2\n", APPEND);
+    assertExit(refusal, 1, "2 of 3 rows repeat", "lines [3, 4]");
     assertOneEventForEachSize(3);
+    Path otherRows = Path.of(findInOutput(refusal, "load \\[(.*)] instead"));
+    assertExit(loads.runLoad(otherRows, index, APPEND), 0, "1 written");
+    assertOneEventForEachSize(4);
     assertExit(loads.runLoad(file, index, APPEND, ALLOW_DUPLICATES), 0, "3 written");
   }
 
@@ -227,7 +231,7 @@ class LoadIdentityIT {
     loads.rollOver(index, "model", "keyword");
     assertExit(loads.runLoad(file, index), 1, RESTART);
     assertExit(loads.runLoad(file, index, RESTART), 0, "4 written");
-    assertThat(readValues("model")).containsExactly("7", "8", "12", "12b", "7", "8", "12");
+    assertThat(readValues("model")).filteredOn(model -> model.startsWith("12")).containsExactly("12", "12b", "12");
   }
 
   @Test

@@ -143,8 +143,7 @@ record DerivedIdPlanner(
     if (documentCount > 0 && !flags.allowsDuplicates) {
       // A restart is checked too, because rows that it rejected before may have been appended
       // since.
-      DerivedIds ids = new DerivedIds(request.file().contentHash());
-      repeatedRows.checkRows(documentCount, keepsIds ? id -> !ids.containsId(id) : _ -> true);
+      repeatedRows.checkRows(documentCount, record.sha256(), keepsIds);
     }
     return history.createCheckpoint(request, record, Kind.UNRECORDED, replaced != null);
   }

@@ -89,7 +89,7 @@ public final class LoadCommand implements Callable<Integer> {
         new IndexContents(client, retryPolicy, description.name(), description.uuid());
     try (CheckpointStore store = new CheckpointStore(indexDirectory, file.contentHash())) {
       RepeatedRowCheck repeatedRows =
-          new RepeatedRowCheck(source, rowCount, contents, indexDirectory, getErrorOutput());
+          new RepeatedRowCheck(source, input, rowCount, contents, indexDirectory, getErrorOutput());
       Checkpoint checkpoint =
           source.needsIds()
               ? new DerivedIdPlanner(request, input, contents, store, repeatedRows)

@@ -1,6 +1,7 @@
 package io.cedarline.cli.load;
 
 import com.carrotsearch.hppc.BitSet;
+import io.cedarline.cli.input.InputOptions;
 import io.cedarline.cli.input.RecordText;
 import io.cedarline.cli.input.Row;
 import io.cedarline.cli.input.RowSource;
@@ -8,6 +9,8 @@ import io.cedarline.cli.support.ProgressBar;
 import io.cedarline.common.json.Json;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.Writer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.OptionalLong;
@@ -23,6 +26,7 @@ import org.apache.commons.io.function.Uncheck;
  */
 record RepeatedRowCheck(
     RowSource source,
+    InputOptions input,
     long rowCount,
     IndexContents index,
     Path directory,
@@ -32,26 +36,50 @@ record RepeatedRowCheck(
 
   private static final int MAX_LISTED_LINE_COUNT = 10;
 
-  /** Throws if a row repeats a document whose id matches {@code idFilter}. */
-  void checkRows(long documentCount, Predicate<String> idFilter) throws IOException {
-    BitSet lines = findRepeatedLines(documentCount, idFilter);
-    if (!lines.isEmpty()) {
-      throw new IllegalArgumentException(
-          String.format(
-              Locale.ROOT,
-              "%,d of %,d rows repeat documents of index [%s], first on lines %s, so no row was"
-                  + " written. Remove those rows, or pass --allow-duplicates to load them as"
-                  + " further documents. To replace an earlier version of the file, load it into a"
-                  + " new index.",
-              lines.cardinality(),
-              rowCount,
-              index.name(),
-              LongStream.iterate(
-                      lines.nextSetBit(0L), line -> line >= 0, line -> lines.nextSetBit(line + 1))
-                  .limit(MAX_LISTED_LINE_COUNT)
-                  .boxed()
-                  .toList()));
+  /**
+   * Throws if a row repeats a document. If {@code isRestart}, the documents of the file with {@code
+   * contentHash} do not count.
+   */
+  void checkRows(long documentCount, String contentHash, boolean isRestart) throws IOException {
+    DerivedIds ids = new DerivedIds(contentHash);
+    BitSet lines = findRepeatedLines(documentCount, id -> !(isRestart && ids.containsId(id)));
+    if (lines.isEmpty()) {
+      return;
     }
+    throw new IllegalArgumentException(
+        String.format(
+            Locale.ROOT,
+            "%,d of %,d rows repeat documents of index [%s], first on lines %s, so no row was"
+                + " written. Pass --allow-duplicates to load them as further documents.%s",
+            lines.cardinality(),
+            rowCount,
+            index.name(),
+            LongStream.iterate(
+                    lines.nextSetBit(0L), line -> line >= 0, line -> lines.nextSetBit(line + 1))
+                .limit(MAX_LISTED_LINE_COUNT)
+                .boxed()
+                .toList(),
+            isRestart || lines.cardinality() == rowCount
+                ? ""
+                : " To add only the other rows, load [%s] instead, with the same options."
+                    .formatted(writeOtherRows(lines, contentHash))));
+  }
+
+  private Path writeOtherRows(BitSet repeatedLines, String contentHash) throws IOException {
+    Path path =
+        directory
+            .resolve("new-rows-" + contentHash + (input.isCsv() ? ".csv" : ".ndjson"))
+            .toAbsolutePath();
+    try (Writer writer = Files.newBufferedWriter(path, input.getEncoding())) {
+      writer.write(source.formatHeader());
+      source.readRows(
+          (row, text) -> {
+            if (!repeatedLines.get(row.line())) {
+              Uncheck.run(() -> writer.write(text.formatRecord()));
+            }
+          });
+    }
+    return path;
   }
 
   private BitSet findRepeatedLines(long documentCount, Predicate<String> idFilter)
