@@ -5,3 +5,5 @@
 - **Status.** Open, and new since 0.2.0. No fix was attempted.
 - **Rejected on paper.** Searching recorded files too would stop loads of unrelated files that share a row, although no state was lost.
 - **Test.** `load_doubles_link_target_despite_first.py`, an expected failure.
+
+**Outcome:** ended by [ids from content](load-content-ids.md). The index has the record of each target's content, so links and the state directory play no part.

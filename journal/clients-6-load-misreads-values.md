@@ -12,3 +12,5 @@
 - **Wrong guess.** A test expected `2024-01-31 10:30` with `hh:mm` to be rejected, but the ISO spelling reads it correctly.
 - **Not changed.** In a file with commas, `45.000` is still 45 if only another column proves a decimal comma.
 - **Second fix.** A resumed load of 0.2.0 kept omitting a column of `NA`. Under [the design](load-identity.md), its remaining rows have it. Test: `LoadIdentityIT.aLegacyRowInFlightGetsItsOutcomeAndLaterRowsKeepNa`.
+
+**Outcome:** ended by [ids from content](load-content-ids.md). This ends only the doubling: a copy sends nothing, and an edited file is refused.

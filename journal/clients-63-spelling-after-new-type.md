@@ -6,3 +6,5 @@
 - **Test.** `LoadIdentityIT.otherOptionsAndSpellingsAddNoRowAfterAChangeOfType` and `load_doubles_retyped_rows_after_respelling.py`.
 - **Cost.** A further entry for each row after a change of type. A row whose type and spelling both change between two loads is still new, as in 0.2.0.
 - **Planted again.** The Java test fails with the fix disabled.
+
+**Outcome:** ended by [ids from content](load-content-ids.md). The respelled file is refused, and `--append` compares values without their types.

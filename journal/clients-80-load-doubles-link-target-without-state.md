@@ -11,3 +11,5 @@
 - **Rejected on paper.** Ids from the link's own path would double a file that is later named without the link. Ids from each row's first target need a record of every NDJSON row.
 - **Limit.** Rows still double if the first target is gone, or a target with only new rows is the first to be loaded after the loss; 0.2.0 did not double those.
   A moved file and changed columns double as in 0.2.0.
+
+**Outcome:** ended by [ids from content](load-content-ids.md). The index has the record of the second target's content, so nothing is sent.

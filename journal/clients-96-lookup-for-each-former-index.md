@@ -6,3 +6,5 @@
 - **Test.** `LoadIdentityIT.onlyAnEmptyIndexLimitsTheLookupsForEarlierIndices` and `load_rereads_file_for_each_former_index.py`.
 - **Cost.** Those two requests.
 - **Limit.** An index with documents still gets every lookup. A fixed limit would double the rows of an older restored index.
+
+**Outcome:** ended by [ids from content](load-content-ids.md). No other index is consulted. `--append` reads the target index once.

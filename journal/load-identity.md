@@ -1,5 +1,7 @@
 # What identifies a row, a file and a load
 
+This is the design of release 0.3.0. [Ids from content](load-content-ids.md) replaced it.
+
 Release 0.2.0 hashed a CSV row's converted document, which depends on mappings and on the column's other values. Three successive
 patches kept that hash stable with recorded "id types" and exceptions for codes, `NA` and UTC. Model testers broke each
 (clients-22, 24, 26, 29, 32, 33, 34). This design replaced them, and was itself [revised](#the-revision). The options were weighed by reasoning, not measured.

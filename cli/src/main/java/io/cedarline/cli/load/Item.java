@@ -42,9 +42,7 @@ record Item(long rowNumber, RecordText text, Row.Write write, boolean isCreatedO
       if (batch.alias() != null || index.alias() != null) {
         metadata.remove("require_alias");
       }
-      if (index.acceptsUuid()) {
-        metadata.put("index_uuid", index.uuid().toString());
-      }
+      metadata.put("index_uuid", index.uuid().toString());
     }
     return Write.ofBulkItem(write.action(), metadata, write.body());
   }

@@ -26,15 +26,13 @@ final class TargetIndex {
 
   /**
    * The identity and the fields of an index. {@code name} is never an alias; {@code alias} is
-   * {@code --index} if that is one. {@code acceptsUuid} is whether every node takes {@code
-   * index_uuid} in a bulk action.
+   * {@code --index} if that is one.
    */
   record Description(
       String name,
       @Nullable String alias,
       UUID uuid,
-      FieldMappings mappings,
-      boolean acceptsUuid) {}
+      FieldMappings mappings) {}
 
   TargetIndex(ApiClient client, String name, RetryPolicy retryPolicy) {
     this.retryPolicy = retryPolicy;
@@ -87,16 +85,7 @@ final class TargetIndex {
         indexName,
         index.path("aliases").has(name) ? name : null,
         UUID.fromString(index.at("/settings/index/uuid").asText()),
-        new FieldMappings(index.path("mappings")),
-        fetchFeatureLevel() >= FeatureLevel.SECOND);
-  }
-
-  /** It needs no metadata leader. Releases with only the first level refuse the request. */
-  private int fetchFeatureLevel() throws IOException {
-    ApiResponse response = sendRequest("GET", "/_cluster/feature_level?local=true", null);
-    return response.isSuccessful()
-        ? response.parseJson().path("level").asInt()
-        : FeatureLevel.FIRST;
+        new FieldMappings(index.path("mappings")));
   }
 
   /** Returns false if the index exists, as after a lost response. */
