@@ -13,6 +13,7 @@ import io.cedarline.server.feed.SinkEncryption;
 import io.cedarline.server.index.AnalyzeRoutes;
 import io.cedarline.server.index.IndexChangeRoutes;
 import io.cedarline.server.index.IndexInfoRoutes;
+import io.cedarline.server.index.LoadRoutes;
 import io.cedarline.server.index.MetadataReader;
 import io.cedarline.server.index.RefreshRoutes;
 import io.cedarline.server.index.SegmentRoutes;
@@ -54,6 +55,7 @@ final class Routes {
         .register(router);
     new IndexChangeRoutes(node.getIndices()).register(router);
     new IndexInfoRoutes(metadataReader).register(router);
+    new LoadRoutes(metadataReader).register(router);
     new AnalyzeRoutes(node.getMetadata(), node.getSearch()).register(router);
     new SegmentRoutes(node.getMetadata(), node.getDocuments(), node.getSegments()).register(router);
     new RefreshRoutes(node.getMetadata(), node.getDocuments()).register(router);
