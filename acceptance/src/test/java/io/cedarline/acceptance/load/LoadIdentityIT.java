@@ -231,7 +231,9 @@ class LoadIdentityIT {
     loads.rollOver(index, "model", "keyword");
     assertExit(loads.runLoad(file, index), 1, RESTART);
     assertExit(loads.runLoad(file, index, RESTART), 0, "4 written");
-    assertThat(readValues("model")).filteredOn(model -> model.startsWith("12")).containsExactly("12", "12b", "12");
+    assertThat(readValues("model"))
+        .filteredOn(model -> model.startsWith("12"))
+        .containsExactly("12", "12b", "12");
   }
 
   @Test

@@ -84,7 +84,9 @@ final class CheckpointStore implements AutoCloseable {
             path.toFile().getName().substring(0, HASH_LENGTH),
             firstPath,
             json.path("options").asText(),
-            state.at("/columnTypes/fields").isEmpty() ? "" : LoadMappings.computeDigest(state.path("columnTypes")),
+            state.at("/columnTypes/fields").isEmpty()
+                ? ""
+                : LoadMappings.computeDigest(state.path("columnTypes")),
             false,
             json.path("firstRow").asLong() == rowCount && !state.path("needsRefresh").asBoolean(),
             0);

@@ -9,7 +9,6 @@ import io.cedarline.client.http.ApiResponse;
 import io.cedarline.client.http.RetryPolicy;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.json.Json;
-import io.cedarline.common.runtime.FeatureLevel;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,11 +27,7 @@ final class TargetIndex {
    * The identity and the fields of an index. {@code name} is never an alias; {@code alias} is
    * {@code --index} if that is one.
    */
-  record Description(
-      String name,
-      @Nullable String alias,
-      UUID uuid,
-      FieldMappings mappings) {}
+  record Description(String name, @Nullable String alias, UUID uuid, FieldMappings mappings) {}
 
   TargetIndex(ApiClient client, String name, RetryPolicy retryPolicy) {
     this.retryPolicy = retryPolicy;
