@@ -13,9 +13,11 @@ import io.cedarline.cluster.health.HealthService;
 import io.cedarline.cluster.health.PollingHealthService;
 import io.cedarline.cluster.health.ProgressMonitor;
 import io.cedarline.cluster.index.DefinitionEditor;
+import io.cedarline.cluster.index.DeleteLoadRecord;
 import io.cedarline.cluster.index.IndexAdministration;
 import io.cedarline.cluster.index.MetadataIndexAdministration;
 import io.cedarline.cluster.index.MetadataMappingRegistry;
+import io.cedarline.cluster.index.RecordLoads;
 import io.cedarline.cluster.index.ShardReconciler;
 import io.cedarline.cluster.index.WriteHistoryAger;
 import io.cedarline.cluster.metadata.ClusterFormation;
@@ -142,6 +144,8 @@ public final class ClusterNode {
         new RoutedMetadataClient(info.id(), runtime, timers, localState, leaders, commandTypes);
     metadata = client;
     metadata.registerCommand(RaiseFeatureLevel.class);
+    metadata.registerCommand(RecordLoads.class);
+    metadata.registerCommand(DeleteLoadRecord.class);
     formation =
         new ClusterFormation(transport, localState, config.seeds(), info.incarnation().diskId());
     Optional<Path> restoreRecordPath =

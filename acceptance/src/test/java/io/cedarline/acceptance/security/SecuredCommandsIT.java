@@ -93,7 +93,10 @@ class SecuredCommandsIT {
 
   @Test
   void loadsAndAppendsRowsWithoutIdsWithOnlyReadAndWrite() throws Exception {
-    cluster.createIndex("sales", "{\"mappings\":{\"properties\":{\"price\":{\"type\":\"long\"}}}}");
+    cluster
+        .getClient()
+        .send("PUT", "/sales", "{\"mappings\":{\"properties\":{\"price\":{\"type\":\"long\"}}}}")
+        .checkSuccess();
     String keyOption = createKeyOption("writer", "[\"read\",\"write\"]");
     for (int price = 0; price < 2; price++) {
       Path input = Files.writeString(directory.resolve("sales.csv"), "price\n" + price);

@@ -57,6 +57,9 @@ record DerivedIdPlanner(
     history
         .listRecords(Kind.UNRECORDED)
         .forEach(record -> recordsByHash.put(record.sha256(), record));
+    history.listRecords(Kind.OWN_IDS).stream()
+        .filter(request::hasContentOf)
+        .forEach(record -> recordsByHash.put(record.sha256(), record));
     indexRecords.forEach(record -> recordsByHash.put(record.sha256(), record));
     LoadRecord own = recordsByHash.remove(request.file().contentHash());
     if (own != null && own.rejectedRows() > 0 && own.rejectedRows() == request.rowCount()) {
