@@ -54,7 +54,7 @@ def main():
         upgrade_by_full_stop(nodes)
         if not is_start_refused(nodes[2], second_release, "is at feature level 2"):
             return "0.2.0 did not refuse the migrated data"
-        install_third_release(nodes)
+        install_third_release(reversed(nodes))
         if any("damaged" in node.read_log() for node in nodes):
             return "0.3.0 reports migrated data as damaged"
         if (ids := sorted(event["id"] for event in read_feed(url, "audit")[0])) != document_ids:
