@@ -123,6 +123,38 @@ class IdempotencyIT {
         .containsExactly(true, false);
   }
 
+  @Test
+  void aFormerWriteIndexWithUndatedKeysIsDeletedOnlyOnRequest() throws Exception {
+    cluster.createIndex("former", "{\"aliases\":{\"moved\":{}}}");
+    assertStatus(post(0, "/moved/_doc/a", "undated", "{}"), 201);
+    cluster.createIndex("current", "{\"aliases\":{\"moved\":{\"is_write_index\":true}}}");
+    String removal = "{\"actions\":[{\"remove_index\":{\"index\":\"former\"}}]}";
+
+    assertError(
+        cluster.getClient().send("DELETE", "/former", null), 409, "resource_in_use_exception");
+    assertError(post(1, "/_aliases", null, removal), 409, "resource_in_use_exception");
+    assertStatus(
+        cluster.getClient().send("DELETE", "/former?discard_idempotency_keys=true", null), 200);
+  }
+
+  @Test
+  void keylessWritesAreCountedInTheConsumerStatusAndTheMetrics() throws Exception {
+    cluster.createIndex("counted", "{\"settings\":{\"number_of_shards\":1}}");
+    assertStatus(cluster.getClient().send("PUT", "/_feed/counter", "{\"index\":\"counted\"}"), 200);
+    assertStatus(post(0, "/counted/_doc/a", "k", "{}"), 201);
+    assertStatus(post(1, "/counted/_doc/a", null, "{}"), 200);
+    assertStatus(post(1, "/counted/_create/a", null, "{}"), 409);
+    assertStatus(post(2, "/counted/_bulk", null, "{\"index\":{}}\n{}\n".repeat(2)), 200);
+
+    assertThat(
+            assertStatus(cluster.getClient().get("/_feed/counter"), 200)
+                .get("keyless_writes")
+                .asInt())
+        .isEqualTo(3);
+    ApiResponse metrics = cluster.awaitLeader("counted", 0).getClient().get("/_metrics");
+    assertThat(new String(metrics.body(), UTF_8)).contains("keyless_writes{index=\"counted\"} 3");
+  }
+
   private static JsonNode postBulk(int node, String key, String body) throws IOException {
     return assertStatus(post(node, "/items/_bulk", key, body), 200).get("items");
   }

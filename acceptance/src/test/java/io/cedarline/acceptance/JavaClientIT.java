@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.opensearch.client.json.jackson.JacksonJsonpMapper;
 import org.opensearch.client.opensearch.OpenSearchClient;
+import org.opensearch.client.opensearch._types.ErrorCause;
 import org.opensearch.client.opensearch._types.FieldValue;
 import org.opensearch.client.opensearch._types.HealthStatus;
 import org.opensearch.client.opensearch._types.OpenSearchException;
@@ -26,6 +27,7 @@ import org.opensearch.client.opensearch.core.BulkResponse;
 import org.opensearch.client.opensearch.core.IndexResponse;
 import org.opensearch.client.opensearch.core.SearchRequest;
 import org.opensearch.client.opensearch.core.SearchResponse;
+import org.opensearch.client.opensearch.core.bulk.BulkOperation;
 import org.opensearch.client.opensearch.core.bulk.BulkResponseItem;
 import org.opensearch.client.opensearch.core.search.Hit;
 import org.opensearch.client.opensearch.core.search.Pit;
@@ -245,6 +247,22 @@ class JavaClientIT {
                 .docs()
                 .count())
         .isEqualTo(1);
+  }
+
+  @Test
+  void readsTheEarlierResultOfAPartialResend() throws IOException {
+    createIndex("resent");
+    OpenSearchClient keyed =
+        client.withTransportOptions(
+            transport.options().with(options -> options.addHeader("Idempotency-Key", "shared")));
+    BulkOperation operation =
+        BulkOperation.of(o -> o.index(i -> i.index("resent").document(Map.of("n", 1))));
+    keyed.bulk(b -> b.operations(operation, operation));
+
+    ErrorCause error = keyed.bulk(b -> b.operations(operation)).items().getFirst().error();
+
+    assertThat(error.metadata().get("earlier_result").toJson().asJsonObject().getString("result"))
+        .isEqualTo("created");
   }
 
   /** The client chooses a parser by the type that {@code typed_keys} gives each aggregation. */

@@ -12,6 +12,8 @@ import io.cedarline.shard.mutation.OutcomeQuery;
 import io.cedarline.shard.mutation.WriteOutcome;
 import io.cedarline.shard.state.RangePeriod;
 import io.cedarline.shard.store.ScanPage;
+import io.cedarline.shard.store.TableKey;
+import io.cedarline.shard.write.UndatedKeyScan;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -60,6 +62,12 @@ public interface ShardReplica {
   /** Reads stored outcomes linearizably, as {@code StoredOutcomes.findAll} describes. */
   CompletableFuture<List<Optional<WriteOutcome>>> findOutcomes(
       List<OutcomeQuery> queries, long sourceAllowance);
+
+  /** Runs one step of a linearizable search for the retained outcome of an undated key. */
+  CompletableFuture<UndatedKeyScan> scanUndatedKeys(TableKey after);
+
+  /** Returns how many writes without a client's key this replica has applied since it opened. */
+  long getKeylessWriteCount();
 
   /** Defers no document. */
   default CompletableFuture<List<Optional<WriteOutcome>>> findOutcomes(List<OutcomeQuery> queries) {

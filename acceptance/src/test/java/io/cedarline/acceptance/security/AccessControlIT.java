@@ -171,6 +171,17 @@ class AccessControlIT {
   }
 
   @Test
+  void comparesAnUpdateWithStoredValuesOnlyForReaders() throws IOException {
+    ApiClient writer = clientsByRole.get("write");
+    String update = "{\"doc\":{},\"doc_as_upsert\":true,\"detect_noop\":true}\n";
+
+    assertStatus(writer.send("POST", "/reserves/_update/1", update), 403);
+    assertStatus(
+        writer.send("POST", "/reserves/_bulk", "{\"update\":{\"_id\":\"1\"}}\n" + update), 403);
+    assertStatus(sendAsAdmin("POST", "/reserves/_update/1?timeout=50s", update), 201);
+  }
+
+  @Test
   void returnsTheSourceOfAnUpdateOnlyToReaders() throws IOException {
     ApiClient writer = clientsByRole.get("write");
     String action = "{\"update\":{\"_id\":\"1\"}}\n";

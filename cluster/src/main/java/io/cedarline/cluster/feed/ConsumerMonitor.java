@@ -1,5 +1,6 @@
 package io.cedarline.cluster.feed;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.cedarline.cluster.feed.ConsumerStatus.State;
 import io.cedarline.cluster.index.AliasConsumers;
 import io.cedarline.cluster.metadata.MetadataClient;
@@ -11,6 +12,7 @@ import io.cedarline.common.codec.Codec;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.runtime.Clock;
+import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.runtime.Futures;
 import io.cedarline.common.transport.Lane;
 import io.cedarline.feed.ConsumerConfig;
@@ -37,12 +39,26 @@ final class ConsumerMonitor {
 
   /**
    * One shard's part of a status. {@code lag} and {@code snapshot} are null if they are unknown.
+   * {@code keylessWriteCount} is 0 below feature level 3.
    */
   record ShardReport(
       State state,
       @Nullable ShardLag lag,
       @Nullable SnapshotStatus snapshot,
-      @Nullable String error) {
+      @Nullable String error,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long keylessWriteCount) {
+    ShardReport(
+        State state,
+        @Nullable ShardLag lag,
+        @Nullable SnapshotStatus snapshot,
+        @Nullable String error) {
+      this(state, lag, snapshot, error, 0);
+    }
+
+    ShardReport withKeylessWriteCount(long count) {
+      return new ShardReport(state, lag, snapshot, error, count);
+    }
+
     static ShardReport ofFailure(Throwable failure) {
       return new ShardReport(State.RETRYING, null, null, FeedErrors.describeFailure(failure));
     }
@@ -52,7 +68,8 @@ final class ConsumerMonitor {
       ShardLag total = lag == null || other.lag == null ? null : lag.combine(other.lag);
       SnapshotStatus combined =
           snapshot == null || other.snapshot == null ? null : snapshot.combine(other.snapshot);
-      return new ShardReport(worse.state, total, combined, worse.error);
+      return new ShardReport(
+          worse.state, total, combined, worse.error, keylessWriteCount + other.keylessWriteCount);
     }
   }
 
@@ -120,7 +137,8 @@ final class ConsumerMonitor {
                 new ShardReport(lowestState, ShardLag.NONE, SnapshotStatus.COMPLETED, gap),
                 ShardReport::combine);
     State state = consumer.paused() ? State.PAUSED : total.state();
-    return new ConsumerStatus(consumer, state, total.lag(), total.snapshot(), total.error());
+    return new ConsumerStatus(
+        consumer, state, total.lag(), total.snapshot(), total.error(), total.keylessWriteCount());
   }
 
   private CompletableFuture<List<ShardReport>> requestReports(
@@ -139,9 +157,14 @@ final class ConsumerMonitor {
 
   private CompletableFuture<ShardReport> reportAppliedState(
       ShardReplica replica, ConsumerConfig consumer) {
+    long keylessWriteCount =
+        metadata.getState().featureLevel() >= FeatureLevel.THIRD
+            ? replica.getKeylessWriteCount()
+            : 0;
     return publisher
         .getProgress(consumer, replica.getShardId())
-        .thenCompose(progress -> measureLag(replica, consumer, progress));
+        .thenCompose(progress -> measureLag(replica, consumer, progress))
+        .thenApply(report -> report.withKeylessWriteCount(keylessWriteCount));
   }
 
   private CompletableFuture<ShardReport> measureLag(

@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param lag null unless every shard has reported, because a partial sum would understate it
  * @param snapshot null exactly if {@code lag} is
+ * @param keylessWriteCount the writes without a key that the reporting leaders have applied since
+ *     their replicas opened
  * @param lastError the current obstacle on one of the shards that determine {@code state}
  */
 public record ConsumerStatus(
@@ -16,7 +18,8 @@ public record ConsumerStatus(
     State state,
     @Nullable ShardLag lag,
     @Nullable SnapshotStatus snapshot,
-    @Nullable String lastError) {
+    @Nullable String lastError,
+    long keylessWriteCount) {
 
   /** In rising order of precedence: a consumer has the highest state of any of its shards. */
   public enum State {

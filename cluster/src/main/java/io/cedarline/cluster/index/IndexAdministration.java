@@ -34,6 +34,13 @@ public interface IndexAdministration {
   CompletableFuture<Boolean> deleteIndices(
       String expression, boolean ignoreUnavailable, Duration timeout);
 
+  /**
+   * As {@link #deleteIndices}, but also fails with a 409 if a former write index holds undated
+   * idempotency keys, and with a 503 if that cannot be checked.
+   */
+  CompletableFuture<Boolean> deleteIndicesAfterKeyCheck(
+      String expression, boolean ignoreUnavailable, Duration timeout);
+
   /** Merges {@code mappings}, and completes once every shard validates writes against them. */
   CompletableFuture<Void> putMappings(String expression, ObjectNode mappings, Duration timeout);
 
@@ -42,6 +49,10 @@ public interface IndexAdministration {
 
   /** Applies all {@code actions} in one step, and completes as {@link #deleteIndices} does. */
   CompletableFuture<Boolean> updateAliases(List<AliasAction> actions, Duration timeout);
+
+  /** As {@link #updateAliases}, with the check of {@link #deleteIndicesAfterKeyCheck}. */
+  CompletableFuture<Boolean> updateAliasesAfterKeyCheck(
+      List<AliasAction> actions, Duration timeout);
 
   /**
    * Completes with whether all changes to the aliases of an index were fenced within {@code

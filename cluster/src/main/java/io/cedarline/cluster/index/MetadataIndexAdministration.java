@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.cluster.fence.FenceWaiter;
 import io.cedarline.cluster.metadata.MetadataClient;
+import io.cedarline.cluster.metadata.MetadataCommand;
 import io.cedarline.cluster.routing.Deadline;
 import io.cedarline.cluster.routing.Failures;
 import io.cedarline.cluster.routing.ShardRouter;
@@ -37,6 +38,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** Validates index changes on the receiving node, and submits them. Thread-safe. */
 public final class MetadataIndexAdministration implements IndexAdministration {
@@ -47,6 +49,7 @@ public final class MetadataIndexAdministration implements IndexAdministration {
   private final DefinitionEditor editor;
   private final ShardRouter router;
   private final FenceWaiter fenceWaiter;
+  private final UndatedKeyGuard keyGuard;
   private final BiFunction<IndexMetadata, Deadline, CompletableFuture<Integer>> refresher;
 
   /** The automatic creations in flight, which all writes to the same new name share. */
@@ -65,6 +68,7 @@ public final class MetadataIndexAdministration implements IndexAdministration {
     this.router = router;
     this.fenceWaiter = fenceWaiter;
     this.refresher = refresher;
+    keyGuard = new UndatedKeyGuard(metadata, router);
     metadata.registerCommand(CreateIndex.class);
     metadata.registerCommand(DeleteIndices.class);
     metadata.registerCommand(ReplaceDefinitions.class);
@@ -173,6 +177,23 @@ public final class MetadataIndexAdministration implements IndexAdministration {
         new DeleteIndices(expression, ignoreUnavailable),
         change -> isDeletionOf(expression, change),
         Deadline.after(clock, timeout));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> deleteIndicesAfterKeyCheck(
+      String expression, boolean ignoreUnavailable, Duration timeout) {
+    return submitAfterKeyCheck(
+        new DeleteIndices(expression, ignoreUnavailable),
+        change -> isDeletionOf(expression, change),
+        timeout);
+  }
+
+  private CompletableFuture<Boolean> submitAfterKeyCheck(
+      MetadataCommand command, Predicate<PendingFence.Change> filter, Duration timeout) {
+    Deadline deadline = Deadline.after(clock, timeout);
+    return metadata
+        .submitPrepared(keyGuard.checkCommand(command, deadline), timeout)
+        .thenCompose(_ -> fenceWaiter.awaitFenced(filter, deadline));
   }
 
   private static boolean isDeletionOf(String expression, PendingFence.Change change) {
@@ -293,6 +314,15 @@ public final class MetadataIndexAdministration implements IndexAdministration {
         new UpdateAliases(actions),
         change -> actions.stream().anyMatch(action -> isChangeOf(action, change)),
         Deadline.after(clock, timeout));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> updateAliasesAfterKeyCheck(
+      List<AliasAction> actions, Duration timeout) {
+    return submitAfterKeyCheck(
+        new UpdateAliases(actions),
+        change -> actions.stream().anyMatch(action -> isChangeOf(action, change)),
+        timeout);
   }
 
   private static boolean isChangeOf(AliasAction action, PendingFence.Change change) {

@@ -23,6 +23,8 @@ import io.cedarline.shard.mutation.OutcomeQuery;
 import io.cedarline.shard.mutation.WriteOutcome;
 import io.cedarline.shard.state.RangePeriod;
 import io.cedarline.shard.store.ScanPage;
+import io.cedarline.shard.store.TableKey;
+import io.cedarline.shard.write.UndatedKeyScan;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -215,5 +217,15 @@ final class ModelReplica implements ShardReplica {
   @Override
   public long getGeneratedKeyWatermark() {
     throw new AssertionError("the feed must not write");
+  }
+
+  @Override
+  public CompletableFuture<UndatedKeyScan> scanUndatedKeys(TableKey after) {
+    throw new AssertionError("the feed must read only the log");
+  }
+
+  @Override
+  public long getKeylessWriteCount() {
+    throw new AssertionError("the feed must read only the log");
   }
 }

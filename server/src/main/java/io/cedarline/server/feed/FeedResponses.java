@@ -72,6 +72,7 @@ final class FeedResponses {
         body.put("lag_estimated", true);
       }
     }
+    body.put("keyless_writes", status.keylessWriteCount());
     // A sink's error may quote an event.
     String error = status.lastError();
     return body.put(

@@ -24,6 +24,8 @@ public final class IndexChangeRoutes {
   public static final List<String> TIMEOUT_PARAMETERS =
       List.of("timeout", "cluster_manager_timeout", "master_timeout");
 
+  public static final String DISCARD_KEYS = "discard_idempotency_keys";
+
   private final IndexAdministration indices;
 
   public IndexChangeRoutes(IndexAdministration indices) {
@@ -41,6 +43,7 @@ public final class IndexChangeRoutes {
         startRoute(DELETE)
             .at("/{index}")
             .withParameters(IndexSelection.PARAMETERS)
+            .withParameters(DISCARD_KEYS)
             .handledBy(this::deleteIndices));
     router.add(
         startRoute(PUT, POST).at("/{index}/_mapping").withBody().handledBy(this::putMappings));
@@ -84,9 +87,13 @@ public final class IndexChangeRoutes {
   private CompletableFuture<RestResponse> deleteIndices(RestRequest request) {
     IndexSelection selection = IndexSelection.parse(request);
     request.getParameters().getChoice("allow_no_indices", "true", "");
-    return indices
-        .deleteIndices(selection.expression(), selection.ignoreUnavailable(), parseTimeout(request))
-        .thenApply(RestResponse::ofAcknowledged);
+    CompletableFuture<Boolean> deletion =
+        request.getParameters().getBoolean(DISCARD_KEYS, false)
+            ? indices.deleteIndices(
+                selection.expression(), selection.ignoreUnavailable(), parseTimeout(request))
+            : indices.deleteIndicesAfterKeyCheck(
+                selection.expression(), selection.ignoreUnavailable(), parseTimeout(request));
+    return deletion.thenApply(RestResponse::ofAcknowledged);
   }
 
   private CompletableFuture<RestResponse> putMappings(RestRequest request) {

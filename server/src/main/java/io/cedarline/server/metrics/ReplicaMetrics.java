@@ -129,6 +129,12 @@ final class ReplicaMetrics {
         ledShards,
         ShardStatus::documentCount);
     addSum(
+        "keyless_writes",
+        "Writes without an idempotency key in the shards that this node leads, since their replicas"
+            + " opened.",
+        replicas,
+        replica -> replica.isLeader() ? replica.getKeylessWriteCount() : 0);
+    addSum(
         "repair_unresolved_keys",
         "Divergent keys without a majority value, in the last repair of the shards that it leads.",
         ledShards,

@@ -5,6 +5,7 @@ import static io.cedarline.http.Method.GET;
 import static io.cedarline.http.Method.HEAD;
 import static io.cedarline.http.Method.POST;
 import static io.cedarline.http.Method.PUT;
+import static io.cedarline.server.index.IndexChangeRoutes.DISCARD_KEYS;
 import static io.cedarline.server.index.IndexChangeRoutes.TIMEOUT_PARAMETERS;
 import static io.cedarline.server.index.IndexChangeRoutes.parseTimeout;
 
@@ -40,6 +41,7 @@ public record AliasRoutes(IndexAdministration indices, MetadataReader metadata) 
         Route.of(Role.ADMIN, POST)
             .at("/_aliases")
             .withParameters(TIMEOUT_PARAMETERS)
+            .withParameters(DISCARD_KEYS)
             .withBody()
             .handledBy(
                 request ->
@@ -97,9 +99,14 @@ public record AliasRoutes(IndexAdministration indices, MetadataReader metadata) 
 
   private CompletableFuture<RestResponse> updateAliases(
       RestRequest request, List<AliasAction> actions) {
-    return indices
-        .updateAliases(actions, parseTimeout(request))
-        .thenApply(RestResponse::ofAcknowledged);
+    boolean checksKeys =
+        !request.getParameters().getBoolean(DISCARD_KEYS, false)
+            && actions.stream().anyMatch(action -> action.type() == AliasAction.Type.REMOVE_INDEX);
+    CompletableFuture<Boolean> update =
+        checksKeys
+            ? indices.updateAliasesAfterKeyCheck(actions, parseTimeout(request))
+            : indices.updateAliases(actions, parseTimeout(request));
+    return update.thenApply(RestResponse::ofAcknowledged);
   }
 
   private CompletableFuture<RestResponse> getAliases(RestRequest request) {

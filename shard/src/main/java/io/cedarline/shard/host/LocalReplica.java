@@ -44,6 +44,7 @@ import io.cedarline.shard.write.ClientRequest;
 import io.cedarline.shard.write.CommandEvaluator;
 import io.cedarline.shard.write.Leadership;
 import io.cedarline.shard.write.StoredOutcomes;
+import io.cedarline.shard.write.UndatedKeyScan;
 import io.cedarline.shard.write.WriteBatcher;
 import io.cedarline.storage.document.DocumentStore;
 import io.cedarline.storage.document.StoreClosedException;
@@ -53,6 +54,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -302,17 +304,32 @@ final class LocalReplica implements ShardReplica, ShardStateMachine.Observer {
         .admit(
             getShardId(),
             OUTCOME_QUERY_BYTES * queries.size(),
-            () -> callAtReadIndex(() -> readOutcomes(queries, sourceAllowance)));
+            () ->
+                callAtReadIndex(
+                    () ->
+                        readSnapshot(
+                            (store, state) ->
+                                StoredOutcomes.findAll(store, state, queries, sourceAllowance))));
   }
 
-  private CompletableFuture<List<Optional<WriteOutcome>>> readOutcomes(
-      List<OutcomeQuery> queries, long sourceAllowance) {
+  @Override
+  public CompletableFuture<UndatedKeyScan> scanUndatedKeys(TableKey after) {
+    return callAtReadIndex(
+        () -> readSnapshot((store, state) -> UndatedKeyScan.runStep(store, state, after)));
+  }
+
+  @Override
+  public long getKeylessWriteCount() {
+    return machine.getKeylessWriteCount();
+  }
+
+  private <T> CompletableFuture<T> readSnapshot(BiFunction<StoreSnapshot, ShardState, T> reader) {
     ShardState state = context.getState();
     StoreSnapshot snapshot = context.store().openSnapshot();
     return callOnReadThread(
         () -> {
           try (snapshot) {
-            return StoredOutcomes.findAll(snapshot, state, queries, sourceAllowance);
+            return reader.apply(snapshot, state);
           }
         });
   }

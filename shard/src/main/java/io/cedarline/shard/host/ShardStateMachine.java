@@ -41,6 +41,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,6 +72,7 @@ final class ShardStateMachine implements StateMachine {
   private final IndexingReporter indexingReporter;
   private final HistoryReader history;
   private final SliceInspector inspector;
+  private final AtomicLong keylessWriteCount = new AtomicLong();
   private volatile ShardState state;
   private volatile @Nullable Leadership leadership;
   private @Nullable Repairer repairer;
@@ -135,6 +137,10 @@ final class ShardStateMachine implements StateMachine {
     return context;
   }
 
+  long getKeylessWriteCount() {
+    return keylessWriteCount.get();
+  }
+
   ReplicaViews getViews() {
     return views;
   }
@@ -181,6 +187,12 @@ final class ShardStateMachine implements StateMachine {
     }
   }
 
+  private static boolean isKeylessWrite(LogRecord record) {
+    return record instanceof LogRecord.DocumentEvent event
+        && event.request() != null
+        && event.request().key().generated();
+  }
+
   private CompletableFuture<Duration> trimLog() {
     long belowFloor = state.history().floor().index() - 1;
     long storeIndex = context.isDiskFull() ? flushedIndex : previousFlushedIndex;
@@ -214,6 +226,8 @@ final class ShardStateMachine implements StateMachine {
         return;
       }
       batch.add(logEntry, entry);
+      keylessWriteCount.addAndGet(
+          ownRecords.stream().filter(ShardStateMachine::isKeylessWrite).count());
       if (!ownRecords.isEmpty()
           && ownRecords.getFirst() instanceof LogRecord.CaptureSlice capture) {
         // The audit needs a view whose store snapshot is no older than the capture.
