@@ -14,3 +14,4 @@
 - **Second fix.** A resumed load of 0.2.0 kept omitting a column of `NA`. Under [the design](load-identity.md), its remaining rows have it. Test: `LoadIdentityIT.aLegacyRowInFlightGetsItsOutcomeAndLaterRowsKeepNa`.
 
 **Outcome:** ended by [ids from content](load-content-ids.md). This ends only the doubling: a copy sends nothing, and an edited file is refused.
+- **Outcome.** See [the redesign](load-types.md). `45.000` beside a decimal comma in another column now stops the load. Test: `ExportValuesTest.aDecimalCommaInAnotherColumnMakesAPointAmbiguous`.
