@@ -66,6 +66,8 @@ class ProxiedNode(Server):
             "runtime-directory": self.runtime_directory, "native-memory": "96mb",
             "data": self.data_directory, "port": BASE_PORT + self.slot, "publish-host": host,
         }  # fmt: skip
+        if self.can_confirm_full_stop():
+            options["all-nodes-stopped"] = "true"
         with open(self.log_file, "ab") as log:
             self.process = subprocess.Popen(
                 [
