@@ -9,6 +9,7 @@ import time
 from operations_support import (
     CURRENT_EXECUTABLE,
     Deployment,
+    call_api,
     call_checked,
     read_feed,
     run_checked,
@@ -71,7 +72,9 @@ def main() -> str | None:
             write_events()
             read_without_shard("gap-mixed")
             read_page("slow", 5, False)
-        call_checked(url, "PUT", "/_cluster/feature_level?level=3")
+        wait_until(
+            lambda: call_api(url, "PUT", "/_cluster/feature_level?level=3")[0] == 200, 30, "level 3"
+        )
         read_without_shard("gap-new")
         for number in range(3):
             directory = deployment.directory / f"backup-{number}"
@@ -90,6 +93,8 @@ def main() -> str | None:
                 queue.start().wait_for_port()
             for name, config in configs.items():
                 call_checked(url, "PUT", f"/_feed/{name}", config)
+                # The children of the split have elected leaders after the backup.
+                call_checked(url, "POST", f"/_feed/{name}/_resolve?action=adopt")
                 if name != "paused" or number == 2:
                     call_checked(url, "POST", f"/_feed/{name}/_resume")
             write_events()

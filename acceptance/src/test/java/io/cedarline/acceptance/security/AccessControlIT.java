@@ -122,6 +122,7 @@ class AccessControlIT {
           admin | POST   | /_aliases                       | {}
           admin | POST   | /_nodes/n2/_trust_disk          |
           admin | POST   | /_cluster/bootstrap             |
+          admin | POST   | /_cluster/confirm_clock         |
           admin | POST   | /listings/_forcemerge           |
           admin | GET    | /listings/_recent_events        |
           admin | GET    | /listings/_backup               |
