@@ -6,3 +6,4 @@
 - **Test.** `InputTest.mapsATextColumnBesideDateFormatsAndAnUnrelatedTemplate` and `load_leaves_text_column_to_date_detection.py`.
 - **Cost.** A part of [clients-92](clients-92-load-bypasses-date-rules.md) is open again.
 - **Limit.** Under such a template the first cell still decides, as in 0.2.0: `load_leaves_text_column_to_date_template.py`, an expected failure.
+- **Outcome.** See [the redesign](load-types.md). The load now stops and proposes text. Test: `NewFieldsTest.proposesTextForAColumnThatOnlyStartsWithADate`.

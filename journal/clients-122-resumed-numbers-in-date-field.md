@@ -6,3 +6,4 @@ Found by a model tester of the loader, on real processes; see [its findings](fin
 - **Cause.** That of clients-90: the checkpoint fixes the column types.
 - **Fix.** The attempt for clients-90 was undone.
 - **Test.** `clients/load_resume_sends_numbers_to_new_date_field.py` is expected to fail.
+- **Outcome.** See [the redesign](load-types.md). The resumed load now stops. Test: `NewFieldsTest.onlyAnotherTypeChangesTheColumnTypes`.

@@ -10,3 +10,4 @@
   admin role, and was undone.
 - **Second fix.** For NDJSON, `copy_to` and `fields`, see [clients-82](clients-82-load-truncates-copy-to-target.md). `load_truncates_json_prices_under_template.py` shows it.
 - **Limit.** There the first value still decides without the admin role, and if more than 1% of the values are text. In any file, it also decides below a new object that a template matches.
+- **Outcome.** See [the redesign](load-types.md). The load now stops and proposes mappings, and the server [refuses the fraction](inferred-integers.md). Test: `NewFieldsTest.proposesANewParentThatATemplateMatches`.

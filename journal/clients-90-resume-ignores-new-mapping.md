@@ -8,3 +8,4 @@
 - **No stop.** A load cannot tell the user's mapping from one that its rows made. A stop would also leave no way on, since `--restart` resumes an unfinished load.
 - **Rejected on paper.** Precedence for every mapping: a date that the load's own rows mapped through a template has a `format`, so later cells would be sent unconverted, and rejected.
 - **Limit.** A load also keeps its types through a rollover, whether or not it is interrupted.
+- **Outcome.** See [the redesign](load-types.md). Every column is mapped before the first row, so a later change is the user's. The load stops, and `--restart` rewrites the rows. Test: `LoadTypesIT.stopsBeforeResumingAfterARollover`.

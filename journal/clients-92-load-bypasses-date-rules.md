@@ -7,3 +7,4 @@
 - **Cost.** See below. Under the default formats, a column of `2024-01` is still mapped as text, as in an index without templates.
 - **Partly undone.** The rules for own formats caused [clients-101](clients-101-dates-converted-into-keywords.md) and [clients-111](clients-111-text-column-left-to-date-detection.md).
   Without a template that matches it, a column of dates that `load` does not recognise is text again: `load_maps_custom_dates_as_text.py`, an expected failure.
+- **Outcome.** See [the redesign](load-types.md). The load now stops and proposes the index's format. Test: `NewFieldsTest.proposesTheDateFormatOfTheIndex`.

@@ -39,3 +39,6 @@ Preventing the batch instead would need a mapping version in every bulk action, 
 | `45.000` beside `"19,99"` | The load stops. Reading it as 45000 would be wrong for a file that mixes coordinates with local prices. |
 | Floating-point rounding | Not a rejection, because 0.1 has no exact `double` either. CSV columns are inferred as `double`, never `float`. |
 | Extended JSON | Unwrapped without an option, because an object whose only key is `$oid` or `$date` has no other likely meaning. |
+
+The first proposal for `2, 10.5, "n/a", "n/a"` under a numeric template with `ignore_malformed` was `text`, which repeated clients-65. The reproduction scripts found it,
+because they load with the proposal and then check the hits.

@@ -1,18 +1,21 @@
 """clients-90 (C8): a resumed load converts a column by its former type, although --mappings now
 maps it as a keyword. It stores 1.10 as 1.1, and --restart then exits with 0 and corrects nothing.
 
-A strict index rejects every row for an unmapped column. The user presses Ctrl-C, and repeats the
-command with --mappings. --control lets the first load finish. CEDARLINE selects the loader.
+A strict index must stop the load before its first row, so the interrupted load runs with "dynamic":
+false. The user repeats the command with --mappings. --control lets that load finish. CEDARLINE
+selects the loader.
 """
 
 import json
 import os
 import signal
 
-from clients_support import read_feed, start_load
+from clients_support import read_feed, start_http_proxy, start_load
+from clients_support import run_load as run_load_with_output
 from load_support import create_index, run_load
+from load_types_support import find_proposal
 
-from cluster import CONTROL, Cluster, run_reproduction, send_checked
+from cluster import BASE_PORT, CONTROL, Cluster, run_reproduction, send_checked
 
 ROW_COUNT = 40_000
 
@@ -24,11 +27,17 @@ def main() -> str | None:
         mappings = {"dynamic": "strict", "properties": {"title": {"type": "text"}}}
         create_index(url, "listings", mappings=mappings)
         file.write_text("title,model\n" + "".join(f"lamp {i},1.10\n" for i in range(ROW_COUNT)))
-        process = start_load(cluster, url, file, "listings", executable=loader)
-        print(next(line for line in process.stdout if line.startswith("Rejected")).strip())
-        if not CONTROL:
-            # A background shell ignores SIGINT. The JVM handles both signals alike.
-            process.send_signal(signal.SIGTERM)
+        result = run_load_with_output(cluster, url, file, "listings", executable=loader)
+        assert find_proposal(url, "listings", *result)
+        send_checked(url, "PUT", "/listings/_mapping", {"dynamic": False})
+
+        def interrupt_at_bulk(_: str, path: str) -> None:
+            if "/_bulk" in path and not CONTROL:
+                # A background shell ignores SIGINT. The JVM handles both signals alike.
+                process.send_signal(signal.SIGTERM)
+
+        proxy_url = start_http_proxy(BASE_PORT + 50, url, interrupt_at_bulk)
+        process = start_load(cluster, proxy_url, file, "listings", executable=loader)
         process.communicate()
         mappings_file = cluster.directory / "mappings.json"
         mappings_file.write_text(json.dumps({"properties": {"model": {"type": "keyword"}}}))

@@ -7,7 +7,7 @@ fields have the other type, so 2.5 is searched as 2. No fault is injected. --con
 bulks before each rollover starts.
 """
 
-from writes_support import count_matches, get_properties, index_documents, wait_for_task
+from writes_support import count_matches, get_properties, index_documents, send_bulk, wait_for_task
 
 from cluster import CONTROL, Cluster, run_reproduction, send_checked
 
@@ -18,16 +18,26 @@ def describe_field(url, field):
     return get_properties(url, "listings")[field]["type"], count_matches(url, "listings", query)
 
 
+def write_field(url, field):
+    """A write must be refused exactly if it has a fraction and the field became a long."""
+    values = [2.5, 3] * 8
+    lines = [
+        line
+        for number, value in enumerate(values)
+        for line in ({"index": {"_id": f"{field}-{number}"}}, {field: value})
+    ]
+    items = send_bulk(url, "/listings/_bulk?timeout=50s", lines)
+    is_long = get_properties(url, "listings")[field]["type"] == "long"
+    expected_statuses = [400 if is_long and value == 2.5 else 201 for value in values]
+    assert [item["status"] for item in items] == expected_statuses, items
+
+
 def run_trial(url, trial):
     task = None if CONTROL else send_checked(url, "POST", "/listings/_rollover", {})["task"]
     descriptions = {}
     for field_number in range(25):
         field = f"weight_{trial}_{field_number}"
-        index_documents(
-            url,
-            "listings",
-            {f"{field}-{number}": {field: [2.5, 3][number % 2]} for number in range(16)},
-        )
+        write_field(url, field)
         send_checked(url, "POST", "/listings/_refresh")
         description = describe_field(url, field)
         if task and send_checked(url, "GET", f"/_tasks/{task}")["progress"]["phase"] in (

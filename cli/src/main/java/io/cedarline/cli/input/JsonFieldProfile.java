@@ -118,6 +118,14 @@ final class JsonFieldProfile {
                 mappings.applyTemplate(path, kind.detectType(mappings), kind.getType()) != null);
   }
 
+  /** Returns the type that holds the field's numbers, if it has any. */
+  @Nullable String findNumberType() {
+    if (countValues(DECIMAL, QUOTED_DECIMAL) > 0) {
+      return "double";
+    }
+    return countValues(INTEGER, QUOTED_INTEGER) > 0 ? "long" : null;
+  }
+
   /** Returns the type that holds nearly all values, or null for a mix of objects and values. */
   @Nullable String inferType(Consumer<String> warnings) {
     for (JsonKind kind : List.of(OBJECT, BOOLEAN, DATE)) {
@@ -125,10 +133,11 @@ final class JsonFieldProfile {
         return kind.getType();
       }
     }
-    if (countValues(INTEGER, DECIMAL, QUOTED_INTEGER, QUOTED_DECIMAL) > 0
+    String numberType = findNumberType();
+    if (numberType != null
         && !counts.containsKey(CODE)
         && isPrevailing(INTEGER, DECIMAL, QUOTED_INTEGER, QUOTED_DECIMAL, EMPTY_STRING)) {
-      return countValues(DECIMAL, QUOTED_DECIMAL) > 0 ? "double" : "long";
+      return numberType;
     }
     if (counts.containsKey(OBJECT)
         && !isPrevailing(streamKinds().filter(kind -> kind != OBJECT).toArray(JsonKind[]::new))) {

@@ -101,9 +101,7 @@ final class JsonProfile {
       FieldMappings mappings,
       NewFields newFields,
       Consumer<String> warnings) {
-    // The server first matches an array of numbers as an object, for a geo_point template.
-    JsonNode objectType = mappings.predictDefinition(path, "object").path("type");
-    String type = objectType.asText().equals("geo_point") ? "object" : field.inferType(warnings);
+    String type = selectMixedType(path, field, mappings, warnings);
     if (type == null) {
       throw new IllegalArgumentException(
           field.describeValues() + ", " + Messages.OBJECT_CONFLICT + ". No row was written.");
@@ -114,6 +112,19 @@ final class JsonProfile {
           "have strings like \"1.10\", which can be numbers or versions", path);
     }
     newFields.addField(path, type, field.getSamples());
+  }
+
+  private static @Nullable String selectMixedType(
+      String path, JsonFieldProfile field, FieldMappings mappings, Consumer<String> warnings) {
+    // The server first matches an array of numbers as an object, for a geo_point template.
+    if (mappings.predictDefinition(path, "object").path("type").asText().equals("geo_point")) {
+      return "object";
+    }
+    String numberType = field.findNumberType();
+    return numberType != null
+            && mappings.predictDefinition(path, numberType).path("ignore_malformed").asBoolean()
+        ? numberType
+        : field.inferType(warnings);
   }
 
   private static boolean isNew(String path, FieldMappings mappings) {

@@ -9,7 +9,9 @@ import io.cedarline.client.http.ApiResponse;
 import io.cedarline.common.json.Json;
 import io.cedarline.search.mapping.InferredIntegers;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -42,7 +44,10 @@ final class LoadMappings {
     this.index = index;
     this.description = description;
     this.source = source;
-    newFields = source.resolveFields(description.mappings(), warnings);
+    // A warning says how values are loaded, which would be false before a refusal.
+    List<String> pendingWarnings = new ArrayList<>();
+    newFields = source.resolveFields(description.mappings(), pendingWarnings::add);
+    pendingWarnings.forEach(warnings);
     types = source.findColumnTypes(description.mappings());
   }
 

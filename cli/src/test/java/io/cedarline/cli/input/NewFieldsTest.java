@@ -122,6 +122,17 @@ class NewFieldsTest extends InputFixture {
   }
 
   @Test
+  void proposesATemplateThatIgnoresTheTextAmongNumbers() throws IOException {
+    setRules("", formatTemplate("double", "'double','ignore_malformed':true"));
+    acceptProposal("{'n':[2,10.5,'n/a','n/a']}", "{'n':{'type':'double','ignore_malformed':true}}");
+  }
+
+  @Test
+  void asksWhetherAStringWithATrailingZeroIsANumber() throws IOException {
+    acceptProposal("{'n':[2,'1.10']}", "{'n':{'type':'double'}}");
+  }
+
+  @Test
   void proposesTheColumnsThatAStrictIndexLacks() throws IOException {
     mappings = "{'dynamic':'strict'}";
     acceptProposal("size,empty~7,", "{'size':{'type':'long'}}");
