@@ -12,6 +12,7 @@ import io.cedarline.shard.mutation.Operation;
 import io.cedarline.shard.mutation.ReplicaCounts;
 import io.cedarline.shard.mutation.WriteOutcome;
 import io.cedarline.shard.write.StoredOutcomes;
+import io.cedarline.shard.write.WriteQueue;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -31,6 +32,11 @@ final class PendingWrite implements ShardBatches.Part<ClientMutation, WriteOutco
   private @Nullable ClientMutation mutation;
   private @Nullable WriteOutcome outcome;
   private long hash;
+  private boolean awaitsIndexing;
+
+  /** Whether a call that ended in a refusal may have been applied by an earlier attempt. */
+  private boolean hasUncertainAttempt;
+
   private boolean keyUnchecked;
 
   /** The answer of this attempt, unless a remaining lookup finds an outcome. */
@@ -61,6 +67,11 @@ final class PendingWrite implements ShardBatches.Part<ClientMutation, WriteOutco
 
   private boolean isRefusedWith(Predicate<ErrorType> typeFilter) {
     return outcome instanceof WriteOutcome.Refused refused && typeFilter.test(refused.type());
+  }
+
+  /** Returns whether the last attempt was refused only because its shard's indexing is behind. */
+  boolean awaitsIndexing() {
+    return awaitsIndexing;
   }
 
   boolean isOutcomeUnknown() {
@@ -203,9 +214,13 @@ final class PendingWrite implements ShardBatches.Part<ClientMutation, WriteOutco
   public void complete(WriteOutcome response, boolean uncertain) {
     if (response instanceof WriteOutcome.Refused refused) {
       // A shard checks its fence after the key, so that refusal covers the earlier attempts too.
-      fail(refused.toException(), uncertain && !refused.type().equals(ErrorType.STALE_METADATA));
+      hasUncertainAttempt =
+          (hasUncertainAttempt || uncertain) && !refused.type().equals(ErrorType.STALE_METADATA);
+      fail(refused.toException(), hasUncertainAttempt);
+      awaitsIndexing = refused.type().equals(WriteQueue.INDEXING_BACKLOG);
     } else {
       outcome = response;
+      awaitsIndexing = false;
     }
   }
 
@@ -214,7 +229,9 @@ final class PendingWrite implements ShardBatches.Part<ClientMutation, WriteOutco
    * certainty.
    */
   @Override
-  public void fail(CedarlineException error, boolean uncertain) {
+  public void fail(CedarlineException error, boolean isCallUncertain) {
+    boolean uncertain = hasUncertainAttempt || isCallUncertain;
+    awaitsIndexing = false;
     ErrorType type = error.getType();
     if (uncertain && !type.equals(ErrorType.OUTCOME_UNKNOWN)) {
       outcome =

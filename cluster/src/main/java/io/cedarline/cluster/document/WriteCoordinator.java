@@ -263,19 +263,12 @@ final class WriteCoordinator {
         .thenCompose(
             _ -> {
               List<PendingWrite> delayed =
-                  writes.stream().filter(WriteCoordinator::awaitsIndexing).toList();
+                  writes.stream().filter(PendingWrite::awaitsIndexing).toList();
               return delayed.isEmpty()
                       || request.deadline.getRemaining().compareTo(MIN_RESEND_TIMEOUT) < 0
                   ? completedFuture(null)
                   : sendUntilAdmitted(delayed, request);
             });
-  }
-
-  private static boolean awaitsIndexing(PendingWrite write) {
-    return write
-        .findRefusal()
-        .filter(refusal -> refusal.type().equals(WriteQueue.INDEXING_BACKLOG))
-        .isPresent();
   }
 
   private CompletableFuture<Void> sendBatches(List<PendingWrite> writes, Request request) {

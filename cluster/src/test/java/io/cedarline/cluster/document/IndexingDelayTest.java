@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cedarline.cluster.simulation.SimulatedCluster;
 import io.cedarline.cluster.simulation.SimulatedNode;
 import io.cedarline.cluster.simulation.TestDocuments;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.runtime.WorkerPool;
 import io.cedarline.shard.mutation.WriteOutcome;
+import io.cedarline.shard.write.WriteQueue;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -57,6 +60,21 @@ class IndexingDelayTest {
     assertThat(writeWithSlowIndexing(Duration.ofSeconds(30)))
         .allMatch(
             result -> result.outcome() instanceof WriteOutcome.Saved saved && saved.version() == 1);
+  }
+
+  @Test
+  void uncertainAttemptIsSentAgainAndNeverCalledRefused() {
+    PendingWrite write = new PendingWrite(createIndexItem("items", "a", "{}", null));
+    WriteOutcome refusal = new WriteOutcome.Refused(WriteQueue.INDEXING_BACKLOG, "backlog");
+    write.complete(refusal, true);
+    assertThat(write.awaitsIndexing()).isTrue();
+
+    write.complete(refusal, false);
+    assertThat(write.isOutcomeUnknown()).isTrue();
+
+    write.fail(new CedarlineException(ErrorType.REJECTED, "no memory"), false);
+    assertThat(write.isOutcomeUnknown()).isTrue();
+    assertThat(write.awaitsIndexing()).isFalse();
   }
 
   @Test
