@@ -28,7 +28,7 @@ unsupported:
   "Date math in index names": '^date math in the index name'
   "`wait_for_active_shards` above 1": '\[wait_for_active_shards] with value \[all]'
   "Rollover of an alias to a new index":
-    - '_rollover] contains unrecognized parameters?: \[(dry_run, )?wait_for_active_shards]'
+    - '_rollover] contains unrecognized parameter: \[wait_for_active_shards]'
     - '^\[rollover] does not support \[conditions]'
   "Ingest pipelines": 'does not support \[pipeline]'
   "Scripts": 'does not support \[script(_fields)?]'
@@ -44,6 +44,7 @@ unsupported:
   "The `plain` highlighter, `matched_fields`":
     - '\[type] must be one of \[unified], found \[plain]'
     - '^\[highlight \w+] does not support \[matched_fields]'
+  "Sending the first id of a scroll for every page": '^the first \[scroll_id] of this scroll was sent twice'
   "Sliced scroll": '^\[search] does not support \[slice]'
   "`hdr` percentiles": '^\[percentiles aggregation \w+] does not support \[hdr]'
   "`version` in nested `inner_hits`": '^\[inner_hits] does not support \[version]'

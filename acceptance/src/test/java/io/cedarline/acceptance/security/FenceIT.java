@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.cedarline.acceptance.fixture.Polling;
 import io.cedarline.acceptance.fixture.TestCluster;
 import io.cedarline.cli.launcher.ManagedProcess;
 import io.cedarline.client.http.ApiClient;
@@ -80,6 +81,27 @@ class FenceIT {
     }
     cluster.awaitGreen();
     assertStatus(client.send("POST", path, null), 401);
+  }
+
+  /** The node's own shard confirms the settings, but cannot know of a dynamic field. */
+  @Test
+  void isolatedNodeShowsItsMappingsOnlyWithLocal() throws Exception {
+    cluster.createIndex(
+        "spread", "{\"settings\":{\"number_of_shards\":3,\"number_of_replicas\":0}}");
+    ApiClient client = cluster.getNode(2).getClient();
+    cluster.getNode(0).pause();
+    cluster.getNode(1).pause();
+    try {
+      Polling.waitUntil("the lease expires", () -> client.get("/spread/_mapping").status() == 503);
+      assertError(client.get("/spread"), 503, "cluster_manager_not_discovered_exception");
+      assertStatus(client.get("/spread/_mapping?local=true"), 200);
+      assertStatus(client.get("/spread/_settings"), 200);
+    } finally {
+      cluster.getNode(0).resume();
+      cluster.getNode(1).resume();
+    }
+    cluster.awaitGreen();
+    assertStatus(sendAsAdmin("DELETE", "/spread", null), 200);
   }
 
   @Test
