@@ -36,6 +36,12 @@ position without a token is refused again.
   feed rather than by the backup, because two backups of one source can hold the same events. The price is a needless question if they do not.
   A decision takes the marker over, so that a backup of that restore is not asked again. A restore by 0.3.0 left no marker.
 
+## Cost
+
+The question about a later epoch is more common than expected: three history checks without any old disk met it, after failovers and splits, and now
+send `adopt`. A consumer has one decision, so `replay` for a slice without a cursor also applies to another slice's unverified cursor.
+Adopting and reading that cursor first avoids the repetition.
+
 ## Tests
 
 `FeedServiceTest.cursorWithoutATokenIsAcceptedOnlyAtItsAdoptedPosition`, `FeedStateTest`, `FeedCursorTest`, `RestoredConsumerTest`,

@@ -28,9 +28,10 @@ class Client:
         status, page = call_api(url, "POST", f"/_feed/{self.name}/_read", body)
         if status == 503:
             return False
-        if status == 409 and "action=skip" in str(page):
-            # The client has no position for some range, and so has received none of its events.
-            call_checked(url, "POST", f"/_feed/{self.name}/_resolve?action=replay")
+        if "unverified_cursor_exception" in str(page):
+            # No disk is old here, and a client without a position has received no event.
+            action = "adopt" if "elected after the backup" in str(page) else "replay"
+            call_checked(url, "POST", f"/_feed/{self.name}/_resolve?action={action}")
             return False
         assert status == 200, f"{self.name}, slice {slice_key}: {status} {page}"
         self.events += page["events"]
