@@ -64,7 +64,7 @@ def parse_expected_failures(text, scripts, known_issues):
             raise ValueError(f"script [{script}] does not exist, or is listed twice")
         for bug_id in bug_ids.split(","):
             if not re.search(rf"\b{re.escape(bug_id)}\b", known_issues):
-                raise ValueError(f"bug [{bug_id}] is not in the known issues of README.md")
+                raise ValueError(f"bug [{bug_id}] is not in the known issues or limits")
         failures[script] = ExpectedFailure(mode == "ci", re.compile(pattern))
     return failures
 
@@ -154,11 +154,17 @@ def create_parser():
     return parser
 
 
+def read_section(file_name, title):
+    return Path(file_name).read_text().split(f"\n## {title}\n")[1].split("\n## ")[0]
+
+
 def main():
     parser = create_parser()
     options = parser.parse_args()
     scripts = list_scripts()
-    known_issues = Path("README.md").read_text().split("\n## Known issues\n")[1].split("\n## ")[0]
+    known_issues = read_section("README.md", "Known issues") + read_section(
+        "docs/guarantees.md", "What the system cannot know"
+    )
     try:
         failures = parse_expected_failures(
             (ROOT / "expected-failures.txt").read_text(), scripts, known_issues
