@@ -38,6 +38,7 @@ def main() -> str | None:
         call_checked(url, "DELETE", "/listings")
         run_checked("restore", directory, "--url", url)
         call_checked(url, "POST", "/_feed/audit/_resume")
+        call_checked(url, "POST", "/_feed/audit/_resolve?action=replay")
         event_count = len(read_feed(url, "audit")[0])
         if event_count == EVENT_COUNT:
             return None
