@@ -134,7 +134,11 @@ public final class MetadataIndexAdministration implements IndexAdministration {
         CompletableFuture.supplyAsync(
             () -> parseCreation(name, Json.MAPPER.createObjectNode()), editor.executor());
     return submitCreation(name, command, deadline)
-        .exceptionallyCompose(failure -> ignoreExistingName(name, failure))
+        .exceptionallyCompose(
+            failure ->
+                command.isCompletedExceptionally()
+                    ? failedFuture(failure)
+                    : ignoreExistingName(name, failure))
         .thenCompose(
             state ->
                 state.containsName(name)
