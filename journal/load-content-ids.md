@@ -52,3 +52,14 @@ The loser plans again. If it has the same file it joins that load, since creates
 - The first refusal said "remove those rows", and listed ten lines. Converting the reproductions showed that nobody can follow that for a growing export. It now writes the other rows to a file.
 - An unfinished load of an earlier release could resume after its batch in flight, but that batch needs the old ids and conversions, which are the code to delete. It is refused.
 
+## Measurements
+
+`HashJoin` alone joined the 200 million hashes of 100 million rows with 10 million document hashes in 164 s, under `-Xmx128m`. No whole load of that size was run.
+
+`experiments/time-load.py` loads two CSV files of a million rows each into one node. The second includes the comparison with a million documents, or the lookups of 0.3.0.
+The builds ran alternately on a shared 32-core machine that was overloaded, so the elapsed times say little. The loader's user CPU time is in parentheses.
+
+| Build | First file | Second file | Load average |
+|---|---|---|---|
+| 0.3.0 | 72.3 s (84.7 s) | 114.0 s (131.5 s) | 50 |
+| This design | 104.4 s (64.1 s) | 94.9 s (83.2 s) | 85 |
