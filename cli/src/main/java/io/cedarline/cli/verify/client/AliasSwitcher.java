@@ -1,6 +1,7 @@
 package io.cedarline.cli.verify.client;
 
 import io.cedarline.cli.verify.history.NameHistory;
+import io.cedarline.client.IdempotencyKeys;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -52,9 +53,10 @@ public final class AliasSwitcher extends NameSwitcher {
     return true;
   }
 
+  /** An undated key would prevent the deletion of the index once the alias has left it. */
   private boolean prepareIndex(String index) throws InterruptedException {
     return createIndex(index, currentNumber < 0 ? List.of(getName()) : List.of())
-        && createToken(index, index)
+        && createToken(index, index, IdempotencyKeys.generateKey())
         && session.checkSuccess(session.send("POST", "/" + index + "/_refresh", ""));
   }
 

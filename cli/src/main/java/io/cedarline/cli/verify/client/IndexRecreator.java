@@ -28,7 +28,8 @@ public final class IndexRecreator extends NameSwitcher {
       observedTokens.clear();
     }
     if (createIndex(getName(), List.of())) {
-      createToken(getName(), getName() + "-" + ++tokenCount);
+      String token = getName() + "-" + ++tokenCount;
+      createToken(getName(), token, token);
     }
     return isAcknowledged;
   }

@@ -43,13 +43,13 @@ public abstract sealed class NameSwitcher permits AliasSwitcher, IndexRecreator 
   }
 
   /** Returns whether the index has a token, which may be that of an earlier attempt. */
-  boolean createToken(String index, String token) throws InterruptedException {
+  boolean createToken(String index, String token, String key) throws InterruptedException {
     Reply reply =
         session.send(
             "PUT",
             "/%s/_create/%s?timeout=3s".formatted(index, TOKEN),
             "{\"%s\": \"%s\"}".formatted(TOKEN, token),
-            token);
+            key);
     return reply.status() == 409 || session.checkSuccess(reply);
   }
 
