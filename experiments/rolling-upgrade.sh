@@ -66,7 +66,8 @@ pids[queue]=$!
 for index in 0 1 2; do start_node "$old" $index; done
 "$old" cluster bootstrap --url="${urls[0]}"
 await_green 0
-"$old" verify "${urls[@]/#/--url=}" --queue-url="http://127.0.0.1:$((base_port + 9))" \
+# The command of 0.3.0 deletes former write indices that hold undated keys, which now gets a 409.
+"$new" verify "${urls[@]/#/--url=}" --queue-url="http://127.0.0.1:$((base_port + 9))" \
   --duration="${DURATION:-4m}" --seed="${SEED:-1}" --rate=1500 --max-shards=8 \
   --output="$directory/verify" >"$directory/verify.log" 2>&1 &
 pids[verify]=$!
