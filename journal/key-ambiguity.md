@@ -36,9 +36,11 @@ Level 2 keeps the released layout, with 24 bits of the name, and only for writes
 The former time bits are constants that make a leader of 0.3.0 skip an outcome of another name. The opposite constants would make it replay
 that outcome, and so drop a dual write. The bulk's digest does not fit, so J2 and core-34 need level 3.
 
-## A wrong guess
+## Wrong guesses
 
 The first draft compared only the upper 64 bits of two old fingerprints. `IdempotencyTest` failed; they are compared whole again.
+It also omitted an update's `_source` from `earlier_result`. `history_check.py` reported two retries with another response, so the source is
+now carried, within the same memory allowance as that of a replay.
 
 ## Cost
 

@@ -155,6 +155,18 @@ class IdempotencyIT {
     assertThat(new String(metrics.body(), UTF_8)).contains("keyless_writes{index=\"counted\"} 3");
   }
 
+  @Test
+  void anEarlierResultHasTheSourceOfItsUpdate() throws IOException {
+    String update =
+        "{\"update\":{\"_id\":\"h\"}}\n"
+            + "{\"doc\":{\"n\":1},\"doc_as_upsert\":true,\"_source\":true}\n";
+    JsonNode original = postBulk(0, "source", update.repeat(2)).at("/0/update");
+
+    assertThat(original.at("/get/_source/n").asInt()).isOne();
+    assertThat(postBulk(1, "source", update).at("/0/update/error/earlier_result"))
+        .isEqualTo(original);
+  }
+
   private static JsonNode postBulk(int node, String key, String body) throws IOException {
     return assertStatus(post(node, "/items/_bulk", key, body), 200).get("items");
   }

@@ -57,7 +57,7 @@ public sealed interface WriteOutcome {
    * Another bulk with the same header key had an identical item, so this one may be a resend or a
    * new edit. It was not applied. Never stored, and sent only from feature level 3.
    *
-   * @param earlierOutcome the outcome of that item, without its source
+   * @param earlierOutcome the outcome of that item
    */
   record Repeated(WriteOutcome earlierOutcome) implements WriteOutcome {
     public static final ErrorType TYPE = new ErrorType(422, "idempotency_key_shared_exception");

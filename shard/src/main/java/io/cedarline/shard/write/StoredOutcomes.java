@@ -123,7 +123,7 @@ public final class StoredOutcomes {
               .formatted(retry.documentId(), retry.key().text()));
     }
     return retry.fingerprint().differsInBulk(fingerprint)
-        ? new WriteOutcome.Repeated(removeSource(outcome))
+        ? new WriteOutcome.Repeated(outcome)
         : outcome;
   }
 
@@ -161,13 +161,17 @@ public final class StoredOutcomes {
           new WriteOutcome.Saved(
               saved.type(), saved.eventId(), saved.version(), null, saved.replicaCounts());
       case WriteOutcome.Noop noop -> new WriteOutcome.Noop(noop.sequence(), noop.version(), null);
+      case WriteOutcome.Repeated repeated ->
+          new WriteOutcome.Repeated(removeSource(repeated.earlierOutcome()));
       default -> stored;
     };
   }
 
   public static int getSourceLength(WriteOutcome outcome) {
     byte[] source =
-        switch (outcome) {
+        switch (outcome instanceof WriteOutcome.Repeated repeated
+            ? repeated.earlierOutcome()
+            : outcome) {
           case WriteOutcome.Saved saved -> saved.source();
           case WriteOutcome.Noop noop -> noop.source();
           default -> null;
