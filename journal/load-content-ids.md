@@ -63,3 +63,9 @@ The builds ran alternately on a shared 32-core machine that was overloaded, so t
 |---|---|---|---|
 | 0.3.0 | 72.3 s (84.7 s) | 114.0 s (131.5 s) | 50 |
 | This design | 104.4 s (64.1 s) | 94.9 s (83.2 s) | 85 |
+| 0.3.0 | 50.8 s (77.2 s) | 97.5 s (121.4 s) | 45 |
+| This design | 64.0 s (60.3 s) | 80.0 s (72.7 s) | 58 |
+| 0.3.0 | 43.2 s (69.2 s) | 77.0 s (101.7 s) | 34 |
+| This design | 64.1 s (56.1 s) | 109.6 s (81.1 s) | 68 |
+
+The loader used less CPU in every pair. The first file took longer in every pair, but always under a higher load average. Repeat this on an idle machine.
