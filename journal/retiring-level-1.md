@@ -48,3 +48,14 @@ is at level 2, which 0.3.0 accepts. In `first_level_migration_check.py`, a rollb
 ## Tests
 
 `UpgradeIT` opens the data of 0.1.0, 0.2.0, and 0.3.0 at both of its levels. Without the option, no modification time in a directory of level 1 changes.
+
+The first version of `first_level_migration_check.py` also timed out with the fix, because it left one node stopped. Once corrected, it fails without the fix and passes with it.
+
+`experiments/rolling-upgrade.sh` went from 0.3.0 to level 3, with a rollback, at 1,500 writes/s on a busy shared machine:
+
+| Build | `verify` of | Duration | Acknowledged writes | Violations |
+|---|---|---|---|---|
+| Before the 409 for [undated keys](J3-undated-key-after-deletion.md) | 0.3.0 | 8 min | 879,982 | None |
+| With that 409 | 0.3.0 | 4 min | 443,792 | 80 undocumented statuses. Each saved report was that 409. |
+| The same | That build | 4 min | 505,552 | 85, likewise |
+| After `verify` had begun to date those keys | That build | 150 s | 236,813 | None |
