@@ -23,7 +23,7 @@ reader". Below 1 MiB of backlog ([now 4](write-path.md)) nothing is indexed unti
 only the last is indexed. The cost is a second decode of each entry.
 
 A leader stops evaluating while its own backlog is above 16 MiB. A follower that falls behind loses its
-lease and stops serving searches; it does not slow writes.
+lease and stops serving searches; it does not slow writes. That limit failed on long texts, and was [replaced](write-admission.md).
 
 ## Details that were wrong at first
 
