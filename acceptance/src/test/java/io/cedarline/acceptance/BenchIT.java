@@ -71,12 +71,20 @@ class BenchIT {
   }
 
   @ParameterizedTest
-  @CsvSource({"hot, fulltext", "churn, cjk", "housekeeping, marketplace", "storefront, storefront"})
+  @CsvSource({
+    "hot, fulltext",
+    "churn, cjk",
+    "housekeeping, marketplace",
+    "storefront, storefront",
+    "reprice, multilingual"
+  })
   void checksOtherScenariosAndWorkloads(String scenario, String workload, @TempDir Path directory)
       throws Exception {
     JsonNode report = runToReport(directory, scenario, "--workload=" + workload);
     assertThat(report.at("/reconciliation/saved_edit_count").asLong()).isPositive();
     assertThat(report.at("/reconciliation/checked_search_count").asInt()).isEqualTo(100);
+    assertThat(report.at("/reconciliation/checked_live_search_count").asInt() > 0)
+        .isEqualTo(scenario.equals("reprice"));
   }
 
   @Test
