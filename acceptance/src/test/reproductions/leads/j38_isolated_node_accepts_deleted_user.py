@@ -9,6 +9,7 @@ from cluster import CONTROL, run_reproduction, wait_until
 
 PASSWORD = "old-test-password"
 PATHS = ["/_cluster/health", "/_tasks", "/listings/_mapping?local=true"]
+NAMES = ["listings", "n0", "n1"]
 
 
 def main():
@@ -37,7 +38,7 @@ def main():
                 return f"the deleted user gets 200 for {served_paths}"
             path = "/_cluster/health?level=indices"
             health = cluster.send_request(2, "GET", path, login=f"alice:{PASSWORD}")[1]
-            if health["status"] != "red" or "listings" in str(health):
+            if health["status"] != "red" or any(name in str(health) for name in NAMES):
                 return f"the deleted user gets more than the status and counts: {health}"
 
 

@@ -48,25 +48,23 @@ record Authenticator(Map<String, Principal> configuredKeys, CredentialVerifier v
     if (request.getRoute().skipsCredentialConfirmation()) {
       return handler.handle(request).whenComplete((_, _) -> request.checkCredential());
     }
-    CompletableFuture<RestHandler> selection =
-        (request.isAdministrativeChange()
-                ? verifier.awaitLatestCredentials()
-                : verifier.awaitAcknowledgedCredentials())
-            .thenApply(_ -> handler);
-    RestHandler unconfirmedHandler = request.getRoute().unconfirmedHandler();
-    if (unconfirmedHandler != null) {
-      selection =
-          selection
-              .exceptionally(_ -> unconfirmedHandler)
-              .completeOnTimeout(
-                  unconfirmedHandler, CONFIRMATION_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
-    }
-    return selection.thenComposeAsync(
-        selected -> {
-          request.checkCredential();
-          return selected.handle(request);
-        },
-        request.getExecutor());
+    return (request.isAdministrativeChange()
+            ? verifier.awaitLatestCredentials()
+            : verifier.awaitAcknowledgedCredentials())
+        .thenComposeAsync(
+            _ -> {
+              request.checkCredential();
+              return handler.handle(request);
+            },
+            request.getExecutor());
+  }
+
+  /** Completes with whether this server has every acknowledged change of a credential. */
+  CompletableFuture<Boolean> confirmCredentials() {
+    return verifier
+        .awaitAcknowledgedCredentials()
+        .handle((_, failure) -> failure == null)
+        .completeOnTimeout(false, CONFIRMATION_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   private CompletableFuture<Authentication> verifyApiKey(String key) {

@@ -344,9 +344,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       if (body.length > 0) {
         head.checkBodyAllowed();
       }
-      RestRequest complete =
-          new RestRequest(head, body, executor, request.memory(), requestAbandonment);
       Authenticator authenticator = services.authenticator();
+      RestRequest complete =
+          new RestRequest(
+              head, body, executor, request.memory(), requestAbandonment, authenticator);
       result =
           authenticator != null && head.authentication().isRevocable()
               ? authenticator.handleRevocable(complete, this::handleUnlessAbandoned)

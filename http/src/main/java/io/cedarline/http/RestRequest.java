@@ -27,13 +27,16 @@ public final class RestRequest {
   private final Executor executor;
   private final RequestMemory memory;
   private final CompletableFuture<Void> abandonment;
+  private final @Nullable Authenticator authenticator;
 
   RestRequest(
       RequestHead head,
       byte[] body,
       Executor executor,
       RequestMemory memory,
-      CompletableFuture<Void> abandonment) {
+      CompletableFuture<Void> abandonment,
+      @Nullable Authenticator authenticator) {
+    this.authenticator = authenticator;
     this.abandonment = abandonment;
     this.memory = memory;
     this.head = head;
@@ -73,6 +76,17 @@ public final class RestRequest {
    */
   public void checkCredential() {
     head.authentication().checkCredential();
+  }
+
+  /**
+   * Completes with false if the credential may have been deleted without this server's knowledge.
+   * It is for a route {@link Route.Builder#withoutCredentialConfirmation}, whose response becomes a
+   * 401 if the confirmation reveals a deletion.
+   */
+  public CompletableFuture<Boolean> confirmCredential() {
+    return authenticator != null && head.authentication().isRevocable()
+        ? authenticator.confirmCredentials()
+        : CompletableFuture.completedFuture(true);
   }
 
   public QueryParameters getParameters() {

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * An endpoint.
@@ -24,7 +23,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param name the first method and the first path template, for metrics
  * @param role what a client needs for this route; there is no default
- * @param unconfirmedHandler answers instead of a 503 if the credential cannot be confirmed
  * @param overloadListener receives the path parameters of a request that gets a 429 before its
  *     handler has returned
  */
@@ -37,7 +35,6 @@ public record Route(
     Set<String> parameters,
     boolean acceptsBody,
     boolean skipsCredentialConfirmation,
-    @Nullable RestHandler unconfirmedHandler,
     Consumer<Map<String, String>> overloadListener,
     RestHandler handler) {
 
@@ -59,7 +56,6 @@ public record Route(
     private final Set<String> parameters = new HashSet<>(ResponseFormat.PARAMETERS);
     private boolean acceptsBody;
     private boolean skipsCredentialConfirmation;
-    private @Nullable RestHandler unconfirmedHandler;
     private Consumer<Map<String, String>> overloadListener = _ -> {};
 
     private Builder(Role role, boolean isPublic, List<Method> methods) {
@@ -92,19 +88,11 @@ public record Route(
 
     /**
      * Declares a read that does not wait for a confirmation of its credential, because a fence
-     * refuses it after a change to a credential.
+     * refuses it after a change to a credential, or because it calls {@link
+     * RestRequest#confirmCredential}.
      */
     public Builder withoutCredentialConfirmation() {
       skipsCredentialConfirmation = true;
-      return this;
-    }
-
-    /**
-     * Declares a read that must answer without a quorum. A deleted credential can reach {@code
-     * handler}.
-     */
-    public Builder withUnconfirmedHandler(RestHandler handler) {
-      unconfirmedHandler = handler;
       return this;
     }
 
@@ -125,7 +113,6 @@ public record Route(
           Set.copyOf(parameters),
           acceptsBody,
           skipsCredentialConfirmation,
-          unconfirmedHandler,
           overloadListener,
           handler);
     }

@@ -41,19 +41,24 @@ class FenceIT {
     return assertStatus(response, 200).get("acknowledged").asBoolean();
   }
 
+  private static ApiClient createKeyClient(String keyName, ManagedProcess node) throws Exception {
+    String key =
+        assertStatus(
+                sendAsAdmin("PUT", "/_security/api_keys/" + keyName, "{\"roles\":[\"admin\"]}"),
+                200)
+            .get("api_key")
+            .asText();
+    return new ApiClient(
+        List.of(node.getUrl()),
+        cluster.getAccess().nodeSettings().withCredentials(Credentials.ofApiKey(key)));
+  }
+
   /**
    * Returns a client of {@code staleNode} with an admin key whose deletion that node has missed.
    */
   private static ApiClient revokeKeyAndIsolateNode(ManagedProcess staleNode, String readablePath)
       throws Exception {
-    String key =
-        assertStatus(sendAsAdmin("PUT", "/_security/api_keys/old", "{\"roles\":[\"admin\"]}"), 200)
-            .get("api_key")
-            .asText();
-    ApiClient client =
-        new ApiClient(
-            List.of(staleNode.getUrl()),
-            cluster.getAccess().nodeSettings().withCredentials(Credentials.ofApiKey(key)));
+    ApiClient client = createKeyClient("old", staleNode);
     assertStatus(client.get(readablePath), 200);
 
     staleNode.kill();
@@ -150,6 +155,41 @@ class FenceIT {
     assertThat(isAcknowledged(sendAsAdmin("PUT", "/lost", "{}"))).isTrue();
     cluster.restart(List.of(cluster.getNode(2)));
     cluster.awaitGreen();
+  }
+
+  @Test
+  void healthThatWaitsForTheQuorumHasDetailsForAStoredKey() throws Exception {
+    cluster.createIndex("awaited", "{}");
+    ApiClient client = createKeyClient("waiting", cluster.getNode(2));
+    assertStatus(client.get("/_tasks"), 200);
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      Future<ApiResponse> response;
+      cluster.getNode(0).pause();
+      cluster.getNode(1).pause();
+      try {
+        Polling.waitUntil("the key is unconfirmed", () -> isUnconfirmed(client));
+        response =
+            executor.submit(
+                () ->
+                    client.get(
+                        "/_cluster/health/awaited?wait_for_status=green&level=indices&timeout=60s"));
+        // This outlasts the timeout of a confirmation that began with the waiting request.
+        assertThat(isUnconfirmed(client)).isTrue();
+      } finally {
+        cluster.getNode(0).resume();
+        cluster.getNode(1).resume();
+      }
+      JsonNode health = assertStatus(response.get(), 200);
+      assertThat(health.at("/indices/awaited/status").asText()).as("%s", health).isEqualTo("green");
+    }
+    cluster.awaitGreen();
+  }
+
+  private static boolean isUnconfirmed(ApiClient client) throws Exception {
+    return assertStatus(client.get("/_cluster/health"), 200)
+        .path("problems")
+        .toString()
+        .contains("confirm the credential");
   }
 
   @Test

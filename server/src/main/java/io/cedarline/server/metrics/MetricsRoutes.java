@@ -7,6 +7,7 @@ import io.cedarline.common.runtime.NodeCounters;
 import io.cedarline.common.runtime.WorkerPool;
 import io.cedarline.common.security.Role;
 import io.cedarline.http.Method;
+import io.cedarline.http.RestRequest;
 import io.cedarline.http.RestResponse;
 import io.cedarline.http.Route;
 import io.cedarline.http.Router;
@@ -67,8 +68,16 @@ public final class MetricsRoutes {
     router.add(
         Route.of(Role.MONITOR, Method.GET)
             .at("/_metrics")
-            .withUnconfirmedHandler(_ -> renderQuorumMetrics().toFuture())
-            .handledBy(_ -> joinScrape()));
+            .withoutCredentialConfirmation()
+            .handledBy(this::getMetrics));
+  }
+
+  private CompletableFuture<RestResponse> getMetrics(RestRequest request) {
+    return request
+        .confirmCredential()
+        .thenComposeAsync(
+            isConfirmed -> isConfirmed ? joinScrape() : renderQuorumMetrics().toFuture(),
+            request.getExecutor());
   }
 
   private synchronized CompletableFuture<RestResponse> joinScrape() {

@@ -40,15 +40,14 @@ public final class HealthRoutes {
     router.add(
         Route.of(Role.MONITOR, GET)
             .at("/_cluster/health", "/_cluster/health/{index}")
-            .withUnconfirmedHandler(request -> getHealth(request, false))
+            .withoutCredentialConfirmation()
             .withParameters(HealthCondition.PARAMETERS)
             .withParameters(IndexChangeRoutes.TIMEOUT_PARAMETERS)
             .withParameters("level", "local", "expand_wildcards", "wait_for_events")
-            .handledBy(request -> getHealth(request, true)));
+            .handledBy(this::getHealth));
   }
 
-  private CompletableFuture<RestResponse> getHealth(
-      RestRequest request, boolean isCredentialConfirmed) {
+  private CompletableFuture<RestResponse> getHealth(RestRequest request) {
     String level = request.getParameters().getChoice("level", "cluster", "indices", "shards");
     Predicate<ClusterHealth> condition = HealthCondition.parse(request.getParameters());
     // Metadata changes are applied before they are acknowledged, so no event is ever queued.
@@ -62,8 +61,10 @@ public final class HealthRoutes {
                 healthService.awaitHealth(
                     expression, condition, IndexChangeRoutes.parseTimeout(request)))
             : healthService.getHealth(expression);
-    return result.thenApplyAsync(
-        health -> {
+    // The quorum can return, and the credential can be deleted, while the request waits.
+    return result.thenCombineAsync(
+        result.thenCompose(_ -> request.confirmCredential()),
+        (health, isCredentialConfirmed) -> {
           boolean timedOut = !condition.test(health);
           ObjectNode body = renderCluster(health, timedOut);
           ArrayNode problems = body.putArray("problems");
