@@ -8,4 +8,4 @@ from relay_loses_events_after_lost_commit_marker import main
 
 from cluster import run_reproduction
 
-run_reproduction(lambda: main(expires_records=True, accepts_exit=False))
+run_reproduction(lambda: main(expires_records=True))

@@ -16,7 +16,7 @@ from cluster import BASE_PORT, CONTROL, Cluster, run_reproduction, send_checked,
 PRODUCE, END_TXN, WRITE_TXN_MARKERS = 0, 26, 27
 
 
-def main(expires_records=False, accepts_exit=True):
+def main(expires_records=False):
     kills_broker, kills_relay = threading.Event(), threading.Event()
     has_new_events = threading.Event()
 
@@ -83,8 +83,6 @@ def main(expires_records=False, accepts_exit=True):
             "lag of 0",
         )
         print(*(each.log_file.read_text() for each in kafka.relays), sep="---\n")
-        if accepts_exit and relay.poll() == 1:
-            return None
         return compare_events(event_ids, kafka.read_events("events"))
 
 

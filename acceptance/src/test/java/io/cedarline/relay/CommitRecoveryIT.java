@@ -11,10 +11,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.ProducerState;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
@@ -52,13 +54,13 @@ class CommitRecoveryIT {
         .get();
     cursors = new CursorLog(config, "consumer");
     kafka = new KafkaConnection(config, "consumer");
-    producer = KafkaClients.createProducer(config, "consumer", 1 << 20, Duration.ofMinutes(5));
+    producer = createProducer("consumer");
     // These calls wait until the broker knows the topics.
     producer.partitionsFor(topic);
     producer.partitionsFor(config.getCursorTopic());
     producer.initTransactions();
     producer.beginTransaction();
-    producer.send(cursors.createCursorRecord(CURSOR, CursorLog.NO_OFFSET, 1)).get();
+    writeCursor();
   }
 
   @Test
@@ -76,9 +78,96 @@ class CommitRecoveryIT {
   @Test
   void aDiscardedCursorCountsIfItsCommitIsConfirmed() throws Exception {
     producer.send(cursors.createOffsetsRecord(EventOffsets.NONE)).get();
-    cursors.writeConfirmation(0);
+    cursors.writeConfirmation(0, CURSOR, 1, EventOffsets.NONE);
     producer.abortTransaction();
     assertThat(recoverState().cursor()).isEqualTo(CURSOR);
+  }
+
+  @Test
+  void aConfirmedCursorSurvivesTheRemovalOfItsAbortedRecords() throws Exception {
+    EventOffsets offsets = EventOffsets.of("id", List.of(writeEvent()), null);
+    long lastOffset = producer.send(cursors.createOffsetsRecord(offsets)).get().offset();
+    cursors.writeConfirmation(0, CURSOR, 1, offsets);
+    producer.abortTransaction();
+    broker
+        .getAdmin()
+        .deleteRecords(Map.of(cursors.getPartition(), RecordsToDelete.beforeOffset(lastOffset + 1)))
+        .all()
+        .get();
+
+    assertThat(recoverState())
+        .isEqualTo(
+            new CommitRecovery.State(
+                CURSOR, 0, 1, offsets.withUndeliveredRanges(offsets.current()), Set.of()));
+  }
+
+  @Test
+  void abortsThePageOfAFormerProducerId() throws Exception {
+    commitEmptyPageAndBeginTransaction();
+    writeCursor();
+    writeEvent();
+    assertRecoveryUnderAnotherProducerIdAbortsTransaction();
+  }
+
+  @Test
+  void abortsEventsOfAFormerProducerIdWithoutTheirCursor() throws Exception {
+    commitEmptyPageAndBeginTransaction();
+    writeEvent();
+    assertRecoveryUnderAnotherProducerIdAbortsTransaction();
+  }
+
+  @Test
+  void abortsTheSessionRecordOfAFormerProducerId() throws Exception {
+    commitEmptyPageAndBeginTransaction();
+    producer.send(cursors.createSessionRecord(CURSOR)).get();
+    assertRecoveryUnderAnotherProducerIdAbortsTransaction();
+  }
+
+  private void commitEmptyPageAndBeginTransaction() throws Exception {
+    producer.abortTransaction();
+    SessionProducer session = new SessionProducer(producer, config, kafka.getTransactions());
+    new PageWriter(session, cursors, "id", 1, CursorLog.NO_OFFSET)
+        .commitEvents(CURSOR, List.of(), null);
+    producer.beginTransaction();
+  }
+
+  /** As after an expiry, the new producer does not end the transaction of {@link #producer}. */
+  private void assertRecoveryUnderAnotherProducerIdAbortsTransaction() throws Exception {
+    try (KafkaConnection connection = new KafkaConnection(config, "successor");
+        Producer<byte[], byte[]> successor = createProducer("successor");
+        Producer<byte[], byte[]> unrelated = createProducer("unrelated")) {
+      unrelated.initTransactions();
+      unrelated.beginTransaction();
+      long unrelatedOffset =
+          unrelated
+              .send(new ProducerRecord<>(config.topic(), new byte[1], new byte[1]))
+              .get()
+              .offset();
+      successor.initTransactions();
+      SessionProducer session =
+          new SessionProducer(successor, config, connection.getTransactions());
+      SessionRecovery recovery =
+          new SessionRecovery(connection, config.topic(), "id", cursors, session);
+      CommitRecovery.State state = recovery.recoverState(recovery.commitSessionRecord(CURSOR));
+      recovery.abortOpenTransactions(
+          new PageWriter(session, cursors, "id", 1, state.cursorOffset()), CURSOR, state);
+
+      assertThat(
+              connection
+                  .getTransactions()
+                  .fetchOpenTransactions(List.of(getEventPartition(), cursors.getPartition())))
+          .extracting(OpenTransaction::getStartOffset)
+          .containsExactly(unrelatedOffset);
+    }
+  }
+
+  private Producer<byte[], byte[]> createProducer(String consumerName) {
+    return KafkaClients.createProducer(config, consumerName, 1 << 20, Duration.ofMinutes(5));
+  }
+
+  private void writeCursor() throws Exception {
+    long producerId = kafka.getTransactions().fetchProducerId();
+    producer.send(cursors.createCursorRecord(CURSOR, CursorLog.NO_OFFSET, 1, producerId)).get();
   }
 
   @Test
@@ -104,7 +193,7 @@ class CommitRecoveryIT {
     writeEvent();
     producer.abortTransaction();
     producer.beginTransaction();
-    producer.send(cursors.createCursorRecord(CURSOR, CursorLog.NO_OFFSET, 1)).get();
+    writeCursor();
     String offsets =
         """
         {"version":1,"topic_id":"id","earlier":[{"partition":0,"start":0,"end":1}],"current":[]}

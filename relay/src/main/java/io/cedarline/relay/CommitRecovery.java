@@ -1,5 +1,7 @@
 package io.cedarline.relay;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cedarline.relay.CursorLog.Entry;
 import io.cedarline.relay.EventOffsets.Range;
 import io.cedarline.relay.OpenTransactions.OpenTransaction;
@@ -8,6 +10,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -22,12 +27,14 @@ final class CommitRecovery {
    *
    * @param partitionCount over which keys have been distributed in this topic, or 0
    * @param undelivered committed events that must be written again before any other
+   * @param producerIds of the cursor's transaction and of all later ones
    */
   record State(
       @Nullable CursorRecord cursor,
       long cursorOffset,
       int partitionCount,
-      EventOffsets undelivered) {}
+      EventOffsets undelivered,
+      Set<Long> producerIds) {}
 
   private final String topic;
   private final String topicId;
@@ -53,7 +60,7 @@ final class CommitRecovery {
 
   /**
    * Makes it safe to abort {@code transaction} in the cursor topic, by confirming its cursor if
-   * readers have seen its events. Returns whether it has a cursor of this consumer.
+   * readers have seen its events. Returns whether it belongs to this consumer.
    */
   boolean prepareCursorAbort(OpenTransaction transaction)
       throws RelayException, InterruptedException {
@@ -61,13 +68,21 @@ final class CommitRecovery {
     CursorLog.Tail tail =
         cursors.readTail(offset - 1, uncommittedReader.fetchEndOffset(transaction.partition()));
     if (tail.entries().isEmpty() || tail.entries().getFirst().cursor().offset() != offset) {
-      return false;
+      AtomicBoolean isSessionRecord = new AtomicBoolean();
+      uncommittedReader.readRange(
+          transaction.partition(),
+          offset,
+          offset + 1,
+          record -> isSessionRecord.set(cursors.isSessionRecord(record)));
+      return isSessionRecord.get();
     }
     if (tail.committedOffset() < offset) {
-      List<Range> closedRanges =
-          listClosedRanges(tail.entries().getFirst().decodeOffsets(topicId).current());
+      Entry entry = tail.entries().getFirst();
+      EventOffsets offsets = entry.decodeOffsets(topicId);
+      List<Range> closedRanges = listClosedRanges(offsets.current());
       if (!findVisibleRanges(closedRanges).isEmpty()) {
-        cursors.writeConfirmation(offset);
+        cursors.writeConfirmation(
+            offset, requireNonNull(entry.decodeCursor()), entry.getPartitionCount(), offsets);
       } else if (!closedRanges.isEmpty() && copyEvents(closedRanges).isEmpty()) {
         throw cursors.createLossError(
             ("Kafka lost the marker of %s, and its events have expired, so nothing shows whether"
@@ -90,7 +105,7 @@ final class CommitRecovery {
       }
     }
     if (latest == null) {
-      return new State(null, CursorLog.NO_OFFSET, 0, EventOffsets.NONE);
+      return new State(null, CursorLog.NO_OFFSET, 0, EventOffsets.NONE, Set.of());
     }
     if (latest.isIncomplete()) {
       throw cursors.createLossError(
@@ -103,7 +118,16 @@ final class CommitRecovery {
         latest.decodeCursor(),
         latest.cursor().offset(),
         latest.belongsToDeletedTopic(topicId) ? 0 : latest.getPartitionCount(),
-        offsets.withUndeliveredRanges(findUndeliveredRanges(offsets)));
+        offsets.withUndeliveredRanges(findUndeliveredRanges(offsets)),
+        // A cursor topic that was copied from another Kafka cluster has that cluster's producer
+        // ids.
+        latest.belongsToDeletedTopic(topicId) ? Set.of() : collectProducerIds(latest, tail));
+  }
+
+  private static Set<Long> collectProducerIds(Entry latest, CursorLog.Tail tail) {
+    return Stream.concat(Stream.of(latest), tail.entries().stream())
+        .flatMap(entry -> entry.findProducerId().stream())
+        .collect(Collectors.toSet());
   }
 
   /** A closed range that has expired was delivered, unless a session has recorded its abort. */

@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.Producer;
@@ -23,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * begins with a record under the key {@code CONSUMER/session}. Each later transaction has a {@link
  * CursorRecord} under {@code CONSUMER}, and then {@link EventOffsets} under {@code
  * CONSUMER/offsets}. A record under {@code CONSUMER/committed} confirms a cursor that lacks its
- * commit marker.
+ * commit marker, and has a copy of both records.
  */
 final class CursorLog {
   static final long NO_OFFSET = -1;
@@ -32,6 +33,8 @@ final class CursorLog {
   private static final String PREVIOUS_OFFSET_HEADER = "previous_offset";
 
   private static final String PARTITION_COUNT_HEADER = "partition_count";
+  private static final String PRODUCER_ID_HEADER = "producer_id";
+  private static final String CURSOR_HEADER = "cursor";
 
   /** The records of one transaction. A released relay wrote only the first, without a header. */
   record Entry(
@@ -53,6 +56,12 @@ final class CursorLog {
     int getPartitionCount() {
       Header header = cursor.headers().lastHeader(PARTITION_COUNT_HEADER);
       return header == null ? 0 : ByteBuffer.wrap(header.value()).getInt();
+    }
+
+    /** The result is empty for a relay before 0.4.0, and for a confirmation's copy. */
+    Optional<Long> findProducerId() {
+      return Optional.ofNullable(cursor.headers().lastHeader(PRODUCER_ID_HEADER))
+          .map(header -> ByteBuffer.wrap(header.value()).getLong());
     }
 
     /** Returns null for a tombstone. */
@@ -118,14 +127,10 @@ final class CursorLog {
   }
 
   ProducerRecord<byte[], byte[]> createCursorRecord(
-      CursorRecord cursor, long previousOffset, int partitionCount) {
+      CursorRecord cursor, long previousOffset, int partitionCount, long producerId) {
     ProducerRecord<byte[], byte[]> record = createRecord(cursorKey, cursor.encode());
-    addPreviousOffset(record, previousOffset);
-    record
-        .headers()
-        .add(
-            PARTITION_COUNT_HEADER,
-            ByteBuffer.allocate(Integer.BYTES).putInt(partitionCount).array());
+    addHeaders(record, previousOffset, partitionCount);
+    record.headers().add(PRODUCER_ID_HEADER, encodeLong(producerId));
     return record;
   }
 
@@ -133,19 +138,45 @@ final class CursorLog {
     return createRecord(offsetsKey, offsets.encode());
   }
 
-  /** Records the commit of a cursor outside any transaction, so that no abort can hide it. */
-  void writeConfirmation(long cursorOffset) throws InterruptedException {
-    ProducerRecord<byte[], byte[]> record = createRecord(confirmationKey, new byte[0]);
-    addPreviousOffset(record, cursorOffset);
+  /**
+   * Records the commit of a cursor outside any transaction, so that no abort can hide it. It copies
+   * {@code cursor} and {@code offsets}, because compaction removes aborted records.
+   */
+  void writeConfirmation(
+      long cursorOffset, CursorRecord cursor, int partitionCount, EventOffsets offsets)
+      throws InterruptedException {
+    ProducerRecord<byte[], byte[]> record = createRecord(confirmationKey, offsets.encode());
+    addHeaders(record, cursorOffset, partitionCount);
+    record.headers().add(CURSOR_HEADER, cursor.encode());
     try (Producer<byte[], byte[]> producer = KafkaClients.createNonTransactionalProducer(config)) {
       Topics.await(producer.send(record));
     }
   }
 
-  private static void addPreviousOffset(ProducerRecord<?, ?> record, long offset) {
+  private Entry decodeConfirmation(ConsumerRecord<byte[], byte[]> confirmation) {
+    ConsumerRecord<byte[], byte[]> cursor =
+        new ConsumerRecord<>(
+            partition.topic(),
+            partition.partition(),
+            readPreviousOffset(confirmation),
+            cursorKey,
+            confirmation.headers().lastHeader(CURSOR_HEADER).value());
+    cursor.headers().add(confirmation.headers().lastHeader(PARTITION_COUNT_HEADER));
+    return new Entry(cursor, confirmation);
+  }
+
+  private static void addHeaders(
+      ProducerRecord<?, ?> record, long previousOffset, int partitionCount) {
     record
         .headers()
-        .add(PREVIOUS_OFFSET_HEADER, ByteBuffer.allocate(Long.BYTES).putLong(offset).array());
+        .add(PREVIOUS_OFFSET_HEADER, encodeLong(previousOffset))
+        .add(
+            PARTITION_COUNT_HEADER,
+            ByteBuffer.allocate(Integer.BYTES).putInt(partitionCount).array());
+  }
+
+  private static byte[] encodeLong(long value) {
+    return ByteBuffer.allocate(Long.BYTES).putLong(value).array();
   }
 
   private static long readPreviousOffset(ConsumerRecord<?, ?> record) {
@@ -229,11 +260,26 @@ final class CursorLog {
       }
     }
     if (isCursorMissing) {
-      throw createLossError(
-          "Kafka discarded the committed cursor at offset %d of partition [%s]"
-              .formatted(committedOffset, partition));
+      entries.addFirst(recoverCompactedEntry(records, committedOffset));
     }
     return new Tail(entries, committedOffset);
+  }
+
+  private Entry recoverCompactedEntry(
+      List<ConsumerRecord<byte[], byte[]>> records, long cursorOffset) throws RelayException {
+    for (ConsumerRecord<byte[], byte[]> record : records) {
+      if (Arrays.equals(record.key(), confirmationKey)
+          && readPreviousOffset(record) == cursorOffset) {
+        return decodeConfirmation(record);
+      }
+    }
+    throw createLossError(
+        "Kafka discarded the committed cursor at offset %d of partition [%s]"
+            .formatted(cursorOffset, partition));
+  }
+
+  boolean isSessionRecord(ConsumerRecord<byte[], byte[]> record) {
+    return Arrays.equals(record.key(), sessionKey);
   }
 
   private void addRecord(List<Entry> entries, ConsumerRecord<byte[], byte[]> record) {

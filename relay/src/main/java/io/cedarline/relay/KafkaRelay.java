@@ -217,7 +217,7 @@ public final class KafkaRelay {
     int partitionCount = selectPartitionCount(topics, state.partitionCount());
     PageWriter writer =
         new PageWriter(producer, cursors, topicId, partitionCount, state.cursorOffset());
-    runStartTransaction(() -> recovery.abortOpenTransactions(writer, cursor, state.undelivered()));
+    runStartTransaction(() -> recovery.abortOpenTransactions(writer, cursor, state));
 
     FeedConsumer retryingConsumer =
         consumer.withRetryPolicy(

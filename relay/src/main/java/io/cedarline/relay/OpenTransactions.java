@@ -22,6 +22,8 @@ import org.apache.kafka.common.errors.ClusterAuthorizationException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.TransactionalIdNotFoundException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Finds transactions that have ended at their coordinator, but are still open in a partition. Kafka
@@ -30,6 +32,7 @@ import org.apache.kafka.common.errors.UnsupportedVersionException;
  * partition. The relay's thread owns an instance.
  */
 final class OpenTransactions {
+  private static final Logger LOGGER = LoggerFactory.getLogger(OpenTransactions.class);
   private static final long MAX_POLL_INTERVAL_MILLIS = 100;
 
   record OpenTransaction(TopicPartition partition, ProducerState producer) {
@@ -122,13 +125,8 @@ final class OpenTransactions {
     return findOpenBefore(ranges, Range::start, current.producerId(), current.producerEpoch());
   }
 
-  /**
-   * Waits until the coordinator has written or dropped each marker of the commit in the previous
-   * producer epoch, whose records are within {@code ranges}. Returns the partitions that might lack
-   * theirs.
-   */
-  Set<TopicPartition> findMissingMarkers(Map<TopicPartition, Range> ranges)
-      throws InterruptedException {
+  /** Returns the coordinator's state once it has written or dropped each marker of a commit. */
+  TransactionDescription awaitCommitCompletion() throws InterruptedException {
     TransactionDescription current = fetchCoordinatorState();
     for (long delayMillis = 1;
         current.state() == TransactionState.PREPARE_COMMIT;
@@ -136,6 +134,16 @@ final class OpenTransactions {
       Thread.sleep(delayMillis);
       current = fetchCoordinatorState();
     }
+    return current;
+  }
+
+  /**
+   * Returns the partitions that might lack the marker of the completed commit in the producer epoch
+   * before {@code current}, whose records are within {@code ranges}.
+   */
+  Set<TopicPartition> findMissingMarkers(
+      Map<TopicPartition, Range> ranges, TransactionDescription current)
+      throws InterruptedException {
     // The marker has an offset too.
     return findOpenBefore(
         ranges, range -> range.end() + 1, current.producerId(), current.producerEpoch() - 1);
@@ -186,6 +194,7 @@ final class OpenTransactions {
             producer.coordinatorEpoch().orElse(0));
     try {
       await(admin.abortTransaction(marker).all());
+      LOGGER.warn("Kafka lost the marker of {}, now aborted", transaction);
     } catch (ClusterAuthorizationException e) {
       throw new RelayException(
           ("Kafka lost the marker of %s, whose producer id has expired; run [kafka-transactions"

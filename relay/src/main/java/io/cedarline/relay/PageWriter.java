@@ -38,26 +38,29 @@ final class PageWriter {
       @Nullable PageReference page)
       throws InterruptedException {
     beginTransaction(cursor);
-    commitTransaction(EventOffsets.of(topicId, producer.writeRecords(events), page));
+    commitTransaction(cursor, EventOffsets.of(topicId, producer.writeRecords(events), page));
   }
 
   /** Commits {@code offsets} without writing to the event topic. */
   void commitOffsets(CursorRecord cursor, EventOffsets offsets) throws InterruptedException {
     beginTransaction(cursor);
-    commitTransaction(offsets);
+    commitTransaction(cursor, offsets);
   }
 
   private void beginTransaction(CursorRecord cursor) throws InterruptedException {
     producer.beginTransaction();
     cursorOffset =
-        producer.writeRecord(cursors.createCursorRecord(cursor, cursorOffset, partitionCount));
+        producer.writeRecord(
+            cursors.createCursorRecord(
+                cursor, cursorOffset, partitionCount, producer.getProducerId()));
   }
 
-  private void commitTransaction(EventOffsets offsets) throws InterruptedException {
+  private void commitTransaction(CursorRecord cursor, EventOffsets offsets)
+      throws InterruptedException {
     producer.writeRecord(cursors.createOffsetsRecord(offsets));
     Set<TopicPartition> unmarkedPartitions = producer.commitTransaction();
     if (unmarkedPartitions.contains(cursors.getPartition())) {
-      cursors.writeConfirmation(cursorOffset);
+      cursors.writeConfirmation(cursorOffset, cursor, partitionCount, offsets);
     }
     SessionProducer.requireMarkers(unmarkedPartitions);
   }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Future;
+import org.apache.kafka.clients.admin.TransactionDescription;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -36,12 +37,21 @@ final class SessionProducer {
   /** From the first to the last record of the current transaction. */
   private final Map<TopicPartition, Range> writtenRanges = new HashMap<>();
 
-  /** The key serializer of {@code producer} must be {@link #serializeKey}. */
+  /** Kafka assigns a new one when the producer epoch overflows. */
+  private long producerId;
+
+  /** {@code producer} must be initialized, and its key serializer must be {@link #serializeKey}. */
   SessionProducer(
-      Producer<byte[], byte[]> producer, RelayConfig config, OpenTransactions transactions) {
+      Producer<byte[], byte[]> producer, RelayConfig config, OpenTransactions transactions)
+      throws InterruptedException {
     this.transactions = transactions;
     this.producer = producer;
     recordWithoutKey = new ProducerRecord<>(config.getCursorTopic(), new byte[0]);
+    producerId = transactions.fetchProducerId();
+  }
+
+  long getProducerId() {
+    return producerId;
   }
 
   static byte[] serializeKey(String topic, byte @Nullable [] key) {
@@ -98,7 +108,9 @@ final class SessionProducer {
     producer.commitTransaction();
     incrementEpoch();
     committedPartitions.addAll(writtenRanges.keySet());
-    return transactions.findMissingMarkers(writtenRanges);
+    TransactionDescription current = transactions.awaitCommitCompletion();
+    producerId = current.producerId();
+    return transactions.findMissingMarkers(writtenRanges, current);
   }
 
   static void requireMarkers(Set<TopicPartition> unmarkedPartitions) {

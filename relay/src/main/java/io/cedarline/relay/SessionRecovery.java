@@ -55,7 +55,7 @@ final class SessionRecovery {
     transactions = kafka.getTransactions();
     uncommittedReader = kafka.getUncommittedReader();
     eventPartitions = kafka.getTopics().listPartitions(topic);
-    producerId = transactions.fetchProducerId();
+    producerId = producer.getProducerId();
     openEventTransactions = transactions.fetchOpenTransactions(eventPartitions);
     commits =
         new CommitRecovery(
@@ -111,9 +111,21 @@ final class SessionRecovery {
     return hasRecords.get();
   }
 
-  /** Ends the session if there are any, so that the next one checks the result. */
-  void abortOpenTransactions(PageWriter writer, CursorRecord cursor, EventOffsets undelivered)
+  /**
+   * Ends the session if any has committed events or this producer id, so that the next one checks
+   * the result.
+   */
+  void abortOpenTransactions(PageWriter writer, CursorRecord cursor, CommitRecovery.State state)
       throws RelayException, InterruptedException {
+    EventOffsets undelivered = state.undelivered();
+    // These did not commit, and the next cursor replaces the only record of their producer id.
+    for (OpenTransaction transaction : openEventTransactions) {
+      if (transaction.producer().producerId() != producerId
+          && state.producerIds().contains(transaction.producer().producerId())
+          && !transaction.startsAtAnyOf(undelivered.earlier())) {
+        transactions.writeAbortMarker(transaction);
+      }
+    }
     List<OpenTransaction> ownTransactions =
         openEventTransactions.stream()
             .filter(
