@@ -158,8 +158,10 @@ class IdempotencyIT {
   @Test
   void anEarlierResultHasTheSourceOfItsUpdate() throws IOException {
     String update =
-        "{\"update\":{\"_id\":\"h\"}}\n"
-            + "{\"doc\":{\"n\":1},\"doc_as_upsert\":true,\"_source\":true}\n";
+        """
+        {"update":{"_id":"h"}}
+        {"doc":{"n":1},"doc_as_upsert":true,"_source":true}
+        """;
     JsonNode original = postBulk(0, "source", update.repeat(2)).at("/0/update");
 
     assertThat(original.at("/get/_source/n").asInt()).isOne();
