@@ -68,4 +68,11 @@ The builds ran alternately on a shared 32-core machine that was overloaded, so t
 | 0.3.0 | 43.2 s (69.2 s) | 77.0 s (101.7 s) | 34 |
 | This design | 64.1 s (56.1 s) | 109.6 s (81.1 s) | 68 |
 
-The loader used less CPU in every pair. The first file took longer in every pair, but always under a higher load average. Repeat this on an idle machine.
+The loader used less CPU in every pair. The first file took longer in every pair, but always under a higher load average.
+
+On an idle 32-core machine, three alternating runs showed no such slowdown. The new build there also has [write admission](write-admission.md).
+
+| Build | First file, s | Its loader CPU, s | Second file, s | Its loader CPU, s |
+|---|---|---|---|---|
+| 0.3.0 | 40.2, 34.4, 37.8 | 57, 57, 63 | 65.1, 64.4, 71.4 | 85, 83, 93 |
+| This design | 33.5, 35.6, 37.6 | 42, 45, 46 | 60.2, 62.4, 73.1 | 61, 62, 69 |
