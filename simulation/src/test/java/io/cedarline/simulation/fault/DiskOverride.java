@@ -29,6 +29,7 @@ import java.util.stream.Stream;
 public final class DiskOverride {
   private static final int MAX_STALLING_VOTER_COUNT = 4;
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration REPEATED_FAILURE_TIMEOUT = Duration.ofSeconds(3);
 
   private record Replica(ShardId shardId, ReplicaId id) {}
 
@@ -57,16 +58,19 @@ public final class DiskOverride {
   }
 
   /**
-   * Trusts the intact disks of groups that wait for a lost voter throughout {@code timeout}, and
-   * then have no leader. The command covers a whole node, so by then no other group may need it.
+   * Trusts the intact disks of groups that have lost a voter and have no leader for {@code
+   * timeout}. The command covers a whole node, so by then no other group may need it.
    */
   public void releasePermanentStalls(Duration timeout) {
-    Set<ShardId> stalledGroups = findWaitingGroups();
+    if (findWaitingGroups().stream().anyMatch(this::hasLeader)) {
+      // A restarted corrupt voter counts in an election until it reads the damaged bytes again.
+      environment.getScheduler().runFor(REPEATED_FAILURE_TIMEOUT);
+    }
+    Set<ShardId> stalledGroups = findStalledGroups();
     for (long i = 0; i < timeout.dividedBy(POLL_INTERVAL) && !stalledGroups.isEmpty(); i++) {
       environment.getScheduler().runFor(POLL_INTERVAL);
-      stalledGroups.retainAll(findWaitingGroups());
+      stalledGroups.retainAll(findStalledGroups());
     }
-    stalledGroups.removeIf(this::hasLeader);
     for (Machine machine : environment.getReadyMachines()) {
       List<ShardId> groups = streamSuspectVoters(machine).map(ReplicaStatus::shardId).toList();
       if (!machine.equals(damagedMachine) && groups.stream().anyMatch(stalledGroups::contains)) {
@@ -81,6 +85,12 @@ public final class DiskOverride {
         machine.getNode().getReplication().trustDisk();
       }
     }
+  }
+
+  private Set<ShardId> findStalledGroups() {
+    Set<ShardId> groups = findWaitingGroups();
+    groups.removeIf(this::hasLeader);
+    return groups;
   }
 
   private Set<ShardId> findWaitingGroups() {
