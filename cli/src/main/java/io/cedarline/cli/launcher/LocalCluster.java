@@ -98,6 +98,12 @@ public final class LocalCluster implements AutoCloseable {
   public void start(PrintWriter progressOutput) throws IOException, InterruptedException {
     // Up to release 0.3.0, the record is empty.
     Path uuidRecord = spec.directory().resolve("bootstrapped");
+    if (Files.exists(uuidRecord)
+        && nodes.stream().noneMatch(node -> Files.exists(node.getDataDirectory().resolve("log")))) {
+      throw new IOException(
+          "no node in [%s] has the data of its cluster; restore their directories, or delete [%s] to form a new cluster"
+              .formatted(spec.directory(), uuidRecord));
+    }
     String recordedUuid = Files.exists(uuidRecord) ? Files.readString(uuidRecord).strip() : "";
     if (!recordedUuid.isEmpty()) {
       configureClusterUuid(recordedUuid);
