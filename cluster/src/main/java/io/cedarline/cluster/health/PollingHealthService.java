@@ -48,9 +48,11 @@ public final class PollingHealthService implements HealthService {
     transport.register(
         HealthReport.RPC,
         (_, _) ->
-            completedFuture(
-                new HealthReport(
-                    reportSupplier.get(), progress.getSummary(), problemSupplier.get())));
+            metadata.getState().isFormed()
+                ? completedFuture(
+                    new HealthReport(
+                        reportSupplier.get(), progress.getSummary(), problemSupplier.get()))
+                : failedFuture(MetadataClient.createNotFormedError()));
   }
 
   @Override

@@ -156,6 +156,9 @@ public final class TaskService {
 
   /** Returns the running and the recently completed tasks, oldest first. */
   public List<Task> getTasks() {
+    if (!metadata.getState().isFormed()) {
+      throw MetadataClient.createNotFormedError();
+    }
     return metadata.getState().tasks().values().stream()
         .sorted(Comparator.comparingLong(Task::startMillis))
         .toList();

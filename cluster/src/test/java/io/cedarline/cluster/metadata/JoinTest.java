@@ -122,6 +122,18 @@ class JoinTest {
   }
 
   @Test
+  void nodeThatHasNotJoinedCountsAsDownAndListsNoTasks() {
+    SimulatedNode node = startEmptyNode("n3", "n0", null);
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(cluster.await(cluster.getProcess(0).getHealth().getHealth("_all")).reachableNodes())
+        .extracting(NodeId::name)
+        .containsExactly("n0", "n1", "n2");
+    assertThatThrownBy(node.getProcess().getTasks()::getTasks)
+        .hasMessageContaining("belongs to no cluster");
+  }
+
+  @Test
   void registeredDiskWithoutItsStateNeedsNoUuid() {
     SimulatedNode node = createNode("n3", "foreign1 n0");
     node.restoreBackup(cluster.getNode(3).createBackup());

@@ -81,7 +81,7 @@ public final class NodeInfoRoutes {
     ClusterState state = metadata.getState();
     List<NodeMetadata> selected =
         Arrays.stream(selectors.split(","))
-            .flatMap(selector -> selectNodes(state, selector).stream())
+            .flatMap(selector -> selectNodes(state, localNode, selector).stream())
             .distinct()
             .filter(NodeMetadata::live)
             .toList();
@@ -95,7 +95,10 @@ public final class NodeInfoRoutes {
     return RestResponse.ofJson(200, body).toFuture();
   }
 
-  private List<NodeMetadata> selectNodes(ClusterState state, String selector) {
+  static List<NodeMetadata> selectNodes(ClusterState state, NodeId localNode, String selector) {
+    if (!state.isFormed()) {
+      throw MetadataClient.createNotFormedError();
+    }
     String pattern =
         switch (selector) {
           case "_all" -> "*";

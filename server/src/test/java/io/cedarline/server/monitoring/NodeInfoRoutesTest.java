@@ -1,0 +1,16 @@
+package io.cedarline.server.monitoring;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cedarline.cluster.state.ClusterState;
+import io.cedarline.common.id.NodeId;
+import org.junit.jupiter.api.Test;
+
+class NodeInfoRoutesTest {
+  @Test
+  void nodeThatHasNotJoinedRefusesToListNodes() {
+    assertThatThrownBy(
+            () -> NodeInfoRoutes.selectNodes(ClusterState.EMPTY, new NodeId("n0"), "_all"))
+        .hasMessageContaining("belongs to no cluster");
+  }
+}
