@@ -82,4 +82,9 @@ The other arguments were checked again, by looking for any input that differs be
 | A memory snapshot or a clone | A jump of the clock, or the hypervisor's generation id | A pause has the same jump. Not every hypervisor has the id, and the snapshot can be taken just after it was read. |
 
 The simulator's seed 294 then failed, with three voters and so outside the changed rules. A corrupt voter reopened long enough to elect a leader, beside a suspect. The simulated operator saw that leader in one poll, and never ran
-`trust-disk` for the documented stall that followed. It now decides by the suspect's wait, and checks for a leader at the end.
+`trust-disk` for the documented stall that followed. The first correction decided by the suspect's wait, and checked for a leader only at the end.
+
+A second model replayed the seed. The restarted corrupt voter led term 2, and failed on its damaged segment before the suspect had received an entry, which leaves the stall of J27. So the test was wrong, and not the system.
+The correction was too loose, however: it would have excused a group that kept electing leaders without repairing itself. The operator again requires no leader at every poll, and first waits 3 s if a waiting group has one. The seed passes on the code on which it failed.
+
+Two more cases are in [restored-sole-voters](restored-sole-voters.md).

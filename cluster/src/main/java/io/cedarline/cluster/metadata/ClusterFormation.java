@@ -120,13 +120,15 @@ public final class ClusterFormation {
   }
 
   /**
-   * Asks the seeds for a newer state, and the last known metadata members or else the nodes that
-   * have connected.
+   * Asks the seeds for a newer state, and the last known metadata members or, if no other node is
+   * one, all known nodes.
    */
   void discoverState() {
     NavigableSet<NodeId> peers = new TreeSet<>(seeds.keySet());
     ShardRoute route = localState.get().routes().get(ShardId.METADATA);
-    peers.addAll(route == null ? transport.listKnownNodes() : route.getNodes());
+    List<NodeId> members = route == null ? List.of() : route.getNodes();
+    boolean hasOtherMembers = !members.stream().allMatch(transport.getLocalNode()::equals);
+    peers.addAll(hasOtherMembers ? members : transport.listKnownNodes());
     fetchState(peers);
   }
 

@@ -64,6 +64,11 @@ final class MetadataImage {
   }
 
   void apply(Change change) {
+    if (state.isFormed() && change.delta().version() > state.version() + 1) {
+      // The log has lost the skipped versions, with their receipts.
+      receipts.clear();
+      evictedVersion = change.delta().version();
+    }
     state = change.delta().migrateFirstLevel().applyTo(state);
     change.receipts().forEach(receipt -> receipts.put(receipt.requestId(), receipt));
     while (receipts.size() > MAX_RECEIPT_COUNT) {

@@ -176,8 +176,20 @@ final class MetadataLeader {
 
   private void proposeChanges() {
     // The first entry of the log is the state that the bootstrap gave to every voter.
-    ClusterState base = image.getState().isFormed() ? image.getState() : localState.get();
+    ClusterState stored = localState.get();
+    ClusterState base = image.getState().isFormed() ? image.getState() : stored;
     if (stopped || proposing || !group.canPropose() || !base.isFormed()) {
+      return;
+    }
+    if (stored.version() > base.version()) {
+      // Only committed states are stored, so this log is from an old disk, or cannot commit.
+      // Nodes would ignore every version that it assigned a second time.
+      LOG.warn(
+          "the metadata log ends at version {}; continuing from the stored version {}",
+          base.version(),
+          stored.version());
+      group.propose(new Change(StateDelta.of(stored), List.of()).encode());
+      proposing = true;
       return;
     }
     ClusterState state = monitor.applyReports(base);

@@ -13,7 +13,7 @@ import java.util.function.Supplier;
  * @param registryFile where the {@link RunRegistry} is stored, in an existing directory
  * @param stateSupplier returns the node's copy of the cluster state, on any thread
  * @param terminator gets the reason why this process has lost its name. It must stop the process,
- *     and make the next start suspect.
+ *     and make the next start treat the disk as rolled back.
  */
 public record LocalNode(
     NodeRun run,

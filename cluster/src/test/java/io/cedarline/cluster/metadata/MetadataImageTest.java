@@ -41,6 +41,18 @@ class MetadataImageTest {
   }
 
   @Test
+  void receiptsOfSkippedVersionsCountAsEvicted() {
+    MetadataImage image = new MetadataImage();
+    for (long version : List.of(1L, 5L)) {
+      ClusterState next = image.getState().toBuilder().build(new UUID(1, 1), version);
+      image.apply(new Change(StateDelta.of(next), List.of()));
+    }
+
+    assertThat(image.hasReceiptsSince(4)).isFalse();
+    assertThat(image.hasReceiptsSince(5)).isTrue();
+  }
+
+  @Test
   void longRejectionIsCutAndOneLoggedByAnEarlierReleaseIsRead() {
     String reason = "x".repeat(21_000_000);
     Rejection cut = new Rejection(ErrorType.ILLEGAL_ARGUMENT, reason);

@@ -8,14 +8,17 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.cluster.simulation.SimulatedCluster;
 import io.cedarline.cluster.simulation.SimulatedNode;
 import io.cedarline.cluster.simulation.TestDocuments;
+import io.cedarline.cluster.state.ShardRoute;
 import io.cedarline.cluster.state.StateDelta;
 import io.cedarline.common.codec.Codec;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.replication.ReplicaState;
+import io.cedarline.shard.event.Origin;
 import io.cedarline.storage.disk.AtomicFile;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -151,6 +154,19 @@ class OldDiskTest {
     fixture.checkFeedAndDocuments();
   }
 
+  private static SimulatedCluster startClusterWithIdentityChecks(int nodeCount) {
+    SimulatedCluster cluster =
+        new SimulatedCluster(1, SimulatedCluster.Options.createDefault(nodeCount));
+    cluster.enableIdentityChecks();
+    for (int i = 0; i < nodeCount; i++) {
+      cluster.addNode(null);
+    }
+    cluster.awaitStartup();
+    cluster.await(cluster.getProcess(0).bootstrap(List.of()));
+    cluster.awaitAllNodes();
+    return cluster;
+  }
+
   private static void trustDisk(PlacementFixture fixture, SimulatedNode node) {
     fixture.cluster.await(node.getProcess().getPlacement().trustDisk(node.getId(), TIMEOUT));
   }
@@ -214,6 +230,71 @@ class OldDiskTest {
                 .await(TestDocuments.getDocument(node.getProcess(), PlacementFixture.INDEX, "d4"))
                 .document())
         .isNotNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soleMetadataVoterContinuesFromTheLaterStateOfItsPeer(boolean isTrusted) {
+    SimulatedCluster cluster = startClusterWithIdentityChecks(1);
+    PlacementFixture fixture = new PlacementFixture(cluster, 1, 1);
+    SimulatedNode node = cluster.getNode(0);
+    PlacementTest.addNodes(cluster, 1);
+    fixture.writeUntil(() -> fixture.isConverged(2, 1));
+    SimulatedNode.Backup backup = node.createBackup();
+    fixture.createConsumer("first", Origin.CLIENT);
+    fixture.createConsumer("second", Origin.CLIENT);
+    fixture.writeDocuments(5);
+
+    node.losePower();
+    node.restoreBackup(backup);
+    node.start();
+    cluster.awaitStartup();
+    if (isTrusted) {
+      cluster.runFor(Duration.ofSeconds(3));
+      trustDisk(fixture, node);
+    }
+    cluster.runFor(Duration.ofSeconds(15));
+    fixture.createConsumer("third", Origin.CLIENT);
+
+    for (SimulatedNode each : cluster.getNodes()) {
+      assertThat(each.getProcess().getMetadata().getState().consumers())
+          .containsOnlyKeys("pricing", "first", "second", "third");
+    }
+    fixture.writeDocuments(5);
+    fixture.checkFeedAndDocuments();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soleReplicaOfARefusedDirectoryWaitsForTheOperator(boolean meetsRunningCopy) {
+    SimulatedCluster cluster = startClusterWithIdentityChecks(3);
+    PlacementFixture fixture = new PlacementFixture(cluster, 1, 0);
+    ShardRoute route = fixture.getRoutes().getFirst();
+    SimulatedNode original = cluster.getNode(route.getNodes().getFirst());
+    original.kill();
+    SimulatedNode copy =
+        cluster.createNode(original.getId().name(), "copy", null, cluster.getSeeds());
+    copy.restoreBackup(original.createBackup());
+    copy.start();
+    cluster.runFor(Duration.ofSeconds(20));
+    fixture.writeDocuments(5);
+    if (meetsRunningCopy) {
+      original.losePower();
+    } else {
+      copy.kill();
+    }
+    original.start();
+    original.getRuntime().setFatalErrorHandler((_, _) -> original.kill());
+    cluster.runFor(Duration.ofSeconds(10));
+    assertThat(original.isRunning()).isFalse();
+
+    copy.kill();
+    original.losePower();
+    original.start();
+    cluster.runFor(Duration.ofSeconds(30));
+
+    assertThat(cluster.findLeader(route.shardId())).isEmpty();
+    assertThatThrownBy(() -> trustDisk(fixture, original)).hasMessageContaining("log/rolled-back");
   }
 
   /** Peers admit each other by name here, as they did at feature level 1. */

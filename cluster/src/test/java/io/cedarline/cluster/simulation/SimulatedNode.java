@@ -143,7 +143,11 @@ public final class SimulatedNode {
         process.getMetadata()::getState,
         reason -> {
           markerDisk = createDisk();
-          runtime.reportFatalError(LOST_NAME_MESSAGE, new IllegalStateException(reason));
+          try {
+            logStore.markSuperseded();
+          } finally {
+            runtime.reportFatalError(LOST_NAME_MESSAGE, new IllegalStateException(reason));
+          }
         });
   }
 

@@ -171,7 +171,9 @@ public final class Node implements AutoCloseable {
         node.getMetadata()::getState,
         reason -> {
           try {
+            // The deletion comes first, because it needs no disk space.
             marker.disk().delete(marker.path());
+            ports.logStore().markSuperseded();
           } finally {
             haltProcess(reason, new IllegalStateException("the process has lost its node name"));
           }

@@ -162,6 +162,12 @@ public final class DurableLogStore implements LogStore {
   }
 
   @Override
+  public void markSuperseded() {
+    directory.disk().create(directory.getSupersededPath()).close();
+    directory.disk().syncDirectory(directory.path());
+  }
+
+  @Override
   public DiskStatus getDiskStatus() {
     return diskStatus;
   }

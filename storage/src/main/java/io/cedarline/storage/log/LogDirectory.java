@@ -24,6 +24,10 @@ record LogDirectory(Disk disk, Path path) {
     return path.resolve("start-reserve");
   }
 
+  Path getSupersededPath() {
+    return path.resolve("superseded");
+  }
+
   Path getSegmentsPath() {
     return path.resolve("segments");
   }

@@ -74,7 +74,8 @@ record LogRecovery(
         new GroupRegistry(new SegmentTable(directory, number), options.segmentBytes());
     registry.putGroups(manifest.groups(), manifest.segments());
     WriteAheadLog.Replay replay = WriteAheadLog.replay(directory, manifest, registry::apply);
-    Optional<Position> position = marker.read(previous.diskId());
+    boolean isSuperseded = directory.disk().exists(directory.getSupersededPath());
+    Optional<Position> position = isSuperseded ? Optional.empty() : marker.read(previous.diskId());
     Optional<UUID> predecessorId =
         position.filter(each -> isCurrent(previous, replay, each)).map(Position::incarnation);
     if (replay.interrupted() && predecessorId.isEmpty()) {
@@ -94,6 +95,9 @@ record LogRecovery(
       evidence.add(Evidence.ROLLED_BACK);
     } else if (predecessorId.isEmpty() && directory.getFingerprint().isCopied()) {
       evidence.add(Evidence.COPIED);
+    }
+    if (isSuperseded && !registry.listGroups().isEmpty()) {
+      evidence.add(Evidence.ROLLED_BACK);
     }
     if (registry.listGroups().stream().anyMatch(group -> group.getHardState().suspect())) {
       directory.listRestoreRecords().forEach(record -> evidence.add(record.evidence()));
@@ -165,6 +169,7 @@ record LogRecovery(
     updateRestoreRecord(directory);
     directory.listRestoreRecords().forEach(record -> LOGGER.warn(record.describeEffect()));
     checkpointer.writeCheckpoint(registry.captureSnapshot(sequence));
+    disk.delete(directory.getSupersededPath());
     directory.getFingerprint().renewFile();
     // The frames that released these segments may have been only in the page cache until now.
     releasedSegments.forEach(Segment::delete);

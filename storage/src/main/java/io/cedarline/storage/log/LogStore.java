@@ -38,6 +38,12 @@ public interface LogStore extends AutoCloseable {
    */
   Optional<RestoreRecord> findRestoreRecord();
 
+  /**
+   * Records that the node has run on another directory, so that the next opening treats this one as
+   * rolled back. Blocks.
+   */
+  void markSuperseded();
+
   DiskStatus getDiskStatus();
 
   /** Returns all groups, including those with {@link GroupLog#isCorrupt}. */
