@@ -20,3 +20,17 @@ would also refuse the edits that clients of plain indices queued during the stop
 
 An undated key remains exposed until the retention after the switch ends; refusing all of them failed in [J3](J3-undated-key-after-deletion.md).
 `DerivedIdTest` and `j40_upgrade_doubles_dated_key.py` test the refusal.
+
+### The floor in backups
+
+The first version lost the floor in a backup, which held only the histories of an index's own names. Under load, replays through the moved alias
+got 27 refusals after the upgrade and none after a restore. Alone, the same retry got 422 and then 201.
+
+| Option | Result |
+|---|---|
+| Fold the floor into each alias's history. | Misses an item with its own key and no id that names the index itself, and never ends. |
+| A new field in the manifest. | Needs level 3, but the upgrade ends at level 2, which is when an operator takes a backup. |
+| Add the history `_upgrade` while the index has legacy ids. | Chosen. A restore already merges histories by their higher floor, also in 0.3.0. |
+
+On real processes, both kinds of retry now get 422 after a restore by this release, and after one by 0.3.0 with a later upgrade. `BackupJsonTest` covers it.
+A cluster whose level 0.3.0 raised has no floor, because that release stored no time of the raise: both retries write again there, within the retention.

@@ -60,7 +60,10 @@ final class BackupJson {
     return rendered;
   }
 
-  /** Renders the history of each name whose writes go, or went, to {@code index}. */
+  /**
+   * Renders the history of each name whose writes go, or went, to {@code index}, and that of {@link
+   * WriteHistory#UPGRADE_NAME} while it applies to {@code index}.
+   */
   static ObjectNode renderWriteHistories(
       ClusterState state, IndexMetadata index, long epochMillis) {
     ObjectNode rendered = Json.MAPPER.createObjectNode();
@@ -86,6 +89,15 @@ final class BackupJson {
                     renderWriteHistory(new WriteHistory(writeIndices, history.keyTimeFloor())));
               }
             });
+    long upgradeMillis =
+        IndexMetadata.LegacyIds.MIGRATED.equals(index.legacyIds())
+            ? epochMillis
+            : state.getWriteHistory(WriteHistory.UPGRADE_NAME).keyTimeFloor();
+    if (index.legacyIds() != null && upgradeMillis > 0) {
+      rendered.set(
+          WriteHistory.UPGRADE_NAME,
+          renderWriteHistory(new WriteHistory(List.of(), upgradeMillis)));
+    }
     return rendered;
   }
 

@@ -87,8 +87,8 @@ public record BackupRoutes(BackupService backups, Fences fences) {
       // The commands of earlier releases omit it in their first request.
       throw new CedarlineException(
           ErrorType.ILLEGAL_ARGUMENT,
-          "parameter [include_histories] is required; use [cedarline backup] of release 0.4.0 or"
-              + " later, because an earlier one can write an incomplete backup of this cluster");
+          "parameter [include_histories] is required; use the commands [backup] and [restore] of"
+              + " release 0.4.0 or later, because earlier ones can omit data of this cluster");
     }
     boolean includesHistories = request.getParameters().getBoolean("include_histories", false);
     return fences

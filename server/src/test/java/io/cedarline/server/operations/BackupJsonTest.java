@@ -4,6 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.cedarline.cluster.backup.RestoreReferences;
+import io.cedarline.cluster.index.WriteHistoryAger.DateUpgrade;
+import io.cedarline.cluster.state.ClusterState;
+import io.cedarline.cluster.state.IndexMetadata;
+import io.cedarline.cluster.state.IndexMetadata.LegacyIds;
+import io.cedarline.cluster.state.WriteHistory;
 import io.cedarline.common.codec.Codec;
 import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.common.json.Json;
@@ -31,5 +37,35 @@ class BackupJsonTest {
     assertThat(
             BackupJson.parseReferences(new UUID(1, 1), body).consumers().getFirst().requestedName())
         .isNull();
+  }
+
+  @Test
+  void restoreKeepsTheKeyTimeFloorOfAnUpgradeFromTheFirstLevel() {
+    IndexMetadata index =
+        IndexMetadata.create(new IndexDefinition("items", new UUID(0, 1), 1, 1, "{}", "{}"), 0);
+    ClusterState migrated =
+        ClusterState.EMPTY.toBuilder().putIndex(index.withLegacyIds(LegacyIds.MIGRATED)).build();
+    long upgradeMillis = 1_000;
+    long backupMillis = 2_000;
+    ClusterState dated = new DateUpgrade().apply(migrated, upgradeMillis);
+    ClusterState withoutLegacyIds = dated.toBuilder().putIndex(index).build();
+
+    assertThat(computeRestoredFloor(dated, backupMillis)).isEqualTo(upgradeMillis);
+    assertThat(computeRestoredFloor(migrated, backupMillis)).isEqualTo(backupMillis);
+    assertThat(computeRestoredFloor(withoutLegacyIds, backupMillis)).isZero();
+  }
+
+  private static long computeRestoredFloor(ClusterState source, long backupMillis) {
+    IndexMetadata index = source.indices().firstEntry().getValue();
+    JsonNode histories = BackupJson.renderWriteHistories(source, index, backupMillis);
+    RestoreReferences references =
+        BackupJson.parseReferences(
+            index.uuid(), Json.MAPPER.createObjectNode().set("write_histories", histories));
+    ClusterState target =
+        ClusterState.EMPTY.toBuilder().putIndex(index.withRestore(true, null)).build();
+    return references
+        .apply(target, backupMillis + 1)
+        .getWriteHistory(WriteHistory.UPGRADE_NAME)
+        .keyTimeFloor();
   }
 }
