@@ -52,3 +52,12 @@ every minute, and a jump beyond that time counts only after `POST /_cluster/conf
 The confirmed time follows the wall clock backwards, so a node that boots in 1970 asks once its clock is set. Keeping the higher time would
 disable the check after a wrong confirmation. Clusters of several nodes write no file. The test is
 `ClockErrorTest.soleNodeExpiresByAForwardJumpOnlyOnceItIsConfirmed`, for a jump while running and while stopped.
+
+## A cluster that shrinks to the fast node
+
+Any time counted as confirmed while the cluster had a second node. Two nodes have no majority that could overrule a clock, so a node that started
+two days ahead deleted tomorrow's document as soon as its peer was drained and stopped. With three nodes, the overruled clock asked as intended.
+
+The confirmed time is now at most that of the slowest peer in the last comparison without a majority. Storing the time on every node would also cover
+a restart just before the peer counts as stopped, but adds a periodic write to all clusters. That restart remains a first start alone. The test is
+`ClockErrorTest.lastNodeNeedsAConfirmationOfTheTimeThatItsPeerDisputed`.

@@ -278,24 +278,24 @@ class ClockErrorTest {
         "tomorrow", "k", "{'due': %d}".formatted(getEpochMillis() + Duration.ofDays(1).toMillis()));
     cluster.runFor(SETTLE_DURATION);
     if (jumpsWhileStopped) {
-      restartSoleNodeAhead();
+      restartFirstNodeAhead();
     } else {
       cluster.getNode(0).getRuntime().shiftWallClock(CLOCK_ERROR);
     }
     cluster.runFor(Duration.ofMinutes(11));
     assertThat(getDocument("soon")).isNull();
     assertThat(getDocument("tomorrow")).isNotNull();
-    restartSoleNodeAhead();
+    restartFirstNodeAhead();
     assertThat(getDocument("tomorrow")).isNotNull();
     assertThat(listHealthProblems()).anyMatch(problem -> problem.contains("confirm_clock"));
 
     cluster.await(cluster.getProcess(0).getConfirmedClock().confirmWallClock());
-    restartSoleNodeAhead();
+    restartFirstNodeAhead();
     assertThat(getDocument("tomorrow")).isNull();
     assertThat(listHealthProblems()).noneMatch(problem -> problem.contains("confirm_clock"));
   }
 
-  private void restartSoleNodeAhead() {
+  private void restartFirstNodeAhead() {
     SimulatedNode node = cluster.getNode(0);
     node.kill();
     node.setWallClockOffset(CLOCK_ERROR);
@@ -312,6 +312,14 @@ class ClockErrorTest {
   void expiryNeedsNoClockOfADrainedAndStoppedNode() {
     cluster = SimulatedCluster.start(1, 2);
     createIndex("'number_of_replicas': 0, 'expiry': {'field': 'due', 'interval': '1s'}");
+    removeSecondNode();
+    fixture.saveDocuments("a", 1, "{'due': '2000-01-01'}");
+    cluster.runFor(Duration.ofSeconds(20));
+
+    assertThat(getDocument("a0")).isNull();
+  }
+
+  private void removeSecondNode() {
     SimulatedNode drained = cluster.getNode(1);
     cluster.await(cluster.getProcess(0).getPlacement().startDrain(drained.getId(), true, TIMEOUT));
     cluster.awaitState(
@@ -319,10 +327,26 @@ class ClockErrorTest {
             state.routes().values().stream()
                 .noneMatch(route -> route.getNodes().contains(drained.getId())));
     drained.kill();
-    fixture.saveDocuments("a", 1, "{'due': '2000-01-01'}");
-    cluster.runFor(Duration.ofSeconds(20));
+  }
 
-    assertThat(getDocument("a0")).isNull();
+  @Test
+  void lastNodeNeedsAConfirmationOfTheTimeThatItsPeerDisputed() {
+    cluster = SimulatedCluster.start(1, 2);
+    createIndex("'number_of_replicas': 0, 'expiry': {'field': 'due', 'interval': '1s'}");
+    fixture.write(
+        "tomorrow", "k", "{'due': %d}".formatted(getEpochMillis() + Duration.ofDays(1).toMillis()));
+    restartFirstNodeAhead();
+
+    removeSecondNode();
+    cluster.runFor(Duration.ofSeconds(20));
+    assertThat(getDocument("tomorrow")).isNotNull();
+    restartFirstNodeAhead();
+    assertThat(getDocument("tomorrow")).isNotNull();
+    assertThat(listHealthProblems()).anyMatch(problem -> problem.contains("confirm_clock"));
+
+    cluster.await(cluster.getProcess(0).getConfirmedClock().confirmWallClock());
+    cluster.runFor(SETTLE_DURATION);
+    assertThat(getDocument("tomorrow")).isNull();
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.cedarline.common.runtime.NodeRuntime;
 import io.cedarline.common.transport.Transport;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -45,6 +46,7 @@ public final class ClusterClock implements Clock {
   private final Supplier<List<NodeId>> clusterNodes;
   private volatile Origins origins;
   private volatile CompletableFuture<Void> stepComparison = CompletableFuture.completedFuture(null);
+  private volatile long maxUndisputedOrigin = Long.MAX_VALUE;
   private @Nullable Comparison comparison;
   private boolean isConfirmed;
   private boolean isOverruled;
@@ -60,6 +62,14 @@ public final class ClusterClock implements Clock {
 
   List<NodeId> listNodes() {
     return clusterNodes.get();
+  }
+
+  /**
+   * Returns the lowest origin of a peer in the last comparison that any answered, or {@link
+   * Long#MAX_VALUE} if a majority agreed in it.
+   */
+  long getMaxUndisputedOrigin() {
+    return maxUndisputedOrigin;
   }
 
   @Override
@@ -188,6 +198,10 @@ public final class ClusterClock implements Clock {
         }
         isConfirmed = hasMajority(origins.wallOrigin);
         selectOrigin(agreedOrigin == null ? breakTie() : agreedOrigin);
+        if (!peerOrigins.isEmpty()) {
+          maxUndisputedOrigin =
+              agreedOrigin == null ? Collections.min(peerOrigins) : Long.MAX_VALUE;
+        }
         comparison = null;
         return true;
       }

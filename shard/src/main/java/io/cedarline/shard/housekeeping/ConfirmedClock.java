@@ -74,8 +74,12 @@ public final class ConfirmedClock {
   public Duration measureUnconfirmedJump() {
     long origin = readOrigin();
     synchronized (this) {
-      if (origin - confirmedOrigin <= ClusterClock.TOLERANCE_MILLIS
-          || clock.listNodes().size() > 1) {
+      if (clock.listNodes().size() > 1) {
+        // The cluster can shrink to this node.
+        confirmedOrigin = Math.min(origin, clock.getMaxUndisputedOrigin());
+        return Duration.ZERO;
+      }
+      if (origin - confirmedOrigin <= ClusterClock.TOLERANCE_MILLIS) {
         confirmedOrigin = origin;
       }
       return Duration.ofMillis(origin - confirmedOrigin);
