@@ -96,6 +96,17 @@ final class ModelCluster {
     return List.copyOf(leaders.keySet());
   }
 
+  /** Keeps the events, which then stand for others with the same sequence numbers. */
+  void startFromFirstLevelDisks() {
+    leaders
+        .values()
+        .forEach(
+            leader -> {
+              leader.shard.removeEpochs(++electionCount);
+              leader.applyCommittedEntries();
+            });
+  }
+
   private void electLeader(ModelShard shard, Node node) {
     shard.beginEpoch(++electionCount << 32);
     leaders.put(shard.id, new ModelReplica(shard, node));

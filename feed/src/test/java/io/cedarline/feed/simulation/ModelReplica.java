@@ -108,6 +108,8 @@ final class ModelReplica implements ShardReplica {
                 case ShardCommand.RewindConsumer rewind -> shard.rewindConsumer(rewind);
                 case ShardCommand.SetCursorLimit set -> shard.setCursorLimit(set);
                 case ShardCommand.RecordReadStart start -> shard.recordReadStart(start);
+                case ShardCommand.Refresh _ when getFeedState().epochs().entries().isEmpty() ->
+                    shard.beginPendingEpoch();
                 default -> throw new AssertionError("the feed must not execute " + command);
               }
               applyCommittedEntries();

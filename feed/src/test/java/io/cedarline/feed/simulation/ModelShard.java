@@ -25,6 +25,7 @@ final class ModelShard {
 
   private final Map<UUID, ConsumerPosition> consumers = new TreeMap<>();
   private Epochs epochs = Epochs.EMPTY;
+  private long pendingEpochId;
   private long floorSequence;
   int acknowledgementCount;
   int readCount;
@@ -83,6 +84,16 @@ final class ModelShard {
     consumers.computeIfPresent(
         command.consumerUuid(),
         (_, old) -> old.recordReadStart(command.firstReadId(), command.range()));
+  }
+
+  /** Models data of feature level 1, whose next entry begins the epoch {@code nextEpochId}. */
+  void removeEpochs(long nextEpochId) {
+    epochs = Epochs.EMPTY;
+    pendingEpochId = nextEpochId;
+  }
+
+  void beginPendingEpoch() {
+    beginEpoch(pendingEpochId);
   }
 
   void beginEpoch(long epochId) {

@@ -39,6 +39,18 @@ class PullDeliveryTest {
     assertThat(client.readPage(101)).usingRecursiveComparison().isEqualTo(first);
   }
 
+  @Test
+  void cursorOfAnIdleShardIsRefusedAfterASecondStartFromFirstLevelDisks() {
+    cluster.commitWrites(50);
+    cluster.startFromFirstLevelDisks();
+    client.readToEnd(100);
+    assertThat(client.readPage(100).events()).isEmpty();
+
+    cluster.startFromFirstLevelDisks();
+
+    assertThatThrownBy(() -> client.readPage(100)).hasMessageContaining("has lost");
+  }
+
   /** Reads from the client's cursor to the end, commits, and reads from that cursor again. */
   private void assertRepeatableAfterCommit(ModelPullClient reader, int expectedCount) {
     String cursor = reader.cursor;
