@@ -46,3 +46,25 @@ Adopting and reading that cursor first avoids the repetition.
 
 `FeedServiceTest.cursorWithoutATokenIsAcceptedOnlyAtItsAdoptedPosition`, `FeedStateTest`, `FeedCursorTest`, `RestoredConsumerTest`,
 `RestoreIT.restoredEventsThatMayRepeatWaitForTheOperator`, and `feed/cursor_without_epoch_skips_after_old_disks.py`.
+
+## What the positions did not show
+
+Tests on real processes found five faults. Four inferred the existence of restored events from positions.
+
+| Case | Result | Fix |
+|---|---|---|
+| A consumer commits while `backup` copies its 5,000 events. | The first page of 2,048 stayed in the backup, below `backlog_start`. A read without a cursor returned them with a 200, and never the 2,952 later edits of the same documents. | `restore` omits every event below `backlog_start`. |
+| Two shards are restored as one. A client reads a page from its old cursor, commits, and reads without a cursor. | 25 of 65 events were repeats, because a commit stores no former cursor. | The shard refuses while the record at the committed position is a restored one. |
+| A shard has no restored event, so a commit leaves its position at the start. | A read without a cursor got 409 after the shard's first write. | The same. |
+| Writes continue during a backup, and the consumers keep up. | The log ended above the acknowledgement, so "0 events" counted as a backlog: a 409, and `failed` after a second restore. | Without an event, `restore` ends the timelines at `backlog_start`, as in an idle backup. |
+| `skip` with 5,000 restored events | `lag_events` was 4,725, because only its first page used the filter. | The block counts omit them too. |
+
+Other options:
+
+- Restarting the copy after an acknowledgement might never end under load, and would not correct the backups of 0.3.0.
+- Storing former cursors in a commit would avoid the second case's 409, but needs a new log entry and shard state. The refusal needs no format. It also
+  asks when no later event would have been skipped.
+- A flag for an empty backlog would need level 3, and level 2 has no `_resolve` to end the needless refusal.
+
+The tests are `BacklogRestoreTest`, `CountedIntervalTest`, `RestoreIT.readWithoutACursorIsRefusedUntilACommitPassesAllRestoredEvents` and
+`RestoreIT.shardWithoutRestoredEventsNeedsNoResolution`.

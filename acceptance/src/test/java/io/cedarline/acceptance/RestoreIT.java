@@ -645,6 +645,56 @@ class RestoreIT {
         .isEqualTo(expected);
   }
 
+  @Test
+  void readWithoutACursorIsRefusedUntilACommitPassesAllRestoredEvents() throws Exception {
+    putInSource("/partial", "{'settings':{'number_of_shards':2}}");
+    putInSource("/_feed/partial", "{'index':'partial'}");
+    for (int i = 0; i < 20; i++) {
+      putInSource("/partial/_doc/" + i, "{}");
+    }
+    JsonNode cursor = readFeed(source, "partial", "{'max_events':10}").path("cursor");
+    copyIndices("partial", "--shards=1");
+    resumeConsumers("partial");
+
+    cursor = readAndCommit("partial", cursor, 1);
+    assertError(
+        send(target, "POST", "/_feed/partial/_read", "{}"), 409, "unverified_cursor_exception");
+
+    readAndCommit("partial", cursor, 100);
+    send(target, "PUT", "/partial/_doc/new", "{}").checkSuccess();
+    assertThat(readFeed(target, "partial", "{}").path("events").findValuesAsText("id"))
+        .containsExactly("new");
+  }
+
+  @Test
+  void shardWithoutRestoredEventsNeedsNoResolution() throws Exception {
+    putInSource("/uneven", "{'settings':{'number_of_shards':2}}");
+    putInSource("/_feed/uneven", "{'index':'uneven'}");
+    putInSource("/_feed/uneven-expiry", "{'index':'uneven','origins':['expiry']}");
+    JsonNode cursor = readFeed(source, "uneven", "{}").path("cursor");
+    putInSource("/uneven/_doc/old", "{}");
+    copyIndices("uneven");
+    resumeConsumers("uneven", "uneven-expiry");
+
+    readAndCommit("uneven", cursor, 100);
+    for (int i = 0; i < 10; i++) {
+      send(target, "PUT", "/uneven/_doc/" + i, "{}").checkSuccess();
+    }
+
+    assertThat(readFeed(target, "uneven", "{}").path("events")).hasSize(10);
+    assertThat(readFeed(target, "uneven-expiry", "{}").path("events")).isEmpty();
+  }
+
+  /** Returns the committed cursor. */
+  private static JsonNode readAndCommit(String name, JsonNode cursor, int maxEventCount)
+      throws Exception {
+    String request = "{'max_events':%d,'cursor':%s}".formatted(maxEventCount, cursor);
+    JsonNode nextCursor = readFeed(target, name, request).path("cursor");
+    send(target, "POST", "/_feed/" + name + "/_commit", "{'cursor':" + nextCursor + "}")
+        .checkSuccess();
+    return nextCursor;
+  }
+
   private static void resumeConsumers(String... names) throws IOException {
     for (String name : names) {
       send(target, "POST", "/_feed/" + name + "/_resume", null).checkSuccess();

@@ -22,7 +22,7 @@ import java.util.Set;
  * them too. It maps to a JSON string.
  *
  * @param startSequence where the consumer began
- * @param endSequence the end of the shard's log at the backup
+ * @param endSequence the backup has no event of the consumer at or above it
  */
 public record FeedTimeline(
     HashRange range,
@@ -75,11 +75,28 @@ public record FeedTimeline(
     return Base64.getEncoder().encodeToString(output.toByteArray());
   }
 
-  /** A gap in {@code positions} stands for the consumer's start. */
+  /** Returns the timeline of a backup that has no event of the consumer. */
+  public FeedTimeline truncateAt(RangePositions backlogStart) {
+    return new FeedTimeline(
+        range,
+        startSequence,
+        Math.min(endSequence, findLowestPosition(backlogStart)),
+        epochs,
+        cursorLimit,
+        readStarts);
+  }
+
   boolean hasRecordsFrom(RangePositions positions) {
-    RangePositions filled =
-        positions.restrictTo(range).fillGaps(RangePositions.of(range, startSequence));
-    return filled.findMinimum().orElseThrow() < endSequence;
+    return findLowestPosition(positions) < endSequence;
+  }
+
+  /** A gap in {@code positions} stands for the consumer's start. */
+  private long findLowestPosition(RangePositions positions) {
+    return positions
+        .restrictTo(range)
+        .fillGaps(RangePositions.of(range, startSequence))
+        .findMinimum()
+        .orElseThrow();
   }
 
   /** Compares the epoch of each position after the consumer's start. */

@@ -1,21 +1,43 @@
 package io.cedarline.cli.backup;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.client.http.ApiClient;
 import io.cedarline.client.http.ApiException;
+import io.cedarline.common.id.HashRange;
+import io.cedarline.common.id.RangePositions;
 import io.cedarline.common.json.Json;
 import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.feed.FeedErrors;
+import io.cedarline.feed.FeedTimeline;
+import io.cedarline.shard.backup.BackupEvents;
 import io.cedarline.shard.consumer.CursorResolution.Action;
+import io.cedarline.shard.event.Event;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.Objects;
 
 /** Creates the consumers of a backup again, paused, so that none continues over a gap unnoticed. */
-record ConsumerRestore(Transfer transfer, Manifest.Index index, List<JsonNode> consumers) {
+final class ConsumerRestore {
+  private final Transfer transfer;
+  private final Manifest.Index index;
+  private final List<JsonNode> consumers;
+
+  /** The events that {@link #importEvents} has sent, for each consumer that has any. */
+  private final Map<String, Long> eventCountsByName = new HashMap<>();
+
+  private long pageNumber;
+
+  ConsumerRestore(Transfer transfer, Manifest.Index index, List<JsonNode> consumers) {
+    this.transfer = transfer;
+    this.index = index;
+    this.consumers = consumers;
+  }
+
   /** Fails before anything is restored if a consumer of another index has one of the names. */
   void checkNames() throws IOException {
     for (JsonNode existing : transfer.listConsumers()) {
@@ -65,17 +87,20 @@ record ConsumerRestore(Transfer transfer, Manifest.Index index, List<JsonNode> c
   /** Sends one page at a time, because a shard recognizes a repeated page by its number. */
   void importEvents(BackupDirectory directory, int indexNumber, String indexUuid)
       throws IOException {
-    AtomicLong pageNumber = new AtomicLong();
     for (JsonNode consumer : consumers) {
       if (index.countEvents(consumer) > 0) {
         JsonNode uuid =
             transfer
                 .sendRequest("GET", "/_feed/" + ApiClient.encodeComponent(getName(consumer)), null)
                 .path("uuid");
+        JsonNode feed = index.findFeed(consumer);
+        RangePositions backlogStart = parseBacklogStart(feed);
         directory.readPart(
             indexNumber,
-            index.findFeed(consumer).path("part_number").asInt(),
-            page ->
+            feed.path("part_number").asInt(),
+            page -> {
+              List<Event> events = selectUnacknowledgedEvents(page, backlogStart);
+              if (!events.isEmpty()) {
                 transfer.sendRequest(
                     "POST",
                     "/_restore/" + indexUuid + "/_events",
@@ -83,14 +108,44 @@ record ConsumerRestore(Transfer transfer, Manifest.Index index, List<JsonNode> c
                         "consumer_uuid",
                         uuid,
                         "number",
-                        pageNumber.incrementAndGet(),
+                        ++pageNumber,
                         "page",
-                        page)));
+                        BackupEvents.encode(events)));
+                eventCountsByName.merge(getName(consumer), (long) events.size(), Long::sum);
+              }
+            });
       }
     }
   }
 
-  /** Returns the index or alias, and the start, with which each consumer was first created. */
+  /**
+   * An acknowledgement during the backup raises {@code backlogStart} above pages that are already
+   * written, and the backup then lacks the events between them and that position.
+   */
+  private static List<Event> selectUnacknowledgedEvents(byte[] page, RangePositions backlogStart) {
+    return BackupEvents.decode(page).stream()
+        .filter(
+            event ->
+                Objects.requireNonNull(event.source()).positions().getLast().sequence()
+                    >= backlogStart.findPosition(event.hash()).orElse(0))
+        .toList();
+  }
+
+  private static RangePositions parseBacklogStart(JsonNode feed) {
+    return new RangePositions(
+        feed.path("backlog_start")
+            .propertyStream()
+            .map(
+                entry ->
+                    new RangePositions.Entry(
+                        HashRange.parse(entry.getKey()), entry.getValue().asLong()))
+            .toList());
+  }
+
+  /**
+   * Returns the index or alias, and the start, with which each consumer was first created, and its
+   * former feeds. Call it after {@link #importEvents}.
+   */
   List<ObjectNode> listOriginalRequests(int featureLevel) {
     return consumers.stream()
         .map(
@@ -121,8 +176,16 @@ record ConsumerRestore(Transfer transfer, Manifest.Index index, List<JsonNode> c
     }
     if (feed.has("former_feeds")) {
       JsonNode formerFeeds = feed.get("former_feeds").deepCopy();
-      ((ObjectNode) formerFeeds.get(formerFeeds.size() - 1))
-          .setAll(feed.<ObjectNode>deepCopy().retain("backlog_start", "timelines"));
+      ObjectNode lastFeed = (ObjectNode) formerFeeds.get(formerFeeds.size() - 1);
+      lastFeed.setAll(feed.<ObjectNode>deepCopy().retain("backlog_start", "timelines"));
+      if (!eventCountsByName.containsKey(getName(consumer))) {
+        // The logs can end later, with other origins or with writes that the backup lacks.
+        RangePositions backlogStart = parseBacklogStart(feed);
+        ArrayNode timelines = lastFeed.putArray("timelines");
+        for (JsonNode timeline : feed.path("timelines")) {
+          timelines.add(FeedTimeline.decode(timeline.asText()).truncateAt(backlogStart).encode());
+        }
+      }
       references.set("former_feeds", formerFeeds);
     }
     return references;
@@ -152,6 +215,7 @@ record ConsumerRestore(Transfer transfer, Manifest.Index index, List<JsonNode> c
 
   void printReport(PrintWriter output) {
     for (JsonNode consumer : consumers) {
+      long eventCount = eventCountsByName.getOrDefault(getName(consumer), 0L);
       if (index.findFeed(consumer).isMissingNode()) {
         output.printf(
             "Consumer [%s] is paused at the restored state. Its undelivered events (%s at the"
@@ -160,9 +224,9 @@ record ConsumerRestore(Transfer transfer, Manifest.Index index, List<JsonNode> c
       } else {
         output.printf(
             "Consumer [%s] is paused, with the %s events that it had not acknowledged.%n",
-            getName(consumer), index.countEvents(consumer));
+            getName(consumer), eventCount);
       }
-      if (index.countEvents(consumer) > 0 && !consumer.has("sink")) {
+      if (eventCount > 0 && !consumer.has("sink")) {
         output.printf(
             "  Continue with its last cursor. Without one, send %s or %s.%n",
             Action.SKIP.formatRequest(getName(consumer)),

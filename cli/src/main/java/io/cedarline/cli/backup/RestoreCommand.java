@@ -208,8 +208,8 @@ public final class RestoreCommand implements Callable<Integer> {
     for (IndexRestore restore : restores) {
       restore.consumers().createConsumers();
       if (newName == null) {
-        restore.restoreReferences(Instant.parse(manifest.endTime()), featureLevel);
         restore.consumers().importEvents(directory, restore.number(), restore.uuid());
+        restore.restoreReferences(Instant.parse(manifest.endTime()), featureLevel);
       }
     }
     for (IndexRestore restore : restores) {

@@ -1,6 +1,7 @@
 package io.cedarline.feed.lag;
 
-import io.cedarline.shard.consumer.ConsumerRegistration;
+import io.cedarline.feed.ConsumerConfig;
+import io.cedarline.shard.consumer.CursorResolution.Action;
 import io.cedarline.shard.event.Event;
 import io.cedarline.shard.event.EventPage;
 import io.cedarline.shard.event.Origin;
@@ -37,11 +38,16 @@ record CountedInterval(
   }
 
   /** Returns the events of {@code consumer} per sequence number. The interval must not be empty. */
-  double getDensity(ConsumerRegistration consumer) {
+  double getDensity(ConsumerConfig consumer) {
     double originCount =
-        consumer.origins().stream()
+        consumer.registration().origins().stream()
             .mapToDouble(origin -> countsByOrigin.getOrDefault(origin, 0))
             .sum();
-    return (originCount + countsByRecipient.getOrDefault(consumer.uuid(), 0)) / (end - start);
+    // A restored consumer has no snapshot in this log, so each event that names it is restored.
+    int recipientCount =
+        consumer.findResolutionAction() == Action.SKIP
+            ? 0
+            : countsByRecipient.getOrDefault(consumer.uuid(), 0);
+    return (originCount + recipientCount) / (end - start);
   }
 }

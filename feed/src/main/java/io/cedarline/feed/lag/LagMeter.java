@@ -101,7 +101,7 @@ public final class LagMeter {
       ShardReplica replica, FirstPage first, List<CountedInterval> blocks, EventFilter filter) {
     long from = first.interval.end();
     for (CountedInterval block : first.matchCount > 0 ? List.<CountedInterval>of() : blocks) {
-      if (block.start() > from || block.getDensity(filter.consumer().registration()) > 0) {
+      if (block.start() > from || block.getDensity(filter.consumer()) > 0) {
         return replica
             .readEvents(from, BLOCK_SIZE, BlockCounter.MAX_PAGE_BYTES)
             .thenApply(page -> FirstPage.summarize(page, filter).oldestMillis);
@@ -126,9 +126,7 @@ public final class LagMeter {
     for (RangePositions.Entry entry : entries) {
       long from = Math.max(entry.position(), first.interval.end());
       laterCount +=
-          entry.range().size()
-              / hashCount
-              * sample.estimateCount(filter.consumer().registration(), from);
+          entry.range().size() / hashCount * sample.estimateCount(filter.consumer(), from);
       estimated |= from > first.interval.end();
     }
     long eventCount = Math.max(first.matchCount + Math.round(laterCount), estimated ? 1 : 0);

@@ -1,6 +1,6 @@
 package io.cedarline.feed.lag;
 
-import io.cedarline.shard.consumer.ConsumerRegistration;
+import io.cedarline.feed.ConsumerConfig;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -20,7 +20,7 @@ record LogSample(List<CountedInterval> intervals, long endSequence) {
    * Counts events from sequence number {@code from}. A gap has the density of the interval before
    * it.
    */
-  double estimateCount(ConsumerRegistration consumer, long from) {
+  double estimateCount(ConsumerConfig consumer, long from) {
     double count = 0;
     for (int i = 0; i < intervals.size(); i++) {
       CountedInterval interval = intervals.get(i);

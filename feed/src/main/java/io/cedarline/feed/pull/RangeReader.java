@@ -23,6 +23,8 @@ import java.util.concurrent.Executor;
 
 /** Serves a {@link RangeRead} from a local replica. Thread-safe. */
 public final class RangeReader {
+  private static final int PROBE_PAGE_BYTES = 128 << 10;
+
   private final CommitWaiters waiters;
   private final Executor renderer;
 
@@ -92,30 +94,51 @@ public final class RangeReader {
               new ShardCommand.RecordReadStart(read.consumer().uuid(), read.firstReadId(), range))
           .thenCompose(_ -> fillGaps(replica, read, range));
     }
-    if (read.hasUnresolvedBacklog()
-        && read.formerCursors().entries().isEmpty()
-        && logged.startSequence() < replica.getFeedState().nextSequence()) {
-      checkRestoredStart(logged, read, positions);
+    if (!read.hasUnresolvedBacklog() || !read.formerCursors().entries().isEmpty()) {
+      return CompletableFuture.completedFuture(positions);
     }
-    return CompletableFuture.completedFuture(positions);
+    long committedPosition =
+        positions.entries().stream()
+            .filter(entry -> !read.positions().covers(entry.range()))
+            .mapToLong(RangePositions.Entry::position)
+            .min()
+            .orElse(Long.MAX_VALUE);
+    return requireNoRestoredEvent(replica, read.consumer().name(), committedPosition)
+        .thenApply(_ -> positions)
+        .exceptionallyCompose(
+            failure -> CompletableFuture.failedFuture(FeedErrors.translateFailure(failure)));
   }
 
-  /** Throws a 409 if a gap of the cursor starts where no commit has followed the restore. */
-  private static void checkRestoredStart(
-      ConsumerPosition logged, RangeRead read, RangePositions positions) {
-    if (positions.entries().stream()
-        .anyMatch(
-            entry ->
-                entry.position() == logged.startSequence()
-                    && !read.positions().covers(entry.range()))) {
-      String name = read.consumer().name();
-      throw new CedarlineException(
-          CursorResolution.UNVERIFIED_CURSOR,
-          ("consumer [%s] was restored with events that it may have received after the backup. Read"
-                  + " from its last cursor. Without one, send %s to discard those events, or %s to"
-                  + " receive them all")
-              .formatted(name, Action.SKIP.formatRequest(name), Action.REPLAY.formatRequest(name)));
+  /**
+   * Fails with a 409 if {@code position} lies within the restored events, which precede all others.
+   * A commit does not record which later ones the consumer's former cursors have passed.
+   */
+  private static CompletableFuture<Void> requireNoRestoredEvent(
+      ShardReplica replica, String consumerName, long position) {
+    if (position >= replica.getFeedState().nextSequence()) {
+      return CompletableFuture.completedFuture(null);
     }
+    return replica
+        .readEvents(position, Integer.MAX_VALUE, PROBE_PAGE_BYTES)
+        .thenCompose(
+            page -> {
+              // After a split, a page omits the sibling's events.
+              if (page.events().isEmpty()) {
+                return requireNoRestoredEvent(replica, consumerName, page.nextSequence());
+              }
+              if (page.events().getFirst().source() == null) {
+                return CompletableFuture.completedFuture(null);
+              }
+              throw new CedarlineException(
+                  CursorResolution.UNVERIFIED_CURSOR,
+                  ("consumer [%s] was restored with events that it may have received after the"
+                       + " backup. Read from its last cursor. Without one, send %s to discard those"
+                       + " events, or %s to receive them all")
+                      .formatted(
+                          consumerName,
+                          Action.SKIP.formatRequest(consumerName),
+                          Action.REPLAY.formatRequest(consumerName)));
+            });
   }
 
   /**
