@@ -146,7 +146,7 @@ class LoadIT {
     assertExit(runLoad(), 0, "1,000 written");
     Files.writeString(file, "s0,0\ns1,many\n", StandardOpenOption.APPEND);
     assertExit(runLoad("--restart"), 1, "--append");
-    assertExit(runLoad("--append"), 1, "1,001 of 1,002 rows repeat");
+    assertExit(runLoad("--append"), 1, "1,000 of 1,002 rows repeat");
     Files.writeString(file, "sku,n\ns0,0\ns1,many\n");
     assertExit(
         runLoad("--append", "--allow-duplicates"),
@@ -294,7 +294,7 @@ class LoadIT {
             });
     assertExit(runLoadThrough(proxy), 0, "1,000 written");
     assertExit(runLoad(), 1, "--append");
-    assertExit(runLoad("--append"), 1, "1,001 of 1,001 rows repeat");
+    assertExit(runLoad("--append"), 1, "1,000 of 1,001 rows repeat");
   }
 
   private Result restartLoad(String fileName, String content) throws Exception {

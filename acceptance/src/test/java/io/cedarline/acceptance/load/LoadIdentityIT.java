@@ -172,7 +172,7 @@ class LoadIdentityIT {
     assertExit(loadText(formatSizes(1, 3), RESTART, ALLOW_DUPLICATES), 1, APPEND);
     assertExit(loadText(formatSizes(1, 3), APPEND), 0, "2 written");
     Result refusal = loadText("size\n3\n0\n2\n", APPEND);
-    assertExit(refusal, 1, "2 of 3 rows repeat", "lines [3, 4]");
+    assertExit(refusal, 1, "2 of 3 rows repeat", "lines [3, 4]", "with the same options.");
     assertOneEventForEachSize(3);
     Path otherRows = Path.of(findInOutput(refusal, "load \\[(.*)] instead"));
     assertExit(loads.runLoad(otherRows, index, APPEND), 0, "1 written");
@@ -219,6 +219,74 @@ class LoadIdentityIT {
     assertThat(loads.sendRequest("GET", "/" + index + "/_search", "").findValuesAsText("day"))
         .containsExactly("2024-01-02");
     assertExit(loadText(content, "--date-format=d/M/yyyy", "--skip-lines=1", RESTART), 1, APPEND);
+  }
+
+  @Test
+  void aRestartWithAnotherDelimiterReplacesTheDocumentsWithEqualIds() throws IOException {
+    assertExit(loadText("day\n01/02/2024\n", "--date-format=M/d/yyyy"), 0, "1 written");
+    String[] options = {
+      "--date-format=d/M/yyyy", "--delimiter=,", RESTART, APPEND, ALLOW_DUPLICATES
+    };
+    assertExit(loads.runLoad(file, index, options), 0, "1 written");
+    assertThat(loads.sendRequest("GET", "/" + index + "/_search", "").findValuesAsText("day"))
+        .containsExactly("2024-02-01");
+  }
+
+  @Test
+  void eachDocumentRepeatsOnlyOneOfEqualRows() throws IOException {
+    assertExit(loadText("size\n7\n7\n"), 0, "2 written");
+    String path = "/" + index + "/_doc/";
+    String editedId = feed.readAvailableEvents().getFirst().get("id").asText();
+    // One document has only the row's text, one only its values, and one has both.
+    loads.sendRequest("PUT", path + editedId, "{'size': 9}");
+    loads.sendRequest("PUT", path + "a", "{'size': 7}");
+    Result refusal = loadText("size\n" + "7\n".repeat(5), APPEND);
+    assertExit(
+        refusal, 1, "3 of 5 rows repeat", "lines [2, 3, 4]", "options and " + ALLOW_DUPLICATES);
+    Path otherRows = Path.of(findInOutput(refusal, "load \\[(.*)] instead"));
+    assertExit(loads.runLoad(otherRows, index, APPEND, ALLOW_DUPLICATES), 0, "2 written");
+    assertExit(loads.runLoad(file, index, APPEND), 1, "5 of 5 rows repeat");
+  }
+
+  @Test
+  void anIdFieldDoesNotDoubleAFileThatWasLoadedWithoutIds() throws IOException {
+    String idOption = "--id-field=code";
+    assertExit(loadText("code\na\n"), 0, "1 written");
+    assertExit(loads.runLoad(file, index, idOption, RESTART), 1, "with derived ids");
+    loads.discardCheckpoints();
+    assertExit(loads.runLoad(file, index, idOption), 1, "with derived ids");
+    assertExit(loads.runLoad(file, index, idOption, ALLOW_DUPLICATES), 0, "1 written");
+    assertExit(loads.runLoad(file, index, idOption), 0, "nothing is sent");
+  }
+
+  @Test
+  void aChangedFileWithSomeIdsNeedsRestart() throws IOException {
+    file = directory.resolve("a.ndjson");
+    String content = "{\"_id\":\"a\",\"size\":0}\n{\"size\":%d}\n";
+    assertExit(loadText(content.formatted(1)), 0, "2 written");
+    assertExit(loadText(content.formatted(2), APPEND), 1, "has changed");
+    assertOneEventForEachSize(2);
+    assertExit(loads.runLoad(file, index, APPEND, RESTART), 0, "2 written");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'', keyword, 0, 7 written",
+    "\\N, text, 0, 7 written",
+    "NULL, long, 0, 7 written",
+    "NULL, keyword, 1, have changed"
+  })
+  void mappingAColumnWithoutValuesMattersOnlyIfItsMarkersBecomeText(
+      String cell, String type, int exitCode, String expectedText) throws IOException {
+    Files.writeString(file, "size,note\n" + ("1," + cell + "\n").repeat(7));
+    HttpHandler mappingChange =
+        exchange -> {
+          loads.sendRequest(
+              "PUT", "/" + index + "/_mapping", "{'properties':{'note':{'type':'" + type + "'}}}");
+          FaultProxy.forwardExchange(cluster, exchange);
+        };
+    assertExit(loads.runLoadWithFault(file, index, 0, mappingChange), exitCode, expectedText);
+    assertExit(loads.runLoad(file, index, RESTART), 0, exitCode == 0 ? "7 unchanged" : "7 written");
   }
 
   @Test

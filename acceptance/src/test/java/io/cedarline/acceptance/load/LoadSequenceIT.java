@@ -209,10 +209,9 @@ class LoadSequenceIT {
     } else if (others.values().stream().anyMatch(other -> !other.isComplete)) {
       return "is unfinished";
     }
-    long repeatedCount =
-        rows.stream()
-            .filter(row -> others.keySet().stream().anyMatch(other -> other.contains(row)))
-            .count();
+    List<String> newRows = new ArrayList<>(rows);
+    others.keySet().forEach(documents -> documents.forEach(newRows::remove));
+    int repeatedCount = rows.size() - newRows.size();
     return repeatedCount == 0 ? null : "%d of %d rows repeat".formatted(repeatedCount, rows.size());
   }
 

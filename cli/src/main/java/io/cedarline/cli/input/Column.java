@@ -21,10 +21,10 @@ final class Column {
   static final Set<String> INTEGER_TYPES = InferredIntegers.INTEGER_TYPES;
   static final Set<String> DECIMAL_TYPES = Set.of("double", "float", "half_float", "scaled_float");
 
-  private static final Set<String> TEXT_TYPES = Set.of("text", "keyword", "binary", "object");
+  static final Set<String> TEXT_TYPES = Set.of("text", "keyword", "binary", "object");
 
   /** How MySQL and PostgreSQL write a null, in a column of any type. */
-  private static final String SQL_NULL = "\\N";
+  static final String SQL_NULL = "\\N";
 
   private static final Pattern DIGITS = Pattern.compile("-?\\d++(\\.\\d++)?");
 

@@ -51,6 +51,7 @@ final class ColumnProfile {
   private long letterTCount;
   private long letterFCount;
   private boolean hasUnitWithDecimalComma;
+  private boolean hasText;
   private boolean hasCode;
   private boolean hasComma;
   private boolean hasOnlyDigits = true;
@@ -102,7 +103,13 @@ final class ColumnProfile {
     return LEADING_ZERO.matcher(number).lookingAt();
   }
 
+  /** Returns whether a field of {@code type} gets no value. A text field keeps null markers. */
+  boolean isEmptyAs(String type) {
+    return Column.TEXT_TYPES.contains(type) ? !hasText : valueCount == 0;
+  }
+
   void addValue(long line, String rawText) {
+    hasText |= !rawText.isEmpty() && !rawText.equals(Column.SQL_NULL);
     String text = rawText.length() > MAX_TYPED_LENGTH ? rawText : normalizeTypedValue(rawText);
     if (text == null) {
       if (firstAmbiguousMarker == null && rawText.equalsIgnoreCase(AMBIGUOUS_MARKER)) {

@@ -1,10 +1,23 @@
 package io.cedarline.cli.input;
 
+import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The types that decide the bytes of a file's rows, by the name of their column or field. */
-public record ColumnTypes(Map<String, Field> fields) {
+/**
+ * The types that decide the bytes of a file's rows, by the name of their column or field.
+ *
+ * @param emptyColumns those of {@code fields} that add nothing to any row
+ */
+public record ColumnTypes(Map<String, Field> fields, Set<String> emptyColumns) {
+  /** Returns {@code fields} without {@code emptyColumns}. */
+  public Map<String, Field> selectUsedFields() {
+    Map<String, Field> usedFields = new HashMap<>(fields);
+    usedFields.keySet().removeAll(emptyColumns);
+    return usedFields;
+  }
+
   /**
    * The field that a column fills.
    *

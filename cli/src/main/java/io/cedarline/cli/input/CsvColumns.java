@@ -3,10 +3,12 @@ package io.cedarline.cli.input;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.cli.input.CsvReader.Cells;
 import io.cedarline.common.json.Json;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Decides the field and the type of each column of a CSV file, and converts the cells by them. */
@@ -71,8 +73,16 @@ final class CsvColumns {
   /** See {@link RowSource#findColumnTypes}. */
   ColumnTypes findColumnTypes(FieldMappings mappings) {
     Map<String, ColumnTypes.Field> fields = new LinkedHashMap<>();
-    findFields(mappings, _ -> {}).forEach((i, field) -> fields.put(header.values().get(i), field));
-    return new ColumnTypes(fields);
+    Set<String> emptyColumns = new HashSet<>();
+    findFields(mappings, _ -> {})
+        .forEach(
+            (i, field) -> {
+              fields.put(header.values().get(i), field);
+              if (profiles.get(i).isEmptyAs(field.type())) {
+                emptyColumns.add(header.values().get(i));
+              }
+            });
+    return new ColumnTypes(fields, emptyColumns);
   }
 
   /** See {@link RowSource#resolveFields}. */

@@ -144,6 +144,11 @@ final class CsvSource implements RowSource {
     return idColumn == NO_COLUMN;
   }
 
+  @Override
+  public boolean hasOwnIds() {
+    return !needsIds();
+  }
+
   private void checkLastRow(Consumer<String> warnings) {
     String lastLabel =
         lastRecord.values().stream().filter(cell -> !cell.isEmpty()).findFirst().orElseThrow();

@@ -6,6 +6,7 @@ import io.cedarline.common.json.Json;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -153,6 +154,6 @@ final class JsonProfile {
             types.put(path, new ColumnTypes.Field(path, type, null, null));
           }
         });
-    return new ColumnTypes(types);
+    return new ColumnTypes(types, Set.of());
   }
 }

@@ -26,6 +26,7 @@ final class NdjsonSource implements RowSource {
   private final InputOptions options;
   private final JsonProfile profile;
   private boolean needsIds;
+  private boolean hasOwnIds;
   private @Nullable JsonConverter converter;
 
   /** Scans the file. */
@@ -35,6 +36,7 @@ final class NdjsonSource implements RowSource {
     readRows(
         (row, _) -> {
           needsIds |= row instanceof Row.Write write && write.needsId();
+          hasOwnIds |= row instanceof Row.Write write && write.metadata().has(Row.ID);
           rowListener.run();
         },
         (document, line) -> {
@@ -57,6 +59,11 @@ final class NdjsonSource implements RowSource {
   @Override
   public boolean needsIds() {
     return needsIds;
+  }
+
+  @Override
+  public boolean hasOwnIds() {
+    return hasOwnIds;
   }
 
   @Override

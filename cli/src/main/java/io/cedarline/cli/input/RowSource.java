@@ -26,6 +26,9 @@ public interface RowSource {
   /** Returns whether some row {@linkplain Row.Write#needsId needs an id}. */
   boolean needsIds();
 
+  /** Returns whether some row has its own id. */
+  boolean hasOwnIds();
+
   /** Passes as many rows as the scan did, in the file's order. */
   void readRows(BiConsumer<Row, RecordText> consumer) throws IOException;
 

@@ -4,6 +4,7 @@ import io.cedarline.cli.input.InputOptions;
 import io.cedarline.cli.load.LoadState.Kind;
 import io.cedarline.cluster.state.LoadRecord;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -48,6 +49,24 @@ record DerivedIdPlanner(
           || index.tryStoreRecord(record, LoadRecord.findLastId(records))) {
         return start.withState(start.state().withRecord(record, Kind.RECORDED));
       }
+    }
+  }
+
+  /** Throws if the file, whose rows now have their own ids, has documents with derived ids. */
+  void checkNoDerivedLoad() throws IOException {
+    List<LoadRecord> records =
+        new ArrayList<>(store.readHistory(request.rowCount()).listRecords(Kind.UNRECORDED));
+    if (index.keepsRecords()) {
+      records.addAll(index.fetchRecords());
+    }
+    if (records.stream()
+        .anyMatch(
+            record -> request.hasContentOf(record) && record.rejectedRows() < request.rowCount())) {
+      throw new IllegalArgumentException(
+          ("this file was loaded into index [%s] with derived ids, which --id-field does not"
+                  + " replace, so no row was written. Load it into a new index, or pass"
+                  + " --allow-duplicates to add its rows as further documents.")
+              .formatted(index.name()));
     }
   }
 
@@ -119,14 +138,16 @@ record DerivedIdPlanner(
   private Checkpoint beginLoad(
       LoadHistory history, @Nullable LoadRecord replaced, Collection<LoadRecord> others)
       throws IOException {
-    boolean keepsIds = false;
-    boolean replacesRows = false;
-    if (replaced != null && input.readsSameRecords(replaced.options())) {
-      keepsIds = true;
-      replacesRows = !hasSameOptions(replaced) || !request.hasMappingsOf(replaced);
-    }
-    LoadRecord record = request.createRecord(replacesRows);
     RepeatOptions flags = request.flags();
+    if (repeatedRows.source().hasOwnIds() && !flags.restarts) {
+      // Rows with ids are not compared with the documents, so each would be written again.
+      history.checkPathUnchanged(request);
+    }
+    boolean keepsIds = replaced != null && input.readsSameRecords(replaced.options());
+    // Even options that may read other records can give a row the id of its earlier document.
+    LoadRecord record =
+        request.createRecord(
+            replaced != null && (!hasSameOptions(replaced) || !request.hasMappingsOf(replaced)));
     long documentCount = index.countDocuments();
     LoadRecord unfinished =
         others.stream().filter(other -> !other.complete()).findFirst().orElse(null);
@@ -146,7 +167,11 @@ record DerivedIdPlanner(
     if (documentCount > 0 && !flags.allowsDuplicates) {
       // A restart is checked too, because rows that it rejected before may have been appended
       // since.
-      repeatedRows.checkRows(documentCount, record.sha256(), keepsIds);
+      repeatedRows.checkRows(
+          documentCount,
+          record.sha256(),
+          keepsIds,
+          others.stream().map(LoadRecord::sha256).toList());
     }
     return history.createCheckpoint(request, record, Kind.UNRECORDED, replaced != null);
   }

@@ -44,7 +44,12 @@ final class DocumentHashes {
   private static String normalizeScalar(JsonNode value) {
     String text = value.asText();
     if (value.isNumber() || NUMBER.matcher(text).matches()) {
-      return new BigDecimal(text).stripTrailingZeros().toString();
+      try {
+        return new BigDecimal(text).stripTrailingZeros().toString();
+      } catch (ArithmeticException | NumberFormatException _) {
+        // The exponent exceeds the range of an int.
+        return text;
+      }
     }
     Matcher time = OFFSET_TIME.matcher(text);
     if (time.matches()) {

@@ -6,7 +6,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.carrotsearch.hppc.BitSet;
-import com.carrotsearch.hppc.LongHashSet;
+import com.carrotsearch.hppc.LongIntHashMap;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
@@ -22,14 +22,13 @@ import java.util.UUID;
 import org.apache.lucene.util.IOUtils;
 
 /**
- * Finds the rows that share a hash with some document. The hashes are partitioned into temporary
- * files, so the heap holds the row hashes of one partition, and one bit for each line. One thread
- * owns it.
+ * Pairs rows with documents of the same hash, one to one. The hashes are partitioned into temporary
+ * files, so the heap holds the row hashes of only one partition. One thread owns it.
  */
 final class HashJoin implements Closeable {
   private final List<Partition> partitions = new ArrayList<>();
 
-  /** The file has the hash and line of each row, and then the hash of each document. */
+  /** The file has the hash and line of each row, and then the hash and number of each document. */
   private static final class Partition {
     final FileChannel file;
     final DataOutputStream output;
@@ -39,6 +38,18 @@ final class HashJoin implements Closeable {
     Partition(Path path) throws IOException {
       file = FileChannel.open(path, CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE);
       output = new DataOutputStream(new BufferedOutputStream(Channels.newOutputStream(file)));
+    }
+
+    /** Returns the counts by hash, and leaves {@code input} at the first document. */
+    LongIntHashMap countUnpairedRows(DataInputStream input, BitSet pairedLines) throws IOException {
+      LongIntHashMap rowCounts = new LongIntHashMap();
+      for (long i = 0; i < rowHashCount; i++) {
+        long hash = input.readLong();
+        if (!pairedLines.get(input.readLong())) {
+          rowCounts.addTo(hash, 1);
+        }
+      }
+      return rowCounts;
     }
 
     DataInputStream openInput() throws IOException {
@@ -54,7 +65,7 @@ final class HashJoin implements Closeable {
     }
   }
 
-  /** Must precede every {@link #addDocument}. A line may have several hashes. */
+  /** Must precede every {@link #addDocument}. */
   void addRow(long hash, long line) throws IOException {
     Partition partition = selectPartition(hash);
     partition.output.writeLong(hash);
@@ -62,9 +73,10 @@ final class HashJoin implements Closeable {
     partition.rowHashCount++;
   }
 
-  void addDocument(long hash) throws IOException {
+  void addDocument(long hash, long documentNumber) throws IOException {
     Partition partition = selectPartition(hash);
     partition.output.writeLong(hash);
+    partition.output.writeLong(documentNumber);
     partition.documentHashCount++;
   }
 
@@ -72,29 +84,48 @@ final class HashJoin implements Closeable {
     return partitions.get(Math.floorMod(hash, partitions.size()));
   }
 
-  BitSet findMatchingLines() throws IOException {
-    BitSet lines = new BitSet();
-    LongHashSet unmatchedHashes = new LongHashSet();
+  /**
+   * Pairs the rows and documents that are not in the sets yet, and adds them. Of rows with one
+   * hash, the first ones are paired.
+   */
+  void addPairs(BitSet pairedLines, BitSet pairedDocuments) throws IOException {
     for (Partition partition : partitions) {
-      unmatchedHashes.clear();
       DataInputStream input = partition.openInput();
-      for (long i = 0; i < partition.rowHashCount; i++) {
-        unmatchedHashes.add(input.readLong());
-        input.readLong();
-      }
+      LongIntHashMap rowCounts = partition.countUnpairedRows(input, pairedLines);
+      LongIntHashMap pairCounts = new LongIntHashMap();
       for (long i = 0; i < partition.documentHashCount; i++) {
-        unmatchedHashes.remove(input.readLong());
+        long hash = input.readLong();
+        long documentNumber = input.readLong();
+        if (!pairedDocuments.get(documentNumber) && pairCounts.get(hash) < rowCounts.get(hash)) {
+          pairCounts.addTo(hash, 1);
+          pairedDocuments.set(documentNumber);
+        }
       }
       input = partition.openInput();
       for (long i = 0; i < partition.rowHashCount; i++) {
         long hash = input.readLong();
         long line = input.readLong();
-        if (!unmatchedHashes.contains(hash)) {
-          lines.set(line);
+        if (!pairedLines.get(line) && pairCounts.get(hash) > 0) {
+          pairCounts.addTo(hash, -1);
+          pairedLines.set(line);
         }
       }
     }
-    return lines;
+  }
+
+  /** Returns whether a row that is not in {@code pairedLines} has the hash of any document. */
+  boolean hasUnpairedMatch(BitSet pairedLines) throws IOException {
+    for (Partition partition : partitions) {
+      DataInputStream input = partition.openInput();
+      LongIntHashMap rowCounts = partition.countUnpairedRows(input, pairedLines);
+      for (long i = 0; i < partition.documentHashCount; i++) {
+        if (rowCounts.containsKey(input.readLong())) {
+          return true;
+        }
+        input.readLong();
+      }
+    }
+    return false;
   }
 
   @Override

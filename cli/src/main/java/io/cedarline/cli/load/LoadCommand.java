@@ -90,11 +90,15 @@ public final class LoadCommand implements Callable<Integer> {
     try (CheckpointStore store = new CheckpointStore(indexDirectory, file.contentHash())) {
       RepeatedRowCheck repeatedRows =
           new RepeatedRowCheck(source, input, rowCount, contents, indexDirectory, getErrorOutput());
+      DerivedIdPlanner planner =
+          new DerivedIdPlanner(request, input, contents, store, repeatedRows);
       Checkpoint checkpoint =
           source.needsIds()
-              ? new DerivedIdPlanner(request, input, contents, store, repeatedRows)
-                  .findStart(() -> addNewFields(request))
+              ? planner.findStart(() -> addNewFields(request))
               : store.readHistory(rowCount).findStart(request);
+      if (!source.needsIds() && checkpoint.endRow() == 0 && !repeatOptions.allowsDuplicates) {
+        planner.checkNoDerivedLoad();
+      }
       RejectedRowFile rejectedRows =
           new RejectedRowFile(
               indexDirectory, checkpoint.getRecord().loadId(), input.isCsv() ? "csv" : "ndjson");

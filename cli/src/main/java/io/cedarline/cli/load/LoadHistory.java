@@ -60,16 +60,29 @@ final class LoadHistory {
                 : state);
       }
       if (!request.flags().restarts) {
-        throw new IllegalArgumentException(
-            hasSameContent
-                ? "this file was loaded with other options; repeat them to resume. "
-                    + RESTART_ADVICE
-                : "[%s] has changed since it was loaded into this index. To add only corrected rows, put them in a new file. %s"
-                    .formatted(request.file().givenPath(), RESTART_ADVICE));
+        throw hasSameContent
+            ? new IllegalArgumentException(
+                "this file was loaded with other options; repeat them to resume. " + RESTART_ADVICE)
+            : createChangedFileError(request);
       }
     }
     return createCheckpoint(
         request, request.createRecord(false), LoadState.Kind.OWN_IDS, previous != null);
+  }
+
+  /** Throws if the latest load from the file's path had other content. */
+  void checkPathUnchanged(LoadRequest request) {
+    Checkpoint previous =
+        findLatest(load -> !Collections.disjoint(load.paths(), request.file().getPaths()));
+    if (previous != null && !request.hasContentOf(previous.getRecord())) {
+      throw createChangedFileError(request);
+    }
+  }
+
+  private static IllegalArgumentException createChangedFileError(LoadRequest request) {
+    return new IllegalArgumentException(
+        "[%s] has changed since it was loaded into this index. To add only corrected rows, put them in a new file. %s"
+            .formatted(request.file().givenPath(), RESTART_ADVICE));
   }
 
   /**

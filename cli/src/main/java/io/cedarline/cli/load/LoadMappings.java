@@ -1,5 +1,6 @@
 package io.cedarline.cli.load;
 
+import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.cli.input.ColumnTypes;
@@ -53,16 +54,23 @@ final class LoadMappings {
 
   /** Runs with equal digests make the same bytes of each row. */
   String getDigest() {
-    return computeDigest(types);
+    return computeDigest(types.selectUsedFields());
+  }
+
+  /** Also accepts a digest of release 0.3.0, which covers the empty columns too. */
+  boolean matchesDigest(String digest) {
+    return digest.equals(getDigest()) || digest.equals(computeDigest(types.fields()));
   }
 
   /** Returns the digest of the {@code columnTypes} in a checkpoint of release 0.3.0. */
   static String computeDigest(JsonNode columnTypes) {
-    return computeDigest(Json.MAPPER.convertValue(columnTypes, ColumnTypes.class));
+    return computeDigest(
+        Json.MAPPER.convertValue(
+            columnTypes.path("fields"), new TypeReference<Map<String, ColumnTypes.Field>>() {}));
   }
 
-  private static String computeDigest(ColumnTypes types) {
-    return DigestUtils.sha256Hex(Json.MAPPER.valueToTree(new TreeMap<>(types.fields())).toString());
+  private static String computeDigest(Map<String, ColumnTypes.Field> fields) {
+    return DigestUtils.sha256Hex(Json.MAPPER.valueToTree(new TreeMap<>(fields)).toString());
   }
 
   /** Maps the fields whose types were inferred. It must precede the first row. */
@@ -94,7 +102,7 @@ final class LoadMappings {
 
   /** Throws unless the rows that an earlier run sent with {@code earlierDigest} fit this run's. */
   void checkResumable(String earlierDigest) throws IOException {
-    if (!earlierDigest.equals(getDigest())) {
+    if (!matchesDigest(earlierDigest)) {
       throw new IOException(
           "the mappings of index [%s] have changed since this load began. %s"
               .formatted(description.name(), RESTART_ADVICE));
@@ -104,10 +112,11 @@ final class LoadMappings {
   /** Throws if the index, the alias or the type of a column has changed. It follows each batch. */
   void checkIndex() throws IOException {
     Map<String, ColumnTypes.Field> current =
-        source.findColumnTypes(index.fetchMappings(description)).fields();
-    Set<String> changedNames = new TreeSet<>(types.fields().keySet());
+        source.findColumnTypes(index.fetchMappings(description)).selectUsedFields();
+    Map<String, ColumnTypes.Field> expected = types.selectUsedFields();
+    Set<String> changedNames = new TreeSet<>(expected.keySet());
     changedNames.addAll(current.keySet());
-    changedNames.removeIf(name -> Objects.equals(types.fields().get(name), current.get(name)));
+    changedNames.removeIf(name -> Objects.equals(expected.get(name), current.get(name)));
     if (!changedNames.isEmpty()) {
       throw new IOException(
           "the mappings of index [%s] have changed for %s during the load. %s"

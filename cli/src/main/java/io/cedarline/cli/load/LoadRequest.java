@@ -35,7 +35,7 @@ record LoadRequest(
 
   boolean hasMappingsOf(LoadRecord record) {
     return record.mappingsDigest().isEmpty()
-        || record.mappingsDigest().equals(mappings.get().getDigest());
+        || mappings.get().matchesDigest(record.mappingsDigest());
   }
 
   /**

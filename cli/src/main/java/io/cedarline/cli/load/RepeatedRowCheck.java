@@ -12,17 +12,20 @@ import java.io.PrintWriter;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Locale;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.apache.commons.io.function.Uncheck;
 
 /**
  * Compares a file's rows without ids with the documents of an index. A row repeats a document that
- * was loaded from the same text, or that has the same values.
+ * was loaded from the same text, or that has the same values. A document accounts for one row at
+ * most.
  *
- * @param directory takes temporary files: 32 bytes for each row, and 16 for each document
+ * @param directory takes temporary files: 32 bytes for each row and each document
  */
 record RepeatedRowCheck(
     RowSource source,
@@ -31,18 +34,24 @@ record RepeatedRowCheck(
     IndexContents index,
     Path directory,
     PrintWriter progressOutput) {
-  /** The set of their hashes takes 32 MiB. */
-  private static final int ROWS_PER_PARTITION = 1_500_000;
+  /** The two maps of their hashes take 24 MiB. */
+  private static final int ROWS_PER_PARTITION = 750_000;
 
   private static final int MAX_LISTED_LINE_COUNT = 10;
 
+  /** {@code hasSurplusRows} says whether the file has some row more often than the index has. */
+  private record Repeats(BitSet lines, boolean hasSurplusRows) {}
+
   /**
    * Throws if a row repeats a document. If {@code isRestart}, the documents of the file with {@code
-   * contentHash} do not count.
+   * contentHash} do not count. {@code loadedHashes} are those of the other files of the index.
    */
-  void checkRows(long documentCount, String contentHash, boolean isRestart) throws IOException {
+  void checkRows(
+      long documentCount, String contentHash, boolean isRestart, List<String> loadedHashes)
+      throws IOException {
     DerivedIds ids = new DerivedIds(contentHash);
-    BitSet lines = findRepeatedLines(documentCount, id -> !(isRestart && ids.containsId(id)));
+    Repeats repeats = findRepeats(documentCount, id -> !(isRestart && ids.containsId(id)));
+    BitSet lines = repeats.lines();
     if (lines.isEmpty()) {
       return;
     }
@@ -61,11 +70,17 @@ record RepeatedRowCheck(
                 .toList(),
             isRestart || lines.cardinality() == rowCount
                 ? ""
-                : " To add only the other rows, load [%s] instead, with the same options."
-                    .formatted(writeOtherRows(lines, contentHash))));
+                : " To add only the other rows, load [%s] instead, with the same options%s."
+                    .formatted(
+                        writeOtherRows(lines, contentHash, loadedHashes),
+                        repeats.hasSurplusRows()
+                            ? " and --allow-duplicates, because it has further copies of repeated"
+                                + " rows"
+                            : "")));
   }
 
-  private Path writeOtherRows(BitSet repeatedLines, String contentHash) throws IOException {
+  private Path writeOtherRows(BitSet repeatedLines, String contentHash, List<String> loadedHashes)
+      throws IOException {
     Path path =
         directory
             .resolve("new-rows-" + contentHash + (input.isCsv() ? ".csv" : ".ndjson"))
@@ -78,40 +93,56 @@ record RepeatedRowCheck(
               Uncheck.run(() -> writer.write(text.formatRecord()));
             }
           });
+      writer.flush();
+      // With the content of a loaded file, it would send nothing.
+      while (loadedHashes.contains(FileSnapshot.capture(path).contentHash())) {
+        writer.append('\n').flush();
+      }
     }
     return path;
   }
 
-  private BitSet findRepeatedLines(long documentCount, Predicate<String> idFilter)
-      throws IOException {
+  private Repeats findRepeats(long documentCount, Predicate<String> idFilter) throws IOException {
+    int partitionCount = Math.toIntExact(rowCount / ROWS_PER_PARTITION + 1);
     try (ProgressBar progress =
             new ProgressBar(progressOutput, "Comparing rows", rowCount + documentCount);
-        HashJoin join =
-            new HashJoin(directory, Math.toIntExact(rowCount / ROWS_PER_PARTITION + 1))) {
+        HashJoin textJoin = new HashJoin(directory, partitionCount);
+        HashJoin valueJoin = new HashJoin(directory, partitionCount)) {
       source.readRows(
           (row, text) -> {
-            Uncheck.run(() -> addRow(join, row, text));
+            Uncheck.run(() -> addRow(textJoin, valueJoin, row, text));
             progress.advance(1);
           });
+      AtomicLong scannedCount = new AtomicLong();
       index.scanDocuments(
           (id, document) -> {
+            long documentNumber = scannedCount.getAndIncrement();
             if (idFilter.test(id)) {
-              join.addDocument(DocumentHashes.hashDocument(document));
+              valueJoin.addDocument(DocumentHashes.hashDocument(document), documentNumber);
               OptionalLong recordHash = DerivedIds.parseRecordHash(id);
               if (recordHash.isPresent()) {
-                join.addDocument(recordHash.getAsLong());
+                textJoin.addDocument(recordHash.getAsLong(), documentNumber);
               }
             }
             progress.advance(1);
           });
-      return join.findMatchingLines();
+      BitSet pairedLines = new BitSet();
+      BitSet pairedDocuments = new BitSet();
+      textJoin.addPairs(pairedLines, pairedDocuments);
+      valueJoin.addPairs(pairedLines, pairedDocuments);
+      return new Repeats(
+          pairedLines,
+          !pairedLines.isEmpty()
+              && (textJoin.hasUnpairedMatch(pairedLines)
+                  || valueJoin.hasUnpairedMatch(pairedLines)));
     }
   }
 
-  private static void addRow(HashJoin join, Row row, RecordText text) throws IOException {
+  private static void addRow(HashJoin textJoin, HashJoin valueJoin, Row row, RecordText text)
+      throws IOException {
     if (row instanceof Row.Write write && write.needsId()) {
-      join.addRow(DerivedIds.hashRecord(text), row.line());
-      join.addRow(DocumentHashes.hashDocument(Json.MAPPER.readTree(write.body())), row.line());
+      textJoin.addRow(DerivedIds.hashRecord(text), row.line());
+      valueJoin.addRow(DocumentHashes.hashDocument(Json.MAPPER.readTree(write.body())), row.line());
     }
   }
 }

@@ -20,6 +20,7 @@ class DocumentHashesTest {
 {"a":[1,2]}                       | {"a":[2,1]}                 | false
 {"a":9007199254740993}            | {"a":9007199254740992}      | false
 {"a":1e999}                       | {"a":2e999}                 | false
+{"a":100e2147483647}              | {"a":200e2147483647}        | false
 {"a":"Lamp"}                      | {"a":"lamp"}                | false
 """)
   void comparesValuesButNotTypes(String first, String second, boolean expected) throws IOException {
