@@ -27,7 +27,7 @@ position without a token is refused again.
 - **Pull cursors without epochs.** Refusing them all would stop every pull client at an upgrade from level 1. Instead, the first leader after it logs two
   epochs: one with an id below 2^30 for the existing events, and its own. A cursor without an epoch is valid only within the first. Recognizing that epoch by
   its first sequence number failed on paper for an empty shard, where both begin at 0. A start from old disks *under level 1* leaves no evidence, and stays a limit.
-- **A former cursor of a later epoch** is asked about only if the backup has unacknowledged records. The checks run in every term, so asking
+- **A former cursor of a later epoch** is asked about only if the backup has unacknowledged records in that shard. The checks run in every term, so asking
   always would fail consumers that 0.3.0 restored long ago. A shard whose own cursor has moved in the sink does not ask.
 - **A read without a cursor.** The first plan made `skip` a former cursor that had passed everything. Such a cursor starts at the consumer's start, so it would
   have repeated new events after a commit. `skip` is a filter instead, which also covers sinks, the lag and later backups. The shard refuses only while its

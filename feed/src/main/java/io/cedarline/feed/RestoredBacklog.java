@@ -42,7 +42,9 @@ public record RestoredBacklog(ConsumerConfig consumer) {
                         : "restore a backup of the sink from before that, or set another sink"));
       }
       if (matches.contains(EpochMatch.MISSING)
-          || (hasEvents && matches.contains(EpochMatch.LATER))) {
+          || (hasEvents
+              && timeline.hasRecordsFrom(feed.backlogStart())
+              && matches.contains(EpochMatch.LATER))) {
         if (action == null) {
           throw createUnverifiedError(feed, matches.contains(EpochMatch.MISSING));
         }

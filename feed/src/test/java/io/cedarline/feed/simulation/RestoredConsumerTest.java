@@ -113,22 +113,35 @@ class RestoredConsumerTest {
     assertThat(listFailuresByShard(consumer)).containsExactly(true, true);
   }
 
+  private FeedTimeline createTimeline(int shardIndex, long endSequence) {
+    return new FeedTimeline(
+        cluster.getShards().get(shardIndex).range(),
+        0,
+        endSequence,
+        Epochs.EMPTY.beginEpoch(1000, 0),
+        CursorLimit.NONE,
+        ReadStarts.EMPTY);
+  }
+
   /** The backup ends in epoch 1000, and the sink is at 30. */
   @ParameterizedTest
-  @CsvSource({"1000, 20, false", "2000, 20, true", "2000, 10, false"})
+  @CsvSource({
+    "1000, 20, 20, false, false",
+    "2000, 20, 20, true, true",
+    "2000, 10, 10, false, false",
+    "2000, 20, 10, true, false"
+  })
   void sinkOfALaterEpochNeedsAResolutionIfEventsWereRestored(
-      long epochId, long endSequence, boolean isRefused) {
-    FeedTimeline timeline =
-        new FeedTimeline(
-            HashRange.ALL,
-            0,
-            endSequence,
-            Epochs.EMPTY.beginEpoch(1000, 0),
-            CursorLimit.NONE,
-            ReadStarts.EMPTY);
+      long epochId,
+      long firstEndSequence,
+      long secondEndSequence,
+      boolean isFirstRefused,
+      boolean isSecondRefused) {
+    List<FeedTimeline> timelines =
+        List.of(createTimeline(0, firstEndSequence), createTimeline(1, secondEndSequence));
     KeyedFeed feed =
         new KeyedFeed(
-            FIRST_FEED.id(), FIRST_FEED.cursorKey(), FIRST_FEED.backlogStart(), List.of(timeline));
+            FIRST_FEED.id(), FIRST_FEED.cursorKey(), FIRST_FEED.backlogStart(), timelines);
     setCursor(feed, HashRange.ALL, 30);
     long token = Epochs.EMPTY.beginEpoch(epochId, 0).computeToken(30);
     cluster.sink.getTopic("pricing").editTokens(feed.id(), RangePositions.of(HashRange.ALL, token));
@@ -137,8 +150,10 @@ class RestoredConsumerTest {
     cluster.updateConsumer(consumer);
     cluster.commitWrites(20);
 
-    assertThat(listFailuresByShard(consumer)).containsExactly(isRefused, isRefused);
-    assertThat(cluster.sink.getTopic("pricing").getEvents()).hasSize(isRefused ? 0 : 20);
+    assertThat(listFailuresByShard(consumer)).containsExactly(isFirstRefused, isSecondRefused);
+    if (isFirstRefused == isSecondRefused) {
+      assertThat(cluster.sink.getTopic("pricing").getEvents()).hasSize(isFirstRefused ? 0 : 20);
+    }
 
     cluster.updateConsumer(
         consumer.withResolution(new CursorResolution(Action.ADOPT, RangePositions.EMPTY)));
