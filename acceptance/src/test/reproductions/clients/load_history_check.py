@@ -40,7 +40,6 @@ def load_versions(cluster: Cluster, name: str, deadline: float) -> collections.C
     file, prices, expected = cluster.directory / name, [], collections.Counter()
     exit_codes = collections.Counter()
     while time.monotonic() < deadline:
-        old_prices = set(prices)
         new_prices = [random.randrange(2000) + 0.5 for _ in range(400)]
         prices += new_prices
         random.shuffle(prices)
@@ -64,8 +63,7 @@ def load_versions(cluster: Cluster, name: str, deadline: float) -> collections.C
             options = ["--restart"] if "has changed since" in output else []
             if advice := re.search(r"load \[(.*)] instead", output):
                 line_count = len(Path(advice[1]).read_text().splitlines())
-                unseen_prices = [price for price in new_prices if price not in old_prices]
-                assert line_count == len(format_lines(name, unseen_prices))
+                assert line_count == len(format_lines(name, new_prices))
             if source == file and "--allow-duplicates" in output:
                 # A new row may equal an old one, and only this script knows which rows are new.
                 source = file.with_stem("added")

@@ -36,5 +36,7 @@ def load_new_rows(cluster, url, file, index, *options, **keywords):
     if "Pass --append" in output and "--append" not in options:
         return load_new_rows(cluster, url, file, index, *options, "--append", **keywords)
     if advice := re.search(r"To add only the other rows, load \[(.*)] instead", output):
+        if "options and --allow-duplicates" in output:
+            options = (*options, "--allow-duplicates")
         return run_load(cluster, url, advice[1], index, *options, **keywords)
     return 0 if re.search(r"(?<![\d,])([\d,]+) of \1 rows repeat", output) else exit_code
