@@ -35,3 +35,7 @@ On an isolated node, the console, `_cat` and `_tasks` need a key from `api-keys.
 
 The choice between all and nothing was false. If the confirmation fails or takes over a second, health now has only its status and counts, and
 the metrics only the three gauges of the quorum. The rest is a limit: the node cannot learn of the deletion.
+
+The first version chose between two handlers before the request ran. A `wait_for_status=green` that began without a quorum then answered green,
+without its indices, and with the problem that the node reaches no leader. Repeating the request after the wait would have doubled its timeout.
+The handler now asks for the confirmation once it has its result (`FenceIT.healthThatWaitsForTheQuorumHasDetailsForAStoredKey`).

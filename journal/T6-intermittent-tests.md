@@ -17,3 +17,9 @@ Each was seen in a test run.
 With all its processes on one core of a busy machine, `HousekeepingUnderLoadIT` timed out after 182 s in its rollover. The likely cause, not
 confirmed, is that paced work runs at nice value 10. In CI, beside the simulator on every core, that class took 333 s against 61 s alone.
 The simulator therefore now runs at the same low priority. No timeout changed.
+
+## A possible cause of the lost relay
+
+A paused node of another test exited with 129 (SIGHUP), at about the time when the shell that had started the test in the background exited. The kernel sends
+SIGHUP to a process group that becomes orphaned while it has a stopped member. Under `nohup` it did not recur. If the lost relay's exit code
+is ever 129, suspect this cause.
