@@ -89,16 +89,32 @@ class CommitRecoveryIT {
     long lastOffset = producer.send(cursors.createOffsetsRecord(offsets)).get().offset();
     cursors.writeConfirmation(0, CURSOR, 1, offsets);
     producer.abortTransaction();
-    broker
-        .getAdmin()
-        .deleteRecords(Map.of(cursors.getPartition(), RecordsToDelete.beforeOffset(lastOffset + 1)))
-        .all()
-        .get();
+    deleteCursorRecords(lastOffset + 1);
 
     assertThat(recoverState())
         .isEqualTo(
             new CommitRecovery.State(
                 CURSOR, 0, 1, offsets.withUndeliveredRanges(offsets.current()), Set.of()));
+  }
+
+  @Test
+  void aRemovedCursorIsRefusedIfItsConfirmationHasNoCopy() throws Exception {
+    ProducerRecord<byte[], byte[]> confirmation =
+        new ProducerRecord<>(
+            config.getCursorTopic(), "consumer/committed".getBytes(UTF_8), new byte[0]);
+    confirmation.headers().add("previous_offset", new byte[Long.BYTES]);
+    producer.send(confirmation).get();
+    producer.abortTransaction();
+    deleteCursorRecords(1);
+    assertThatThrownBy(this::recoverState).hasMessageContaining("discarded the committed cursor");
+  }
+
+  private void deleteCursorRecords(long endOffset) throws Exception {
+    broker
+        .getAdmin()
+        .deleteRecords(Map.of(cursors.getPartition(), RecordsToDelete.beforeOffset(endOffset)))
+        .all()
+        .get();
   }
 
   @Test

@@ -268,7 +268,8 @@ final class CursorLog {
   private Entry recoverCompactedEntry(
       List<ConsumerRecord<byte[], byte[]>> records, long cursorOffset) throws RelayException {
     for (ConsumerRecord<byte[], byte[]> record : records) {
-      if (Arrays.equals(record.key(), confirmationKey)
+      // The confirmation of a relay before 0.4.0 has no copy.
+      if (record.headers().lastHeader(CURSOR_HEADER) != null
           && readPreviousOffset(record) == cursorOffset) {
         return decodeConfirmation(record);
       }
