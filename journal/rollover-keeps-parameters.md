@@ -15,3 +15,8 @@ A named field got exactly the given parameters, while settings, objects and mult
 They now only add missing fields (`MappingOverlayTest.pinnedFieldGainsNoLaterParameter`).
 
 **`dry_run`** compares the two canonical definitions, so it shows what will be stored rather than what was sent. It reads no documents, which takes as long as the rollover's own validation.
+
+## `dry_run` and inferred integers
+
+`coerce: true` on an inferred integer gave an empty list of changes, although it ends the refusal of fractions: canonical mappings omit that default, and the comparison removed the markers.
+Listing the marker would expose a key that no other response has, so the list shows `coerce` instead.

@@ -18,16 +18,19 @@ import java.util.stream.Stream;
 public record DefinitionChange(String path, JsonNode before, JsonNode after) {
   /** Returns the differences in the order of their paths. */
   public static List<DefinitionChange> listChanges(IndexDefinition before, IndexDefinition after) {
-    return compareObjects("", parseDefinition(before), parseDefinition(after)).toList();
+    JsonNode oldMappings = IndexSchema.parseMappingsJson(before.mappingsJson());
+    JsonNode newMappings = IndexSchema.parseMappingsJson(after.mappingsJson());
+    InferredIntegers.addCoerceParameters(oldMappings, newMappings);
+    return compareObjects(
+            "", renderDefinition(before, oldMappings), renderDefinition(after, newMappings))
+        .toList();
   }
 
-  private static JsonNode parseDefinition(IndexDefinition definition) {
+  private static JsonNode renderDefinition(IndexDefinition definition, JsonNode mappings) {
     byte[] settings = definition.settingsJson().getBytes(StandardCharsets.UTF_8);
     ObjectNode json = Json.MAPPER.createObjectNode();
     json.set("settings", Json.parseObject(settings, ErrorType.INTERNAL, "settings"));
-    return json.set(
-        "mappings",
-        InferredIntegers.removeMarkers(IndexSchema.parseMappingsJson(definition.mappingsJson())));
+    return json.set("mappings", InferredIntegers.removeMarkers(mappings));
   }
 
   private static Stream<DefinitionChange> compareObjects(

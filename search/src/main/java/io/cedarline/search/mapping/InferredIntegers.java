@@ -1,7 +1,9 @@
 package io.cedarline.search.mapping;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.BooleanNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -43,6 +45,24 @@ public final class InferredIntegers {
         .path("fields")
         .forEachEntry(
             (name, field) -> addMarkers(field, decimalDefinition.path("fields").path(name)));
+  }
+
+  /**
+   * Sets {@code coerce} in each integer of {@code after} that is marked only in {@code before}.
+   * Canonical mappings omit the value true, which removed the marker.
+   */
+  static void addCoerceParameters(JsonNode before, JsonNode after) {
+    if (hasMarker(before)
+        && !hasMarker(after)
+        && INTEGER_TYPES.contains(after.path("type").asText())) {
+      ((ObjectNode) after).putIfAbsent("coerce", BooleanNode.TRUE);
+    }
+    for (String section : List.of("properties", "fields")) {
+      before
+          .path(section)
+          .forEachEntry(
+              (name, field) -> addCoerceParameters(field, after.path(section).path(name)));
+    }
   }
 
   static boolean hasMarker(JsonNode definition) {

@@ -48,6 +48,29 @@ class MappingOverlayTest {
         .containsExactly("mappings.properties." + expectedChange);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "'coerce': true | coerce",
+        "'coerce': false | coerce",
+        "'type': 'integer' | type",
+        "'type': 'double' | type"
+      })
+  void listsTheChangeOfAnInferredInteger(String parameter, String expectedKey) {
+    IndexSchema schema =
+        createSchema("{'properties': {'a.b': {'type': 'long', 'meta': {'_inferred': 'true'}}}}");
+    IndexDefinition before = schema.getDefinition();
+    String mappings =
+        schema.deriveMappings(
+            schema.getSettings(), parseJson("{'properties': {'a.b': {" + parameter + "}}}"));
+
+    assertThat(DefinitionChange.listChanges(before, before.withMappings(mappings)))
+        .map(DefinitionChange::path)
+        .containsExactly("mappings.properties.a.properties.b." + expectedKey);
+  }
+
   @Test
   void refusesATypeThatLacksAKeptParameter() {
     assertThatThrownBy(() -> applyProperties("'title.de': {'type': 'keyword'}"))
