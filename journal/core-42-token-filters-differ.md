@@ -36,3 +36,20 @@ Each was sent to OpenSearch 3.5 and to 0.3.0. None affects stored terms, so none
 | `"01.2.3.4"` | 400 | Decimal | Kept: a refusal would block updates of stored documents. |
 
 The documentation lists the kept ones. With `mode: avg`, `search_after` gave the same hits in both.
+
+## A second comparison, before the release of version 2
+
+378 definitions of analyzers, tokenizers and filters analysed one multilingual text here and in OpenSearch 3.5. 18 gave other tokens, and four Snowball languages got a 400.
+
+| Difference | Options | Decision |
+|---|---|---|
+| OpenSearch splits a string at commas where it expects a list. Here `"stopwords": "a,the"` was one word, without an error (12 of the 18). | Refuse such strings, or split them. | Version 2 splits them, so that copied settings work. `TokenBounds` splits too, because it reads the longest target of the rules. `synonyms` is exempt: OpenSearch turns `"quick, fast"` into two rules without effect. |
+| `thai` follows Lucene 10.6, and OpenSearch has 10.3. The older list removes words such as "open" and "day". | Rebuild the older chain with a copy of its list, or list the difference. | Listed, because the newer chain is the maintained one. |
+| `_cjk_`; `articles: []` | | Listed. |
+| `_analyze` on an index gives the predefined `edge_ngram` two sizes in OpenSearch, although its analyzers get one. | | Not copied: `_analyze` shows what is indexed. |
+
+The first run reported no difference, because OpenSearch had refused the test index for its `serbian` analyzer, and the script skipped its errors.
+
+**The Thai difference hid a loss of values.** `TokenBounds` assumed that no built-in analyzer multiplies text, but Lucene 10.6 replaces each `ๆ` by the word before it.
+A word of 500 letters with 50,000 marks skipped the analysis before the write, got a 201, and exceeded 16 MiB of terms during indexing, so neither its last word nor its next field was searchable.
+The bound now allows a whole word for each character, and that document gets a 400. The cost is a second analysis of Thai documents above a few thousand characters; it was not timed.

@@ -175,9 +175,12 @@ final class ComponentResolver {
         factory);
   }
 
-  private static <T> T build(
-      String subject, JsonNode definition, String defaultType, Factory<T> factory) {
-    JsonOptions parameters = new JsonOptions(subject, definition, ErrorType.ILLEGAL_ARGUMENT);
+  private <T> T build(String subject, JsonNode definition, String defaultType, Factory<T> factory) {
+    JsonOptions parameters =
+        new JsonOptions(
+            subject,
+            ListParameters.splitStrings(definition, settings.getAnalysisVersion()),
+            ErrorType.ILLEGAL_ARGUMENT);
     try {
       T component = factory.create(parameters.getString("type", defaultType), parameters);
       parameters.rejectUnreadKeys();

@@ -23,6 +23,7 @@ public final class IndexAnalyzers {
 
   private final JsonNode analysis;
   private final ComponentResolver components;
+  private final TokenBounds tokenBounds;
   private final Map<String, Analyzer> analyzers = new ConcurrentHashMap<>();
   private final Map<String, Analyzer> normalizers = new ConcurrentHashMap<>();
   private final Map<BoundKey, TokenBound> bounds = new ConcurrentHashMap<>();
@@ -30,6 +31,7 @@ public final class IndexAnalyzers {
   private IndexAnalyzers(IndexSettings settings) {
     analysis = settings.getAnalysis();
     components = new ComponentResolver(settings);
+    tokenBounds = new TokenBounds(analysis, settings.getAnalysisVersion());
     if (analysis.isMissingNode()) {
       return;
     }
@@ -63,15 +65,13 @@ public final class IndexAnalyzers {
   /** Bounds the tokens of the analyzer {@code name} for up to {@code length} characters. */
   public TokenBound boundAnalyzer(String name, int length) {
     return bounds.computeIfAbsent(
-        new BoundKey(name, false, length),
-        _ -> new TokenBounds(analysis).boundAnalyzer(name, length));
+        new BoundKey(name, false, length), _ -> tokenBounds.boundAnalyzer(name, length));
   }
 
   /** Bounds the term of the normalizer {@code name} for up to {@code length} characters. */
   public TokenBound boundNormalizer(String name, int length) {
     return bounds.computeIfAbsent(
-        new BoundKey(name, true, length),
-        _ -> new TokenBounds(analysis).boundNormalizer(name, length));
+        new BoundKey(name, true, length), _ -> tokenBounds.boundNormalizer(name, length));
   }
 
   private Analyzer createAnalyzer(String name) {

@@ -13,10 +13,13 @@ import java.util.List;
  *
  * @param analysis the settings under {@code index.analysis}
  */
-record TokenBounds(JsonNode analysis) {
+record TokenBounds(JsonNode analysis, int analysisVersion) {
   private static final int BYTES_PER_CHARACTER = 3;
   private static final int DEFAULT_MAX_WORD_LENGTH = 255;
   private static final int MAX_SUBWORD_LENGTH = 15;
+
+  /** The size of the buffer of Lucene's Thai tokenizer. */
+  private static final int MAX_THAI_WORD_LENGTH = 1024;
 
   /** A change of case or a folding replaces two bytes by at most three. */
   private static final double FOLDING_FACTOR = 1.5;
@@ -36,6 +39,13 @@ record TokenBounds(JsonNode analysis) {
           boundChain(
               parameters, resolveComponent("tokenizer", parameters.require("tokenizer")), length);
       case "keyword", "pattern" -> boundTokenizer(analyzer, length);
+      case "thai" -> {
+        // Each repetition mark becomes a copy of the word before it.
+        double wordBytes = Math.min(length, MAX_THAI_WORD_LENGTH) * BYTES_PER_CHARACTER;
+        yield new TokenBound(1, wordBytes, wordBytes)
+            .growTokens(FOLDING_FACTOR, 0)
+            .copyTokens(length);
+      }
       // These lowercase and stem words, or make bigrams of them.
       default -> boundWords(parameters, length).growTokens(2, MAX_ADDED_STEM_BYTES);
     };
@@ -195,11 +205,13 @@ record TokenBounds(JsonNode analysis) {
         reference.isTextual() ? analysis.path(section).path(name) : reference, name);
   }
 
-  private static Component createComponent(JsonNode definition, String defaultType) {
+  private Component createComponent(JsonNode definition, String defaultType) {
     JsonOptions parameters =
         new JsonOptions(
             "index.analysis",
-            definition.isMissingNode() ? Json.MAPPER.createObjectNode() : definition,
+            definition.isMissingNode()
+                ? Json.MAPPER.createObjectNode()
+                : ListParameters.splitStrings(definition, analysisVersion),
             ErrorType.ILLEGAL_ARGUMENT);
     return new Component(parameters.getString("type", defaultType), parameters);
   }

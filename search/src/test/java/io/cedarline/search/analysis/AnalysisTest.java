@@ -44,6 +44,13 @@ class AnalysisTest {
           {'type': 'stop', 'ignore_case': true} | IT desk      | desk1      | IT0 desk1
           {'type': 'stop', 'ignore_case': true, 'stopwords': '_english_'} | IT desk | desk1 | desk1
           {'type': 'dictionary_decompounder', 'word_list': ['Top']} | laptop | laptop0 top0 | laptop0
+          {'type': 'stop', 'stopwords': ' oak ,,_english_,'} | a oak desk | a0 oak1 desk2 | desk2
+          {'type': 'stop', 'stopwords': ['1,5']} | 1,5 5 | 51 | 51
+          {'type': 'keep', 'keep_words': '1,5'}  | 1,5 5 | 1,50 | 51
+          {'type': 'keyword_marker', 'keywords': 'oaks,elms'}, 'stemmer' | oaks | oak0 | oaks0
+          {'type': 'stemmer_override', 'rules': 'oak=>o,elm=>e'} | oak elm | oak0 e1 | o0 e1
+          {'type': 'dictionary_decompounder', 'word_list': 'lap,top'} | laptop | laptop0 | laptop0 lap0 top0
+          {'type': 'word_delimiter_graph', 'protected_words': 'a4,a5'} | a4 | a0 41 | a40
           """)
   void indexKeepsTheTokensOfItsAnalysisVersion(
       String filters, String text, String oldTokens, String newTokens) {

@@ -90,6 +90,17 @@ class TokenBoundsTest {
     }
   }
 
+  @Test
+  void thaiRepetitionMarksStayWithinTheBound() throws IOException {
+    String definition = "{'analysis': {'analyzer': {'a': {'type': 'thai'}}}}";
+    IndexAnalyzers analyzers =
+        IndexAnalyzers.of(IndexSettings.parse(TestSchemas.parseJson(definition)));
+
+    for (int wordLength : List.of(1, 500, 1000, 5000)) {
+      checkBound(analyzers, definition, "Ⱥ".repeat(wordLength) + " ๆ".repeat(1000));
+    }
+  }
+
   private static void checkBound(IndexAnalyzers analyzers, String definition, String text)
       throws IOException {
     TokenBound bound = analyzers.boundAnalyzer("a", Math.max(1, text.length()));
