@@ -40,6 +40,7 @@ final class Column {
   private final @Nullable ValueParser parser;
   private final String expectation;
   private final boolean isNumeric;
+  private final boolean isInteger;
 
   Column(ColumnTypes.Field target, ColumnProfile profile, boolean defaultsToPoint) {
     field = target.name();
@@ -47,7 +48,8 @@ final class Column {
     String type = target.type();
     String format = target.format();
     isNumeric = isNumeric(type);
-    if (INTEGER_TYPES.contains(type)) {
+    isInteger = INTEGER_TYPES.contains(type);
+    if (isInteger) {
       parser = restrictToIntegers(profile.selectNumberSpelling(defaultsToPoint));
       expectation = "a whole number, without a unit";
     } else if (DECIMAL_TYPES.contains(type)) {
@@ -134,6 +136,8 @@ final class Column {
       throw createError(cell, "expected " + expectation, "another type");
     } else if (isNumeric && ColumnProfile.hasLeadingZero(text)) {
       throw createError(cell, "but a number would drop the leading zeros", "the type [keyword]");
+    } else if (isInteger && ColumnProfile.isRoundedInteger(text)) {
+      throw createError(cell, "a rounded number that lacks its last digits", "the type [double]");
     }
     if (geoPoint == null) {
       document.set(field, value);

@@ -36,6 +36,17 @@ final class ColumnProfile {
       Pattern.compile("0000-00-00([ T]00:00(:00(\\.0+)?)?Z?)?");
 
   private static final Pattern DECIMAL_COMMA = Pattern.compile("\\d,\\d\\d?(?![\\d,])");
+
+  /** How a spreadsheet saves an integer of 12 or more digits, of which it keeps the first six. */
+  private static final Pattern ROUNDED_INTEGER =
+      Pattern.compile("-?\\d([.,]\\d{1,5})?E\\+(1[1-9]|[2-9]\\d)");
+
+  /** The start of a date, also with a two-digit year or an unknown suffix. */
+  private static final Pattern DATE_PREFIX =
+      Pattern.compile(
+          "(\\d{4}-\\d\\d-\\d\\d|(\\d\\d?/\\d\\d?/|\\d\\d\\.\\d\\d\\.|\\d\\d?-\\p{L}{3}-)(\\d\\d){1,2})($|["
+              + " T])");
+
   private static final int MAX_SAMPLE_COUNT = 100;
 
   private static final Pattern NUMBER_WITH_UNIT =
@@ -45,9 +56,11 @@ final class ColumnProfile {
   private final List<String> samples = new ArrayList<>();
   private final SpellingTally numbers;
   private final SpellingTally dates;
+  private final @Nullable DateStyle customDateStyle;
   private final SpellingTally booleans = new SpellingTally(List.of(BooleanStyle.TRUE_FALSE));
   private long valueCount;
   private long unitCount;
+  private long datePrefixCount;
   private long letterTCount;
   private long letterFCount;
   private boolean hasUnitWithDecimalComma;
@@ -57,6 +70,8 @@ final class ColumnProfile {
   private boolean hasOnlyDigits = true;
   private @Nullable Example firstValue;
   private @Nullable Example firstAmbiguousMarker;
+  private @Nullable Example firstAmbiguousYear;
+  private @Nullable Example firstRoundedInteger;
 
   ColumnProfile(String name, InputOptions options) {
     this.name = name;
@@ -65,8 +80,7 @@ final class ColumnProfile {
             options.numberStyle == null
                 ? List.of(NumberStyle.values())
                 : List.of(options.numberStyle));
-    DateStyle customDateStyle =
-        options.datePattern == null ? null : new DateStyle(options.datePattern);
+    customDateStyle = options.datePattern == null ? null : new DateStyle(options.datePattern);
     dates =
         new SpellingTally(
             customDateStyle == null
@@ -97,6 +111,10 @@ final class ColumnProfile {
 
   static boolean isZeroDate(String text) {
     return text.startsWith("0000") && ZERO_DATE.matcher(text).matches();
+  }
+
+  static boolean isRoundedInteger(String number) {
+    return ROUNDED_INTEGER.matcher(number).matches();
   }
 
   static boolean hasLeadingZero(String number) {
@@ -139,9 +157,18 @@ final class ColumnProfile {
     if (numbers.addValue(value)) {
       hasCode |= hasLeadingZero(text) || LONG_CODE.matcher(text).matches();
       hasComma |= text.contains(",");
+      if (firstRoundedInteger == null && isRoundedInteger(text)) {
+        firstRoundedInteger = value;
+      }
       hasOnlyDigits &= WHOLE_NUMBER.matcher(text).matches();
     }
     dates.addValue(value);
+    datePrefixCount += DATE_PREFIX.matcher(text).lookingAt() ? 1 : 0;
+    if (firstAmbiguousYear == null
+        && customDateStyle != null
+        && customDateStyle.hasAmbiguousCentury(text)) {
+      firstAmbiguousYear = value;
+    }
   }
 
   @Nullable Example getFirstValue() {
@@ -157,6 +184,11 @@ final class ColumnProfile {
   boolean provesDecimalComma() {
     return (numbers.isProven(NumberStyle.COMMA) || hasUnitWithDecimalComma)
         && numbers.getAcceptedCount() + unitCount >= valueCount / 2;
+  }
+
+  /** Returns whether a number has a spelling that only a decimal point explains. */
+  boolean provesDecimalPoint() {
+    return numbers.isProven(NumberStyle.POINT) && numbers.getAcceptedCount() > valueCount / 2;
   }
 
   /** Returns the type for a column that is not mapped, or null if it has no values. */
@@ -182,12 +214,24 @@ final class ColumnProfile {
     } else if (hasType(dates, "dates", warnings)) {
       return "date";
     } else if (!hasCode && hasType(numbers, "numbers", warnings)) {
+      if (firstRoundedInteger != null) {
+        warnings.accept(
+            describeValue(firstRoundedInteger)
+                + ", which a spreadsheet may have rounded; if it is a code, save the column as"
+                + " text");
+      }
       return hasOnlyDigits ? "long" : "double";
     }
     if (unitCount > valueCount / 2) {
       warnings.accept(
           describeValue(firstValue)
               + ", so it is loaded as text; to load numbers, remove the units");
+    } else if (datePrefixCount > valueCount / 2
+        && dates.getAcceptedCount() <= valueCount / 2
+        && customDateStyle == null) {
+      warnings.accept(
+          describeValue(firstValue)
+              + ", so it is loaded as text; to load dates, pass --date-format");
     }
     return "text";
   }
@@ -220,6 +264,12 @@ final class ColumnProfile {
   }
 
   ValueParser selectDateSpelling() {
+    if (firstAmbiguousYear != null) {
+      throw Messages.createFileError(
+          firstAmbiguousYear.line(),
+          "column [%s] has %s, whose century is ambiguous; save the dates with four-digit years"
+              .formatted(name, Messages.quoteValue(firstAmbiguousYear.text())));
+    }
     return dates.selectParser(name);
   }
 

@@ -13,11 +13,16 @@ import java.util.function.Consumer;
 
 /** Decides the field and the type of each column of a CSV file, and converts the cells by them. */
 final class CsvColumns {
+  private static final String LIST_REASON =
+      "have values like \"10,20\", which can be numbers or lists because another column has a"
+          + " decimal point";
+
   private final InputOptions options;
   private final Cells header;
   private final int idColumn;
   private final List<ColumnProfile> profiles;
   private final boolean defaultsToPoint;
+  private final String delimiter;
   private final Map<Integer, Column> columns = new LinkedHashMap<>();
 
   /** The {@code profiles} are complete. */
@@ -31,6 +36,7 @@ final class CsvColumns {
     this.header = header;
     this.idColumn = idColumn;
     this.profiles = profiles;
+    this.delimiter = delimiter;
     // Where the comma separates decimals, most spreadsheets use another delimiter.
     defaultsToPoint =
         delimiter.equals(",") && profiles.stream().noneMatch(ColumnProfile::provesDecimalComma);
@@ -97,6 +103,11 @@ final class CsvColumns {
           }
           if (mappings.findType(field.name()) == null && namesByPath.containsKey(field.name())) {
             newFields.addField(field.name(), field.type(), profiles.get(i).getSamples());
+            if (field.type().equals("double")
+                && mayHoldLists(profiles.get(i))
+                && !mappings.findDynamicRule(field.name()).equals("false")) {
+              newFields.requireDecision(LIST_REASON, field.name());
+            }
           }
         });
     Map<String, ObjectNode> definitions = newFields.completeDefinitions(namesByPath.keySet());
@@ -109,6 +120,14 @@ final class CsvColumns {
               .formatted(options.datePattern));
     }
     return definitions;
+  }
+
+  /** Semicolons as delimiters are evidence of a decimal comma, whatever other columns have. */
+  private boolean mayHoldLists(ColumnProfile profile) {
+    return !delimiter.equals(";")
+        && profile.provesDecimalComma()
+        && !profile.provesDecimalPoint()
+        && profiles.stream().anyMatch(ColumnProfile::provesDecimalPoint);
   }
 
   /** Returns the name of each column with values, by its path. Throws if two share a path. */

@@ -57,6 +57,15 @@ final class DateStyle implements Spelling {
   private static final Pattern UNAMBIGUOUS_ABBREVIATION =
       Pattern.compile("UTC|GMT|(P|M|E|AK|AE|AC|AW|NZ)[SD]T|[WCE]ES?T|MSK|JST|KST|HKT|SGT|HST");
 
+  /** The end of a range such as 10:00-12:00 has the syntax of an offset. */
+  private static final Pattern TIME_RANGE = Pattern.compile(" \\d\\d?:\\d\\d ?-\\d\\d:\\d\\d$");
+
+  private static final Pattern OFFSET_LETTER = Pattern.compile("[XxZzV]");
+  private static final Pattern TWO_DIGIT_YEAR = Pattern.compile("(?<![yu])(yy|uu)(?![yu])");
+
+  /** Spreadsheets read the years 50 to 99 as 19xx, and {@code java.time} as 20xx. */
+  private static final Pattern AMBIGUOUS_YEAR = Pattern.compile("20[5-9]\\d-");
+
   private final String pattern;
   private final Format format;
 
@@ -70,7 +79,7 @@ final class DateStyle implements Spelling {
             .optionalStart()
             .appendPattern("['T'][ ]H:mm[:ss]")
             .appendFraction(ChronoField.NANO_OF_SECOND, 0, 9, true)
-            .appendPattern("[XXX][X]")
+            .appendPattern("[XXXXX][X][ XXX][ XX][' UTC']")
             .optionalEnd()
             .parseDefaulting(ChronoField.ERA, 1)
             .toFormatter(Locale.ENGLISH)
@@ -94,6 +103,9 @@ final class DateStyle implements Spelling {
     if (zone == null) {
       return TextNode.valueOf(ISO_LOCAL_DATE_TIME.format(date.atTime(time)));
     }
+    if (TIME_RANGE.matcher(text).find() && !OFFSET_LETTER.matcher(pattern).find()) {
+      return null;
+    }
     ZoneOffset offset = parsed.query(TemporalQueries.offset());
     if (offset == null) {
       offset = findOffset(date.atTime(time), zone, text.toUpperCase(Locale.ROOT));
@@ -105,6 +117,13 @@ final class DateStyle implements Spelling {
     return offset == null
         ? null
         : TextNode.valueOf(ISO_OFFSET_DATE_TIME.format(date.atTime(time).atOffset(offset)));
+  }
+
+  /** Returns whether {@code text} is a date with a two-digit year from 50 to 99. */
+  boolean hasAmbiguousCentury(String text) {
+    return TWO_DIGIT_YEAR.matcher(pattern).find()
+        && parseValue(text) instanceof TextNode date
+        && AMBIGUOUS_YEAR.matcher(date.asText()).lookingAt();
   }
 
   /** A pattern such as {@code hh:mm} without {@code a} has such fields, but resolves no time. */

@@ -1,6 +1,7 @@
 package io.cedarline.cli.input;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.cedarline.search.date.DateFormat;
 import java.util.regex.Pattern;
 
 /** The classes of JSON values that dynamic mapping or a conversion tells apart. */
@@ -22,10 +23,13 @@ enum JsonKind {
       Pattern.compile("[+-]?(\\d++\\.?\\d*+|\\.\\d++)([eE][+-]?\\d++)?");
   private static final Pattern WHOLE_NUMBER = Pattern.compile("[+-]?\\d++");
 
-  /** The dates that dynamic mapping detects by default. */
+  /** The syntax of the dates that dynamic mapping detects by default. */
   private static final Pattern DYNAMIC_DATE =
       Pattern.compile(
           "\\d{4}(-(0[1-9]|1[0-2])(-[0-3]\\d(T.*)?)?|/[01]\\d/[0-3]\\d( \\d\\d:\\d\\d:\\d\\d)?)");
+
+  private static final DateFormat DYNAMIC_DATE_FORMAT =
+      DateFormat.of("strict_date_optional_time||yyyy/MM/dd HH:mm:ss||yyyy/MM/dd");
 
   private final String type;
 
@@ -51,7 +55,9 @@ enum JsonKind {
     } else if (ColumnProfile.isZeroDate(text)) {
       return ZERO_DATE;
     } else if (!NUMBER.matcher(text).matches()) {
-      return DYNAMIC_DATE.matcher(text).matches() ? DATE : TEXT;
+      return DYNAMIC_DATE.matcher(text).matches() && DYNAMIC_DATE_FORMAT.tryParse(text).isPresent()
+          ? DATE
+          : TEXT;
     } else if (ColumnProfile.hasLeadingZero(text)) {
       return CODE;
     }

@@ -207,6 +207,11 @@ final class NdjsonSource implements RowSource {
       if (idField.equals(Row.ID)) {
         object.remove(Row.ID);
         isChanged = true;
+      } else if (document.has(Row.ID)) {
+        return new Row.Rejected(
+            line.number(),
+            "the document has [_id] as well as --id-field [%s]; omit that option, or remove [_id], as jq -c 'del(._id)' does"
+                .formatted(idField));
       }
     }
     return new Row.Write(

@@ -22,7 +22,7 @@ enum NumberStyle implements Spelling {
   NumberStyle(char decimalSeparator, char groupSeparator) {
     pattern =
         Pattern.compile(
-            "(?<sign>[-\u2212]?)(?=[%1$s]?\\d)(?<whole>\\d*|[1-9]\\d{0,2}(?:[%2$s '\u2019]\\d{3})+)(?:[%1$s](?<fraction>\\d+))?(?<exponent>[eE][-+]?\\d{1,2})?"
+            "(?<sign>[-\u2212]?)(?=[%1$s]?\\d)(?<whole>\\d*|[1-9]\\d{0,2}(?:[%2$s '\u2019]\\d{3})+)(?:[%1$s](?<fraction>\\d+))?(?<exponent>[eE](?:[-+]?\\d{1,2}|-\\d{3}))?"
                 .formatted(decimalSeparator, groupSeparator));
   }
 

@@ -133,4 +133,91 @@ class ExportValuesTest extends InputFixture {
     assertThat(readContent(content, "--decimal-separator", "comma").getFirst())
         .contains("'mileage':45000");
   }
+
+  @Test
+  void reportsAnIntegerThatASpreadsheetRounded() throws IOException {
+    mappings = "{'properties':{'barcode':{'type':'long'}}}";
+    assertThat(readContent("barcode;code~4,00638E+12;4E+12~1e+11;1~1,23456789012E+11;2~1E+05;3"))
+        .endsWith(
+            "index {} {'barcode':100000000000,'code':1}",
+            "index {} {'barcode':123456789012,'code':2}",
+            "index {} {'barcode':100000,'code':3}")
+        .first()
+        .asString()
+        .contains("line 2", "[barcode]", "rounded");
+    assertThat(warnings).singleElement().asString().contains("[code]", "rounded");
+  }
+
+  @Test
+  void asksWhetherACommaBesideADecimalPointSeparatesAList() throws IOException {
+    String content = "tags,price~'10,20',19.99~30,5";
+    assertThatThrownBy(() -> readContent(content))
+        .hasMessageContainingAll("[tags]", "lists", "--mappings");
+    assertThat(readContent("price;lat~10,20;52.5"))
+        .containsExactly("index {} {'price':10.2,'lat':52.5}");
+    mappings = "{'properties':{'tags':{'type':'keyword'}}}";
+    assertThat(readContent(content)).startsWith("index {} {'tags':'10,20','price':19.99}");
+    mappings = "{'properties':{'tags':{'type':'double'}}}";
+    assertThat(readContent(content)).startsWith("index {} {'tags':10.2,'price':19.99}");
+  }
+
+  @Test
+  void readsAnExponentWithThreeDigits() throws IOException {
+    assertThat(readContent("p~1.5e-300")).containsExactly("index {} {'p':1.5E-300}");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      textBlock =
+          """
+          2024-01-31 10:30:00.5 UTC,      2024-01-31T10:30:00.5
+          2024-01-31 10:30:00.000 +0530,  2024-01-31T10:30:00+05:30
+          2024-01-31 10:30:00 -05:00,     2024-01-31T10:30:00-05:00
+          0001-01-01 12:00:00+00:53:28,   0001-01-01T12:00:00+00:53:28
+          2024-01-31T10:30-05:00,         2024-01-31T10:30:00-05:00
+          """)
+  void readsTheOffsetOfATime(String cell, String expected) throws IOException {
+    assertThat(readContent("at~" + cell)).containsExactly("index {} {'at':'" + expected + "'}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"31.01.2024 10:00-12:00", "2024-01-31 9:00 -11:30"})
+  void aTimeRangeIsNotAnOffset(String cell) throws IOException {
+    assertThat(readContent("at~" + cell)).containsExactly("index {} {'at':'" + cell + "'}");
+    assertThat(warnings).singleElement().asString().contains("[at]", "--date-format");
+    assertThat(readContent("at~2024-01-31 10:00-05:00", "--date-format", "yyyy-MM-dd HH:mmXXX"))
+        .containsExactly("index {} {'at':'2024-01-31T10:00:00-05:00'}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1/31/24", "31-Jan-24", "31.01.24 10:30", "2024-01-31 10:30:00 PST"})
+  void warnsAboutDatesThatAreLoadedAsText(String cell) throws IOException {
+    readContent("at,version,ip~" + cell + ",1.2.30,10.10.10.1");
+    assertThat(warnings).singleElement().asString().contains("[at]", "--date-format");
+  }
+
+  @Test
+  void stopsAtATwoDigitYearThatCanBeInEitherCentury() throws IOException {
+    assertThat(readContent("at,note~1/31/24,a~1/31/49,1/31/85", "--date-format", "M/d/yy"))
+        .endsWith("index {} {'at':'2049-01-31','note':'1/31/85'}");
+    assertThat(readContent("at~1/31/2085", "--date-format", "M/d/yyyy"))
+        .containsExactly("index {} {'at':'2085-01-31'}");
+    assertThatThrownBy(() -> readContent("at~1/31/24~1/31/85", "--date-format", "M/d/yy"))
+        .hasMessageContainingAll("line 3", "[at]", "century", "No row was written");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"2024-01-00", "2024-02-31", "2024-01-31TBD", "2024/00/00"})
+  void anInvalidFirstDateDoesNotDecideTheTypeOfAJsonField(String value) throws IOException {
+    readContent("{'at':['" + value + "','2024-01-31','2024-02-01']}");
+    assertThat(newFields).hasToString("{at=date}");
+  }
+
+  @Test
+  void namesBothIdsOfADocument() throws IOException {
+    assertThat(readContent("{'_id':{'$oid':'65b9f0'},'sku':'A'}", "--id-field", "sku"))
+        .singleElement()
+        .asString()
+        .contains("line 1", "[_id]", "--id-field [sku]");
+  }
 }
