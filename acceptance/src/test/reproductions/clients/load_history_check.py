@@ -62,10 +62,11 @@ def load_versions(cluster: Cluster, name: str, deadline: float) -> collections.C
             exit_codes[load.returncode] += 1
             options = ["--restart"] if "has changed since" in output else []
             if advice := re.search(r"load \[(.*)] instead", output):
-                line_count = len(Path(advice[1]).read_text().splitlines())
+                source = Path(advice[1])
+                line_count = len(source.read_text().splitlines())
                 assert line_count == len(format_lines(name, new_prices))
             if source == file and "--allow-duplicates" in output:
-                # A new row may equal an old one, and only this script knows which rows are new.
+                # Another load is unfinished, so this one has compared no rows.
                 source = file.with_stem("added")
                 source.write_text("\n".join(format_lines(name, new_prices)))
             if source != file:
