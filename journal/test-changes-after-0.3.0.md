@@ -89,7 +89,7 @@ The readers found these faults:
 
 - LoadIdentityIT: the tests of the deleted guesses (paths, links, id logs, legacy lookups) are replaced by tests of the refusals, with the same triggers (copy, move, link, respelling, retyping, reordering, restore, 0.2.0 checkpoints) and exact feed contents. Five tests are unchanged. A 0.2.0 row in flight with other bytes now needs --uncertain-rows. aResumedLoadKeepsItsConversionsInAnIndexThatHasBecomeStrict and anIndexWithTemplatesIsLoadedIfMappingsAreForbidden are deleted: an unmapped column under a template is now refused (LoadTypesIT).
 - LoadSequenceIT: same seeds and step count, new model, and three more kinds of step. It predicts every refusal, exit code, event and the number of ids. Its keyword template is an explicit keyword, and 02134 is 2134, because both are now refused.
-- LoadIT: two tests assert the refusal instead of an incremental --restart. Deleted: two on templates (ported by load-types), two that load unmapped columns under a template, and one on ids by path.
+- LoadIT: two tests assert the refusal instead of an incremental --restart. Deleted: two on templates (now in LoadTypesIT), two that load unmapped columns under a template, and one on ids by path.
 - 20 scripts clients/load_{doubles_*,rereads_*,lookup_*,skips_correction_of_misread_dates} keep their triggers and final counts; load_new_rows follows a refusal's advice, and accepts no other failure. load_doubles_codes_after_rollover makes its first load with 0.3.0. load_rereads_* also counts searches.
 - load_{derives_ids_*,merges_file_*,skips_corrected_rows,skips_respelled_rows,skips_file_*,skips_linked_*,skips_row_that_*,skips_rows_of_*}: same expected counts, reached with --append --allow-duplicates. load_doubles_rows_without_state_after_new_option expects exit 1 for the new option. load_counts_refused_rows_as_unchanged adds --append.
 - load_history_check.py: same faults and checker; after the refusal it checks the number of new rows and loads them. upgrade_with_unfinished_work.py: expects the refusal, then finishes with the earlier command; same counts.
