@@ -32,7 +32,9 @@ def count_dropped_writes(url: str, prefix: str, alias_count: int) -> int:
     for alias in aliases:
         headers = {"Idempotency-Key": create_uuid7()}
         path = f"/_doc/{alias}"
-        send_request(url, "PUT", f"/{old_index}{path}", {"price": 1}, headers)
+        response = send_request(url, "PUT", f"/{old_index}{path}", {"price": 1}, headers)
+        if response[0] != 201:
+            raise RuntimeError(f"PUT /{old_index}{path}: {response}")
         response = send_request(url, "PUT", f"/{alias}{path}", {"price": 1}, headers)
         if is_ambiguous(response):
             headers = {"Idempotency-Key": create_uuid7()}
