@@ -3,6 +3,7 @@ package io.cedarline.acceptance;
 import static io.cedarline.acceptance.fixture.ApiAssertions.assertError;
 import static io.cedarline.acceptance.fixture.ApiAssertions.assertFields;
 import static io.cedarline.acceptance.fixture.ApiAssertions.assertStatus;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -13,6 +14,7 @@ import io.cedarline.client.http.ApiResponse;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -195,6 +197,25 @@ class DocumentApiIT {
     assertCountOnEveryNode("manual", 2);
     assertStatus(send("POST", "/automatic/_doc?refresh=wait_for", "{}"), 201);
     assertCountOnEveryNode("automatic", 1);
+  }
+
+  @Test
+  void aPartialResendRefreshesTheItemsThatWereSavedEarlier() throws Exception {
+    cluster.createIndex(
+        "resent", "{\"settings\":{\"number_of_shards\":1,\"refresh_interval\":\"-1\"}}");
+    ApiClient client = cluster.getClient();
+    Map<String, String> headers = Map.of("Idempotency-Key", "k");
+    String item = "{\"index\":{}}\n{}\n";
+    assertStatus(
+        client.send("POST", "/resent/_bulk", item.repeat(2).getBytes(UTF_8), headers), 200);
+
+    ApiResponse resend =
+        client.send("POST", "/resent/_bulk?refresh", item.getBytes(UTF_8), headers);
+
+    assertCountOnEveryNode("resent", 2);
+    assertFields(
+        assertStatus(resend, 200).at("/items/0/index/error/earlier_result"),
+        "{\"forced_refresh\":true}");
   }
 
   private static void assertCountOnEveryNode(String index, int expected) throws IOException {

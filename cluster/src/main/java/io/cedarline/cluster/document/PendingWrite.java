@@ -93,8 +93,11 @@ final class PendingWrite implements ShardBatches.Part<ClientMutation, WriteOutco
         || type.equals(StoredOutcomes.GENERATED_KEY_EXPIRED);
   }
 
+  /** Returns whether this request, or an earlier one with the same key, saved the write. */
   boolean isSaved() {
-    return outcome instanceof WriteOutcome.Saved;
+    return outcome instanceof WriteOutcome.Saved
+        || (outcome instanceof WriteOutcome.Repeated repeated
+            && repeated.earlierOutcome() instanceof WriteOutcome.Saved);
   }
 
   boolean returnsSource() {

@@ -96,20 +96,25 @@ final class DocumentJson {
           json.writeBooleanField("key_unchecked", true);
         }
       }
-      case WriteOutcome.Repeated repeated -> writeRepetition(json, result, repeated, filter);
+      case WriteOutcome.Repeated repeated ->
+          writeRepetition(json, result, repeated, refresh, filter);
       case WriteOutcome.Deferred deferred -> throw createUnresolvedError(deferred);
     }
   }
 
   /** The result is part of the error, where the typed official clients keep unknown fields. */
   private static void writeRepetition(
-      JsonGenerator json, WriteResult result, WriteOutcome.Repeated repeated, SourceFilter filter)
+      JsonGenerator json,
+      WriteResult result,
+      WriteOutcome.Repeated repeated,
+      RefreshPolicy refresh,
+      SourceFilter filter)
       throws IOException {
     json.writeObjectFieldStart("error");
     json.writeStringField("type", WriteOutcome.Repeated.TYPE.name());
     json.writeStringField("reason", repeated.toException().getReason());
     json.writeObjectFieldStart("earlier_result");
-    writeResult(json, result.withOutcome(repeated.earlierOutcome()), RefreshPolicy.NONE, filter);
+    writeResult(json, result.withOutcome(repeated.earlierOutcome()), refresh, filter);
     json.writeNumberField("status", getStatus(repeated.earlierOutcome()));
     json.writeEndObject();
     json.writeEndObject();
