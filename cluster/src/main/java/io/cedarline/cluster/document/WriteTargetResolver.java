@@ -96,12 +96,8 @@ final class WriteTargetResolver {
   private CompletableFuture<WriteTarget> resolveLocally(
       TargetName target, Creation creation, Runnable credentialCheck, Deadline deadline) {
     AtomicReference<ClusterState> lookupState = new AtomicReference<>();
-    return findState(target, creation, credentialCheck, deadline, lookupState::set)
-        .thenCompose(
-            state ->
-                fences
-                    .awaitWriteHandover(state, target.name, deadline)
-                    .thenApply(_ -> createResolvedTarget(state, target.name)))
+    return findFencedState(target, creation, credentialCheck, deadline, lookupState::set)
+        .thenApply(state -> createResolvedTarget(state, target.name))
         .exceptionally(
             failure ->
                 createRefusingTarget(
@@ -138,6 +134,24 @@ final class WriteTargetResolver {
     boolean isFencePending = state.hasPendingChange(change -> change.redirectsWrites(name));
     return createTarget(
         state, name, formerIndex, new WriteTarget.Refusal(error, isFencePending, false));
+  }
+
+  /** Resolves again after a pending deletion, whose completion raises the key time floor. */
+  private CompletableFuture<ClusterState> findFencedState(
+      TargetName target,
+      Creation creation,
+      Runnable credentialCheck,
+      Deadline deadline,
+      Consumer<ClusterState> lookupListener) {
+    return findState(target, creation, credentialCheck, deadline, lookupListener)
+        .thenCompose(
+            state -> fences.awaitWriteHandover(state, target.name, deadline).thenApply(_ -> state))
+        .thenCompose(
+            state ->
+                state.pendingFences().values().stream()
+                        .anyMatch(fence -> fence.deletesWriteIndexOf(target.name))
+                    ? findFencedState(target, creation, credentialCheck, deadline, lookupListener)
+                    : CompletableFuture.completedFuture(state));
   }
 
   private CompletableFuture<ClusterState> findState(

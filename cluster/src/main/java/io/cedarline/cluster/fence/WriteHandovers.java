@@ -22,7 +22,8 @@ import java.util.concurrent.Future;
 /**
  * Delays writes to the new write index of a name until the former one has logged its fence, so that
  * two indices never accept writes under one name. It logs the fence itself, because writes need
- * neither the metadata leader nor the end of search leases. Thread-safe.
+ * neither the metadata leader nor the end of search leases. A deletion must be complete, because
+ * only then does the name's key time floor cover all keys of the deleted index. Thread-safe.
  */
 final class WriteHandovers {
   private static final Duration LOG_TIMEOUT = Duration.ofSeconds(5);
@@ -54,7 +55,11 @@ final class WriteHandovers {
                         && IndexNames.resolveForWrite(state, name).uuid().equals(indexUuid))) {
                   handovers.add(
                       waiter.waitUntil(
-                          () -> pollFence(indexUuid, change.stateVersion()), deadline));
+                          () ->
+                              fence.deletedIndex() == null
+                                  ? pollFence(indexUuid, change.stateVersion())
+                                  : !metadata.getState().pendingFences().containsKey(indexUuid),
+                          deadline));
                 }
               }
             });

@@ -10,6 +10,7 @@ import io.cedarline.cluster.state.WriteHistory.FormerIndex;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -73,7 +74,7 @@ record WriteHistoryPlanner(ClusterState before, ClusterState after, long epochMi
         .ifPresent(current -> candidates.removeIf(former -> isReplacedBy(former, current)));
 
     List<FormerIndex> retained = new ArrayList<>();
-    long keyTimeFloor = history.keyTimeFloor();
+    long keyTimeFloor = Math.max(history.keyTimeFloor(), completesDeletion(name) ? epochMillis : 0);
     for (FormerIndex former : candidates) {
       IndexMetadata index = indicesByUuid.get(former.uuid());
       if (index != null && index.retainsOutcomes(former.ageMillis())) {
@@ -92,6 +93,24 @@ record WriteHistoryPlanner(ClusterState before, ClusterState after, long epochMi
     return retained.isEmpty() && beginsRestore(name) && !wasAlias(name, history)
         ? new WriteHistory(List.of(), 0, false, hadConsumers(name))
         : new WriteHistory(retained, keyTimeFloor, isRemovedAlias, hadConsumers(name));
+  }
+
+  /**
+   * A deleted index saves keys of {@code name} until its fence is complete. As in {@link
+   * #isReplacedBy}, a restore of that index must apply their retries.
+   */
+  private boolean completesDeletion(String name) {
+    return before.pendingFences().values().stream()
+        .filter(fence -> fence.deletesWriteIndexOf(name))
+        .map(fence -> Objects.requireNonNull(fence.deletedIndex()))
+        .filter(
+            deleted ->
+                findWriteIndex(after, name).filter(index -> index.supersedes(deleted)).isEmpty())
+        .anyMatch(
+            deleted -> {
+              PendingFence remaining = after.pendingFences().get(deleted.uuid());
+              return remaining == null || !remaining.deletesWriteIndexOf(name);
+            });
   }
 
   private boolean wasAlias(String name, WriteHistory history) {

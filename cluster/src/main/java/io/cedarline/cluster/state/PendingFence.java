@@ -58,6 +58,12 @@ public record PendingFence(
     changes = List.copyOf(changes);
   }
 
+  /** Returns whether the index is deleted, but may still accept writes to {@code name}. */
+  public boolean deletesWriteIndexOf(String name) {
+    return deletedIndex != null
+        && changes.stream().anyMatch(change -> change.redirectsWrites(name));
+  }
+
   /** Returns the fence that covers all {@link #changes}. */
   public long getVersion() {
     return changes.stream().mapToLong(Change::stateVersion).max().orElseThrow();

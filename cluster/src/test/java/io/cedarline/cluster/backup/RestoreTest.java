@@ -11,6 +11,7 @@ import io.cedarline.cluster.index.CreateIndex;
 import io.cedarline.cluster.metadata.Resolved;
 import io.cedarline.cluster.simulation.SimulatedCluster;
 import io.cedarline.cluster.simulation.TestDocuments;
+import io.cedarline.cluster.state.IndexMetadata;
 import io.cedarline.cluster.state.WriteHistory;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.RoutingHash;
@@ -102,6 +103,35 @@ class RestoreTest {
     cluster.await(node.getBackups().finishRestore(beginRestore("first")));
 
     WriteItem item = TestDocuments.createIndexItem("listings", "a", "{}", key);
+
+    assertThat(TestDocuments.getStatus(cluster.await(TestDocuments.write(node, item))))
+        .isEqualTo(200);
+  }
+
+  @Test
+  void aliasThatMovesFromADeletedSourceToItsRestoreAcceptsEarlierKeys() {
+    UUID source = cluster.createIndex("source", "{\"aliases\": {\"live\": {}}}").uuid();
+    long nowMillis = cluster.getNode(0).getRuntime().getClock().getEpochMillis();
+    String key = IdempotencyKey.generate(nowMillis, new SplittableRandom(1)).text();
+    RestoreSpec spec =
+        new RestoreSpec(
+            "listings",
+            new RestoreSpec.Definition("{}", "{}"),
+            List.of(),
+            0,
+            0,
+            0,
+            null,
+            new IndexMetadata.RestoreSource(source, source, nowMillis));
+    cluster.await(
+        node.getBackups().finishRestore(cluster.await(node.getBackups().beginRestore(spec))));
+    List<AliasAction> replacement =
+        List.of(
+            new AliasAction(AliasAction.Type.ADD, "listings", "live", null, false),
+            new AliasAction(AliasAction.Type.REMOVE_INDEX, "source", "", null, false));
+    cluster.await(node.getIndices().updateAliases(replacement, TIMEOUT));
+
+    WriteItem item = TestDocuments.createIndexItem("live", "a", "{}", key);
 
     assertThat(TestDocuments.getStatus(cluster.await(TestDocuments.write(node, item))))
         .isEqualTo(200);

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cedarline.cluster.ClusterNode;
+import io.cedarline.cluster.document.WriteItem;
+import io.cedarline.cluster.document.WriteResult;
 import io.cedarline.cluster.fence.FenceCommands;
 import io.cedarline.cluster.index.AliasAction;
 import io.cedarline.cluster.index.IndexAdministration;
@@ -18,10 +20,13 @@ import io.cedarline.cluster.state.ClusterState;
 import io.cedarline.cluster.state.Credential;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.shard.event.Origin;
+import io.cedarline.shard.mutation.IdempotencyKey;
 import java.time.Duration;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -80,6 +85,40 @@ class PendingFenceTest {
     cluster.getNetwork().heal();
     cluster.awaitState(state -> state.deletedIndices().containsKey(fixture.indexUuid));
     assertThat(writeDocument(INDEX)).isEqualTo(200);
+  }
+
+  private String createDatedKey() {
+    long nowMillis = cluster.getNode(3).getRuntime().getClock().getEpochMillis();
+    return IdempotencyKey.generate(nowMillis, new SplittableRandom(1)).text();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {INDEX, "current"})
+  void aKeyThatADeletedIndexSavesBeforeItsFenceIsNotAppliedAgain(String name) {
+    List<AliasAction> replacement =
+        List.of(
+            SWITCH.getLast(),
+            new AliasAction(AliasAction.Type.REMOVE_INDEX, INDEX, "", null, false));
+    assertThat(cluster.await(indices.updateAliases(replacement, SHORT_TIMEOUT))).isFalse();
+    List<WriteItem> items =
+        IntStream.range(0, 50)
+            .mapToObj(i -> TestDocuments.createIndexItem(name, "id-" + i, "{}", createDatedKey()))
+            .toList();
+    assertThat(cluster.await(TestDocuments.writeBulk(cluster.getProcess(4), items, null)))
+        .map(TestDocuments::getStatus)
+        .contains(200);
+
+    CompletableFuture<List<WriteResult>> waiting =
+        TestDocuments.writeBulk(coordinator, items, null);
+    cluster.getNetwork().heal();
+
+    assertThat(cluster.await(waiting)).map(TestDocuments::getStatus).containsOnly(422);
+    assertThat(cluster.await(TestDocuments.writeBulk(coordinator, items, null)))
+        .map(TestDocuments::getStatus)
+        .containsOnly(422);
+    WriteItem newWrite = TestDocuments.createIndexItem(name, "id", "{}", createDatedKey());
+    assertThat(TestDocuments.getStatus(cluster.await(TestDocuments.write(coordinator, newWrite))))
+        .isEqualTo(200);
   }
 
   /** A 404 would tell the client that the deletion holds, so it comes only once that is so. */
