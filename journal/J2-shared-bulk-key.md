@@ -36,3 +36,6 @@ Accepting that case is a choice in favour of the documented retry of an item. In
 
 The second option was built, from feature level 3. Its error carries the saved result, so a partial resend loses nothing; see [key-ambiguity.md](key-ambiguity.md).
 An identical bulk remains a retry.
+
+At first, such an item did not count as saved, so `refresh` skipped its shard, and searches missed the write in three of three trials.
+`DocumentApiIT.aPartialResendRefreshesTheItemsThatWereSavedEarlier` tests the correction.

@@ -33,3 +33,22 @@ deleted, so no consumer sees both writes.
 A re-created index now keeps the floor: a refusal for the length of a client's clock error is better than a doubled write. A restore still ends the floor, so
 that lost writes can be retried. `AliasSwitchTest.keyThatPredatesADeletionIsRefusedBeforeAndAfterTheIndexIsCreated` and
 `RestoreTest.restoreOfADeletedIndexAcceptsKeysFromBeforeTheDeletion` test both.
+
+## The floor preceded the fence
+
+A model tester ran nine writers with new UUIDv7 keys on three nodes while their index was deleted, or replaced by `remove_index`, and then retried the acknowledged
+writes. Without any fault, 3 to 11 were applied again in each of six trials. None was in three trials that switched the alias before the deletion.
+The floor was the time of the deletion's command, but the index saves writes until it logs the fence, which a partition can delay without limit.
+
+| Option | Result |
+|---|---|
+| Raise the floor when the deletion completes | Alone, it fails the test's alias case: a retry that waited for the fence keeps the earlier floor. |
+| Also let writes to the name wait for that completion, and resolve again (chosen) | No doubled write in six trials. Each writer's one write in progress gets a 422. Those writes need the metadata leader. |
+| Refuse all dated keys while the deletion is pending | Not built: the advice to use a new key would fail until the completion. |
+| Take the floor from the latest key time that the shards have stored | Not built. It needs a new message, and one key from a wrong clock would block the name. |
+
+A client clock that is 2 s ahead still doubles a write from just before the deletion of the current write index, and one that is 2 s behind
+gets 422 for a new write just after it. Only the last option would end both.
+
+Tests: `PendingFenceTest.aKeyThatADeletedIndexSavesBeforeItsFenceIsNotAppliedAgain`, and
+`RestoreTest.aliasThatMovesFromADeletedSourceToItsRestoreAcceptsEarlierKeys` for the exception.

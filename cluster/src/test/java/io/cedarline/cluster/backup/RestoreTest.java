@@ -110,6 +110,9 @@ class RestoreTest {
 
   @Test
   void aliasThatMovesFromADeletedSourceToItsRestoreAcceptsEarlierKeys() {
+    // Only a name that has a write history can have its floor raised.
+    cluster.createIndex("live", 1);
+    cluster.await(node.getIndices().deleteIndices("live", false, TIMEOUT));
     UUID source = cluster.createIndex("source", "{\"aliases\": {\"live\": {}}}").uuid();
     long nowMillis = cluster.getNode(0).getRuntime().getClock().getEpochMillis();
     String key = IdempotencyKey.generate(nowMillis, new SplittableRandom(1)).text();
