@@ -62,7 +62,7 @@ public final class DiskOverride {
    * timeout}. The command covers a whole node, so by then no other group may need it.
    */
   public void releasePermanentStalls(Duration timeout) {
-    if (findWaitingGroups().stream().anyMatch(this::hasLeader)) {
+    if (findWaitingGroups().stream().anyMatch(this::hasLeader) || hasStallWithoutLostDisk()) {
       // A restarted corrupt voter counts in an election until it reads the damaged bytes again.
       environment.getScheduler().runFor(REPEATED_FAILURE_TIMEOUT);
     }
@@ -85,6 +85,14 @@ public final class DiskOverride {
         machine.getNode().getReplication().trustDisk();
       }
     }
+  }
+
+  private boolean hasStallWithoutLostDisk() {
+    Set<ShardId> waitingGroups = findWaitingGroups();
+    return environment.getReadyMachines().stream()
+        .flatMap(this::streamSuspectVoters)
+        .map(ReplicaStatus::shardId)
+        .anyMatch(shardId -> !hasLeader(shardId) && !waitingGroups.contains(shardId));
   }
 
   private Set<ShardId> findStalledGroups() {
