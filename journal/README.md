@@ -38,6 +38,7 @@ showed, its cause, the fix and its test. A duplicate is named in the title of th
 | [feed-speed](feed-speed.md) | Feed speed |
 | [backlog-at-full-size](backlog-at-full-size.md) | A sink that is down for 21 million events |
 | [feed-start](feed-start.md) | Starting a consumer with a snapshot, or at a time |
+| [first-level-backups](first-level-backups.md) | Restoring a backup that lacks its histories |
 | [first-use](first-use.md) | What a first use found |
 | [format-versions](format-versions.md) | Format versions and upgrades |
 | [fuzzing](fuzzing.md) | Fuzz tests that can fail |
@@ -46,12 +47,20 @@ showed, its cause, the fix and its test. A duplicate is named in the title of th
 | [highlighting-and-expansion](highlighting-and-expansion.md) | Highlighting, and the expansion of prefixes, wildcards and fuzzy terms |
 | [http-server](http-server.md) | The HTTP server and the document API |
 | [indexing-from-the-log](indexing-from-the-log.md) | The indexer reads the log by itself |
+| [inferred-integers](inferred-integers.md) | Fractions in dynamically mapped integers |
 | [java-client](java-client.md) | What the Java client may say about a write |
 | [kafka-lost-markers](kafka-lost-markers.md) | Transaction markers that Kafka loses |
+| [kafka-one-unconfirmed-page](kafka-one-unconfirmed-page.md) | The relay has at most one unconfirmed page |
 | [kafka-relay](kafka-relay.md) | Exactly once into Kafka |
+| [kafka-repair-after-expiry](kafka-repair-after-expiry.md) | Lost Kafka markers whose evidence expires |
+| [key-ambiguity](key-ambiguity.md) | Refusing a key whose meaning is unknown |
 | [live-housekeeping-measurements](live-housekeeping-measurements.md) | What housekeeping costs the clients |
+| [load-content-ids](load-content-ids.md) | Ids from a file's content |
+| [load-export-values](load-export-values.md) | Values that exports made `load` misread |
 | [load-generators](load-generators.md) | Load from several machines |
 | [load-identity](load-identity.md) | The ids of rows without ids |
+| [load-repeats](load-repeats.md) | A second load: pairing rows, empty columns and changed options |
+| [load-types](load-types.md) | The loader's column types |
 | [load](load.md) | Loading a file exactly once |
 | [local-cluster](local-cluster.md) | Many nodes on one machine |
 | [log-store](log-store.md) | The log store: a ring, append-only segments and one record per change |
@@ -87,10 +96,13 @@ showed, its cause, the fix and its test. A duplicate is named in the title of th
 | [replication-messages](replication-messages.md) | Messages per replicated entry |
 | [rest-suite](rest-suite.md) | Running OpenSearch's REST suite |
 | [restart-time](restart-time.md) | Time from a restart to service |
+| [restored-sole-voters](restored-sole-voters.md) | Restored sole voters: evidence that was fetched and then ignored |
 | [result-cache](result-cache.md) | The coordinator's result cache |
 | [retention-without-clocks](retention-without-clocks.md) | Forgetting outcomes without trusting a clock |
+| [retiring-level-1](retiring-level-1.md) | Retiring feature level 1 |
 | [retries-across-aliases](retries-across-aliases.md) | Retries and consumers across an alias switch |
 | [review-findings](review-findings.md) | Review of the data path |
+| [rollover-keeps-parameters](rollover-keeps-parameters.md) | A rollover keeps the parameters that it omits |
 | [row-under-mixed-load](row-under-mixed-load.md) | One row under searches and edits together |
 | [runbook-drills](runbook-drills.md) | Trying the runbook |
 | [search-admission](search-admission.md) | Shedding searches at their coordinator |
@@ -110,20 +122,24 @@ showed, its cause, the fix and its test. A duplicate is named in the title of th
 | [slow-recovery](slow-recovery.md) | Recoveries of 100 seconds |
 | [small-memtables](small-memtables.md) | Sixteen small memtables for one large |
 | [speed-comparison](speed-comparison.md) | The comparison after the speed work |
+| [storage-leads](storage-leads.md) | Three suspected faults in `storage` |
 | [store-per-replica](store-per-replica.md) | A document store per replica |
 | [storefront-benchmark](storefront-benchmark.md) | Measuring the searches that shops send |
 | [storefront-comparison](storefront-comparison.md) | Storefront searches beside OpenSearch, with a holdout mix |
 | [suspect-stalls](suspect-stalls.md) | Stalls of the suspect rule |
 | [tasks](tasks.md) | A task stores its goal and its decisions, not its steps |
+| [test-changes-after-0.3.0](test-changes-after-0.3.0.md) | Tests that changed with the contracts after 0.3.0 |
 | [test-changes](test-changes.md) | Review of changes to fault tests |
 | [third-voter](third-voter.md) | A third voter for `number_of_replicas: 1` |
 | [tls](tls.md) | TLS |
 | [transport](transport.md) | The transport between nodes |
 | [two-voters](two-voters.md) | Old disks in a group of two voters |
+| [unverified-cursors](unverified-cursors.md) | One decision for every cursor that cannot be verified |
 | [validation-before-analysis](validation-before-analysis.md) | Validate without analysing, and make indexing unable to fail |
 | [untried-leads](untried-leads.md) | Possible bugs that nobody has tested |
 | [verification](verification.md) | Black-box verification |
 | [verifying-name-switches](verifying-name-switches.md) | Verifying alias switches and index deletions |
+| [write-admission](write-admission.md) | Writes are admitted at the rate of indexing |
 | [write-hazards](write-hazards.md) | Duplicated and lost writes under default settings |
 | [write-path](write-path.md) | The cost of an edit |
 | [write-routing](write-routing.md) | Leaving a frozen leader without resending to everyone |

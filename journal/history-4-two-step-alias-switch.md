@@ -48,7 +48,7 @@ The floor was the time of the deletion's command, but the index saves writes unt
 | Take the floor from the latest key time that the shards have stored | Not built. It needs a new message, and one key from a wrong clock would block the name. |
 
 A client clock that is 2 s ahead still doubles a write from just before the deletion of the current write index, and one that is 2 s behind
-gets 422 for a new write just after it. Only the last option would end both.
+gets 422 for a new write just after it. Only the last option would end both. This is history-11.
 
 Tests: `PendingFenceTest.aKeyThatADeletedIndexSavesBeforeItsFenceIsNotAppliedAgain`, and
 `RestoreTest.aliasThatMovesFromADeletedSourceToItsRestoreAcceptsEarlierKeys` for the exception.
