@@ -122,6 +122,16 @@ final class CsvColumns {
     return definitions;
   }
 
+  /**
+   * Returns whether some of the rows, without those that prove the comma, would default to a point.
+   */
+  boolean hasInferredDecimalComma() {
+    return options.numberStyle == null
+        && delimiter.equals(",")
+        && !defaultsToPoint
+        && profiles.stream().noneMatch(ColumnProfile::provesDecimalPoint);
+  }
+
   /** Semicolons as delimiters are evidence of a decimal comma, whatever other columns have. */
   private boolean mayHoldLists(ColumnProfile profile) {
     return !delimiter.equals(";")

@@ -140,6 +140,12 @@ final class CsvSource implements RowSource {
   }
 
   @Override
+  public String describeSubsetOptions() {
+    return RowSource.super.describeSubsetOptions()
+        + (columns.hasInferredDecimalComma() ? " plus --decimal-separator comma" : "");
+  }
+
+  @Override
   public boolean needsIds() {
     return idColumn == NO_COLUMN;
   }

@@ -34,4 +34,9 @@ public interface RowSource {
 
   /** Returns what must precede some of the records, for the same options to read them. */
   String formatHeader();
+
+  /** Describes the options with which some of the records are read as in the whole file. */
+  default String describeSubsetOptions() {
+    return "the same options";
+  }
 }

@@ -128,7 +128,7 @@ public final class LoadCommand implements Callable<Integer> {
         recordCompletion(contents, checkpoint.state());
       }
       store.writeCheckpoint(checkpoint);
-      return reportOutcome(checkpoint, rejectedRows.getPath());
+      return reportOutcome(checkpoint, rejectedRows.getPath(), source);
     }
   }
 
@@ -157,7 +157,7 @@ public final class LoadCommand implements Callable<Integer> {
   }
 
   /** Returns the exit code. */
-  private int reportOutcome(Checkpoint checkpoint, Path rejectedRowPath) {
+  private int reportOutcome(Checkpoint checkpoint, Path rejectedRowPath, RowSource source) {
     long rejectedCount = checkpoint.getRecord().rejectedRows();
     // A command with another state directory may have finished the load.
     RowCounts counts =
@@ -166,8 +166,8 @@ public final class LoadCommand implements Callable<Integer> {
             : new RowCounts(0, rowCount - rejectedCount, rejectedCount, 0);
     if (Files.exists(rejectedRowPath)) {
       printResult(
-          "The rejected rows are in [%s]. Correct that file, and load it with the same options and --append."
-              .formatted(rejectedRowPath));
+          "The rejected rows are in [%s]. Correct that file, and load it with %s and --append."
+              .formatted(rejectedRowPath, source.describeSubsetOptions()));
     }
     printResult(
         String.format(

@@ -70,9 +70,10 @@ record RepeatedRowCheck(
                 .toList(),
             isRestart || lines.cardinality() == rowCount
                 ? ""
-                : " To add only the other rows, load [%s] instead, with the same options%s."
+                : " To add only the other rows, load [%s] instead, with %s%s."
                     .formatted(
                         writeOtherRows(lines, contentHash, loadedHashes),
+                        source.describeSubsetOptions(),
                         repeats.hasSurplusRows()
                             ? " and --allow-duplicates, because it has further copies of repeated"
                                 + " rows"

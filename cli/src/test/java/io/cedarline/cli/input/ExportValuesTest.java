@@ -220,4 +220,12 @@ class ExportValuesTest extends InputFixture {
         .asString()
         .contains("line 1", "[_id]", "--id-field [sku]");
   }
+
+  @Test
+  void aSubsetOfTheRowsNeedsTheDecimalCommaThatOtherRowsProved() throws IOException {
+    assertThat(scanFile(writeContent("name,price~a,'12,50'~b,1.200")).describeSubsetOptions())
+        .contains("--decimal-separator comma");
+    assertThat(scanFile(writeContent("name,price~a,12.50~b,1.200")).describeSubsetOptions())
+        .isEqualTo("the same options");
+  }
 }
