@@ -14,6 +14,7 @@ import io.cedarline.common.security.Principal;
 import io.cedarline.common.transport.Lane;
 import io.cedarline.common.transport.Rpc;
 import io.cedarline.common.transport.Transport;
+import io.cedarline.distributedsearch.statistics.EpochRecovery;
 import io.cedarline.metadata.fence.Fences;
 import io.cedarline.metadata.group.MetadataClient;
 import io.cedarline.metadata.state.ClusterState;
@@ -101,6 +102,7 @@ public final class PointInTimeService {
       MetadataClient metadata,
       Fences fences,
       PinnedViews pinnedViews,
+      EpochRecovery epochRecovery,
       SearchClient client,
       Clock clock,
       EventLoop loop) {
@@ -113,7 +115,9 @@ public final class PointInTimeService {
     transport.register(
         OPEN,
         (_, reference) ->
-            CompletableFuture.runAsync(() -> pinnedViews.open(reference), loop)
+            epochRecovery
+                .awaitRecovery(REQUEST_TIMEOUT)
+                .thenRunAsync(() -> pinnedViews.open(reference), loop)
                 .thenApply(_ -> Empty.INSTANCE));
     transport.register(
         POSITION,

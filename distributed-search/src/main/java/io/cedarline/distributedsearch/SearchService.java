@@ -20,6 +20,7 @@ import io.cedarline.common.runtime.NodeRuntime;
 import io.cedarline.common.runtime.WorkerPool;
 import io.cedarline.common.transport.Transport;
 import io.cedarline.distributedsearch.statistics.EpochPublisher;
+import io.cedarline.distributedsearch.statistics.EpochRecovery;
 import io.cedarline.distributedsearch.statistics.StatisticsEpochs;
 import io.cedarline.metadata.fence.Fences;
 import io.cedarline.metadata.group.MetadataClient;
@@ -63,6 +64,7 @@ public final class SearchService {
   private final AtomicLong lastSearchId;
   private final PinnedViews pinnedViews;
   private final StatisticsEpochs epochs;
+  private final EpochRecovery epochRecovery;
   private final EpochPublisher epochPublisher;
   private final PointInTimeService pointsInTime;
   private final SearchPermits permits;
@@ -112,8 +114,10 @@ public final class SearchService {
     pool = new MemoryPool("search memory", memoryBytes);
     leases = new ViewLeases(clock, loop, runtime.createRandom().nextLong());
     epochs = new StatisticsEpochs(runtime, transport, metadata);
+    epochRecovery = new EpochRecovery(transport, metadata, loop, epochs);
     epochPublisher =
-        new EpochPublisher(runtime, transport, metadata, shards, loop, epochs, memoryBytes / 16);
+        new EpochPublisher(
+            runtime, transport, metadata, shards, loop, epochs, epochRecovery, memoryBytes / 16);
     pinnedViews =
         new PinnedViews(
             localNode,
@@ -166,7 +170,8 @@ public final class SearchService {
             detector,
             new UnservedShards(clock, shards::lacksMajority));
     pointsInTime =
-        new PointInTimeService(transport, metadata, fences, pinnedViews, client, clock, loop);
+        new PointInTimeService(
+            transport, metadata, fences, pinnedViews, epochRecovery, client, clock, loop);
     transport.register(ForwardedSearch.RPC, (_, search) -> serveForwardedSearch(search));
   }
 
@@ -376,8 +381,8 @@ public final class SearchService {
    */
   private CompletableFuture<SearchResponse> searchOrCatchUp(
       SearchContext context, List<IndexMetadata> indices) {
-    return epochs
-        .recoverEpochs(context.request())
+    return epochRecovery
+        .awaitRecovery(context.getRemainingTime())
         .thenApply(_ -> indices.stream().map(IndexMetadata::definition).toList())
         .thenCompose(definitions -> searchIndices(assignEpochs(context, definitions), definitions))
         .exceptionallyCompose(

@@ -11,12 +11,16 @@ import io.cedarline.metadata.state.ByQueryState.Checkpoint;
 import io.cedarline.metadata.state.ByQueryState.RequestKey;
 import io.cedarline.metadata.state.ByQueryState.Result;
 import io.cedarline.metadata.state.ClusterState;
+import io.cedarline.metadata.state.IndexMetadata;
 import io.cedarline.metadata.state.Task;
 import io.cedarline.shardhost.write.StoredOutcomes;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -37,8 +41,9 @@ final class ByQueryCommands {
 
   private ByQueryCommands() {}
 
-  /** Changes nothing if a task has the same key. */
-  record StartByQuery(String taskId, Task.Type type, String expression, ByQueryState initial)
+  /** Changes nothing if more than {@code earlierTaskCount} tasks have the same key. */
+  record StartByQuery(
+      String taskId, Task.Type type, String expression, ByQueryState initial, int earlierTaskCount)
       implements MetadataCommand {
     /**
      * A late start is harmless, because it changes no document that was written after the request.
@@ -52,8 +57,7 @@ final class ByQueryCommands {
     public ClusterState apply(ClusterState state, long epochMillis) {
       RequestKey key = initial.requestKey();
       if (key != null
-          && findKeyedTask(state, key.text(), key.requestDigest(), key.restoredIndexUuids())
-              .isPresent()) {
+          && listKeyedTasks(state, key.text(), key.requestDigest()).size() > earlierTaskCount) {
         return state;
       }
       checkAdmission(state, key != null, epochMillis);
@@ -157,12 +161,9 @@ final class ByQueryCommands {
         "writing", Math.min(1, finishedCount / Math.max(1, state.totalCount())), 0, 0);
   }
 
-  /**
-   * Throws a 422 if the task with {@code keyText} has another {@code requestDigest}. Skips a task
-   * that lacks one of {@code restoredIndexUuids}, because the backup may lack its changes.
-   */
-  static Optional<Task> findKeyedTask(
-      ClusterState state, String keyText, String requestDigest, List<UUID> restoredIndexUuids) {
+  /** Lists the oldest first. Throws a 422 if one has another {@code requestDigest}. */
+  static List<Task> listKeyedTasks(ClusterState state, String keyText, String requestDigest) {
+    List<Task> tasks = new ArrayList<>();
     for (Task task : state.tasks().values()) {
       RequestKey key = task.byQuery() == null ? null : task.byQuery().requestKey();
       if (key != null && key.text().equals(keyText)) {
@@ -172,12 +173,31 @@ final class ByQueryCommands {
               "idempotency key [%s] was already used for the different request of task [%s]"
                   .formatted(keyText, task.id()));
         }
-        if (key.restoredIndexUuids().containsAll(restoredIndexUuids)) {
-          return Optional.of(task);
-        }
+        tasks.add(task);
       }
     }
-    return Optional.empty();
+    tasks.sort(Comparator.comparingLong(Task::startMillis));
+    return tasks;
+  }
+
+  /**
+   * Returns those of {@code indices} that were restored to replace an index of {@code keyedTasks},
+   * and so may lack their changes.
+   */
+  static List<IndexMetadata> listReplacements(List<Task> keyedTasks, List<IndexMetadata> indices) {
+    Set<UUID> coveredUuids = new HashSet<>();
+    Set<UUID> missingOriginalUuids = new HashSet<>();
+    for (Task task : keyedTasks) {
+      RequestKey key = Objects.requireNonNull(Objects.requireNonNull(task.byQuery()).requestKey());
+      coveredUuids.addAll(key.indexUuids());
+      missingOriginalUuids.addAll(key.originalUuids());
+    }
+    indices.stream()
+        .filter(index -> coveredUuids.contains(index.uuid()))
+        .forEach(index -> missingOriginalUuids.remove(index.findOriginalUuid()));
+    return indices.stream()
+        .filter(index -> missingOriginalUuids.contains(index.findOriginalUuid()))
+        .toList();
   }
 
   static void checkAdmission(ClusterState state, boolean hasKey, long epochMillis) {

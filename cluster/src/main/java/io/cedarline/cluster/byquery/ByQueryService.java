@@ -31,11 +31,10 @@ import io.cedarline.shardhost.write.StoredOutcomes;
 import io.cedarline.writecoordination.DocumentCoordinator;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,49 +94,49 @@ public final class ByQueryService {
     String taskId = TaskService.generateTaskId(metadata);
     String keyText = request.idempotencyKey();
     String digest = request.computeDigest();
-    Function<ClusterState, Optional<Task>> taskFinder =
+    Function<ClusterState, List<Task>> taskFinder =
         state ->
             keyText == null
-                ? Optional.ofNullable(state.tasks().get(taskId))
-                : ByQueryCommands.findKeyedTask(
-                    state, keyText, digest, resolveRestoredUuids(state, resolver));
+                ? Stream.ofNullable(state.tasks().get(taskId)).toList()
+                : ByQueryCommands.listKeyedTasks(state, keyText, digest);
     return metadata
         .readLatestState(timeout)
         .thenCompose(
             state -> {
               credentialCheck.run();
-              if (taskFinder.apply(state).isPresent()) {
+              List<Task> earlierTasks = taskFinder.apply(state);
+              List<IndexMetadata> indices =
+                  earlierTasks.isEmpty()
+                      ? resolver.apply(state)
+                      : resolveReplacements(earlierTasks, state, resolver);
+              if (!earlierTasks.isEmpty() && indices.isEmpty()) {
                 return CompletableFuture.completedFuture(state);
               }
               ByQueryCommands.checkAdmission(state, keyText != null, clock.getEpochMillis());
-              List<IndexMetadata> indices = resolver.apply(state);
               return createInitialState(
                       request, createRequestKey(keyText, digest, indices), indices, deadline)
                   .thenCompose(
                       initial ->
                           submitStart(
                               new ByQueryCommands.StartByQuery(
-                                  taskId, request.getType(), request.expression(), initial),
+                                  taskId,
+                                  request.getType(),
+                                  request.expression(),
+                                  initial,
+                                  earlierTasks.size()),
                               deadline));
             })
-        .thenApply(state -> taskFinder.apply(state).orElseThrow());
+        .thenApply(state -> taskFinder.apply(state).getLast());
   }
 
-  private static List<UUID> resolveRestoredUuids(
-      ClusterState state, Function<ClusterState, List<IndexMetadata>> resolver) {
+  private static List<IndexMetadata> resolveReplacements(
+      List<Task> tasks, ClusterState state, Function<ClusterState, List<IndexMetadata>> resolver) {
     try {
-      return listRestoredUuids(resolver.apply(state));
+      return ByQueryCommands.listReplacements(tasks, resolver.apply(state));
     } catch (CedarlineException _) {
       // A retry gets its task also after the index's deletion.
       return List.of();
     }
-  }
-
-  private static List<UUID> listRestoredUuids(List<IndexMetadata> indices) {
-    return indices.stream()
-        .filter(index -> index.restoreSource() != null)
-        .map(IndexMetadata::uuid)
-        .toList();
   }
 
   private CompletableFuture<ClusterState> submitStart(
@@ -179,7 +178,8 @@ public final class ByQueryService {
     // The task must outlast a key from a clock that is ahead.
     return new RequestKey(
         text,
-        listRestoredUuids(indices),
+        indices.stream().map(IndexMetadata::uuid).toList(),
+        indices.stream().map(IndexMetadata::findOriginalUuid).toList(),
         digest,
         retentionMillis.orElse(0) + Math.max(0, -ageMillis));
   }

@@ -45,6 +45,7 @@ class ByQueryTest {
     final SimulatedCluster cluster;
     final GuaranteeFixture fixture;
     final SimulatedSink.Topic topic;
+    String expression = INDEX;
 
     Scenario(long seed) {
       cluster = SimulatedCluster.start(seed, 3);
@@ -72,7 +73,7 @@ class ByQueryTest {
         @Nullable String key) {
       ByQueryRequest request =
           new ByQueryRequest(
-              INDEX,
+              expression,
               parseJson("{\"term\":{\"seller\":0}}"),
               operation,
               abortsOnConflict,
@@ -88,7 +89,7 @@ class ByQueryTest {
                   .getByQuery()
                   .startTask(
                       request,
-                      state -> IndexNames.resolveAll(state, INDEX, false),
+                      state -> IndexNames.resolveAll(state, expression, false),
                       () -> {},
                       TIMEOUT))
           .id();
@@ -100,6 +101,21 @@ class ByQueryTest {
       cluster.runFor(Duration.ofSeconds(3));
       assertThat(getState(taskId).result().changedCount()).isEqualTo(BATCH_SIZE);
       return taskId;
+    }
+
+    void restoreEmptyIndex(String name, UUID source) {
+      RestoreSpec spec =
+          new RestoreSpec(
+              name,
+              new RestoreSpec.Definition("{}", "{}"),
+              List.of(),
+              0,
+              0,
+              0,
+              null,
+              new IndexMetadata.RestoreSource(source, source, 1));
+      var backups = fixture.getProcess().getBackups();
+      cluster.await(backups.finishRestore(cluster.await(backups.beginRestore(spec))));
     }
 
     ByQueryState getState(String taskId) {
@@ -256,23 +272,26 @@ class ByQueryTest {
     cluster.await(node.getFeed().deleteConsumer("edits", TIMEOUT));
     cluster.await(node.getIndices().deleteIndices(INDEX, false, TIMEOUT));
     assertThat(scenario.startTask(UPDATE, false, -1, "key")).isEqualTo(firstId);
-    RestoreSpec spec =
-        new RestoreSpec(
-            INDEX,
-            new RestoreSpec.Definition("{}", "{}"),
-            List.of(),
-            0,
-            0,
-            0,
-            null,
-            new IndexMetadata.RestoreSource(source, source, 1));
-    cluster.await(
-        node.getBackups().finishRestore(cluster.await(node.getBackups().beginRestore(spec))));
+    scenario.restoreEmptyIndex(INDEX, source);
 
     String secondId = scenario.startTask(UPDATE, false, -1, "key");
 
     assertThat(secondId).isNotEqualTo(firstId);
     assertThat(scenario.startTask(UPDATE, false, -1, "key")).isEqualTo(secondId);
+  }
+
+  @Test
+  void keyKeepsItsTaskWhenARestoreAddsAMatchingIndex() {
+    Scenario scenario = new Scenario(1);
+    scenario.expression = INDEX + "*";
+    String taskId = scenario.startTask(UPDATE, false, -1, "key");
+    scenario.awaitResult(taskId);
+
+    scenario.restoreEmptyIndex(
+        INDEX + "-copy", scenario.cluster.getState().indices().get(INDEX).uuid());
+    scenario.restoreEmptyIndex(INDEX + "-other", new UUID(1, 2));
+
+    assertThat(scenario.startTask(UPDATE, false, -1, "key")).isEqualTo(taskId);
   }
 
   @Test

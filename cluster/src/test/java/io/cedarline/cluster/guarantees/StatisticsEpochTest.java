@@ -1,6 +1,7 @@
 package io.cedarline.cluster.guarantees;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cedarline.cluster.ClusterNode;
 import io.cedarline.cluster.health.HealthStatus;
@@ -172,6 +173,61 @@ class StatisticsEpochTest {
     assertThat(fetchScoresOfAllNodes()).hasSize(1);
   }
 
+  private String openPointInTime(ClusterNode node, @Nullable String preference) {
+    return cluster
+        .await(
+            node.getSearch()
+                .getPointsInTime()
+                .open(
+                    state -> IndexNames.resolveAll(state, INDEX, false),
+                    Duration.ofMinutes(30),
+                    preference,
+                    false,
+                    Principal.ANONYMOUS))
+        .encode();
+  }
+
+  /** Restarts a node, which no publisher then tells of the epoch. */
+  private SimulatedNode restartWithoutPublishers() {
+    cluster.getNodes().forEach(node -> node.getProcess().getSearch().getEpochPublisher().close());
+    SimulatedNode node = cluster.getNode(5);
+    node.kill();
+    node.start();
+    cluster.awaitStartup();
+    node.getProcess().getSearch().getEpochPublisher().close();
+    cluster.runFor(CHECK_DURATION);
+    return node;
+  }
+
+  @Test
+  void aPointInTimeOnARestartedNodeHasTheEpoch() {
+    createIndex("1h");
+    writeDocuments(0, 60);
+    awaitEpochId();
+    Map<String, Float> scores = fetchScores(cluster.getProcess(0), QUERY);
+    ClusterNode node = restartWithoutPublishers().getProcess();
+
+    String id = openPointInTime(node, "_local");
+
+    assertThat(fetchScores(node, QUERY + ",'pit':{'id':'" + id + "'}")).isEqualTo(scores);
+  }
+
+  @Test
+  void aRestartedNodeRepeatsAFailedRequestForTheEpoch() {
+    createIndex("1h");
+    writeDocuments(0, 60);
+    awaitEpochId();
+    Map<String, Float> scores = fetchScores(cluster.getProcess(0), QUERY);
+    SimulatedNode node = restartWithoutPublishers();
+    cluster.getNetwork().isolate(node.getId());
+    assertThatThrownBy(() -> fetchScores(node.getProcess(), QUERY + ",'timeout':'2s'"))
+        .isInstanceOf(RuntimeException.class);
+    cluster.getNetwork().heal();
+    cluster.runFor(CHECK_DURATION);
+
+    assertThat(fetchScores(node.getProcess(), QUERY)).isEqualTo(scores);
+  }
+
   @Test
   void aNodeThatMissedAnEpochDoesNotAnswerWithAnother() {
     createIndex("1h");
@@ -200,18 +256,7 @@ class StatisticsEpochTest {
     awaitEpochId();
     ClusterNode node = cluster.getProcess(0);
     Map<String, Float> scores = fetchScores(node, QUERY);
-    String id =
-        cluster
-            .await(
-                node.getSearch()
-                    .getPointsInTime()
-                    .open(
-                        state -> IndexNames.resolveAll(state, INDEX, false),
-                        Duration.ofMinutes(30),
-                        null,
-                        false,
-                        Principal.ANONYMOUS))
-            .encode();
+    String id = openPointInTime(node, null);
     writeDocuments(40, 60);
     long epochId = awaitEpochId();
     runTask(

@@ -3,14 +3,11 @@ package io.cedarline.distributedsearch.statistics;
 import io.cedarline.common.codec.BinaryReader;
 import io.cedarline.common.codec.BinaryWriter;
 import io.cedarline.common.codec.Codec;
-import io.cedarline.common.codec.Empty;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.common.runtime.Clock;
-import io.cedarline.common.runtime.FeatureLevel;
-import io.cedarline.common.runtime.Futures;
 import io.cedarline.common.runtime.NodeRuntime;
 import io.cedarline.common.runtime.WorkerPool;
 import io.cedarline.common.transport.Lane;
@@ -33,7 +30,6 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -63,19 +59,6 @@ public final class StatisticsEpochs {
           Lane.COPY,
           new Codec<>(EpochKey::write, EpochKey::read),
           StatisticsCollector.BYTES_CODEC);
-
-  /** Yields the node's active epochs. */
-  private static final Rpc<Empty, List<EpochKey>> LIST =
-      new Rpc<>(
-          "search.statistics.list",
-          Lane.COPY,
-          Empty.CODEC,
-          new Codec<EpochKey>(EpochKey::write, EpochKey::read).toListCodec());
-
-  private static final Duration LIST_TIMEOUT = Duration.ofSeconds(1);
-
-  /** By then, the publishers have offered their epochs to a new process. */
-  private static final Duration STARTUP_DURATION = Duration.ofMinutes(5);
 
   static final ErrorType UNAVAILABLE = new ErrorType(503, "no_shard_available_action_exception");
 
@@ -115,24 +98,12 @@ public final class StatisticsEpochs {
   private final Map<EpochKey, Long> downloadStartNanos = new ConcurrentHashMap<>();
 
   private final AtomicInteger nextSourceIndex = new AtomicInteger();
-  private final long creationNanos;
-  private final AtomicBoolean recoverySourceChosen = new AtomicBoolean();
-  private final AtomicBoolean recoveryStarted = new AtomicBoolean();
-  private final CompletableFuture<Empty> recovery = new CompletableFuture<>();
 
   /** Registers its handlers with {@code transport}. */
   public StatisticsEpochs(NodeRuntime runtime, Transport transport, MetadataClient metadata) {
     this.transport = transport;
     this.metadata = metadata;
     clock = runtime.getClock();
-    creationNanos = clock.getNanoTime();
-    transport.register(
-        LIST,
-        (_, _) ->
-            CompletableFuture.completedFuture(
-                activeEpochs.keySet().stream()
-                    .map(index -> new EpochKey(index, getActiveId(index)))
-                    .toList()));
     codecThreads = runtime.getExecutor(WorkerPool.PREFETCH);
     transport.register(OFFER, this::acceptOffer);
     transport.register(
@@ -155,52 +126,10 @@ public final class StatisticsEpochs {
         : active.epoch;
   }
 
-  /**
-   * Completes once this process has the epochs from before its start, if {@code request} needs
-   * them. It could otherwise score the second page of a search without the epoch of the first.
-   */
-  public CompletableFuture<Empty> recoverEpochs(SearchRequest request) {
-    if (recovery.isDone()
-        || (request.findScoreClause() < 0 && !request.trackScores() && request.minScore() == null)
-        || (request.size() == 0 && request.minScore() == null)
-        || clock.getNanoTime() - creationNanos > STARTUP_DURATION.toNanos()
-        || metadata.getState().featureLevel() < FeatureLevel.THIRD) {
-      return CompletableFuture.completedFuture(Empty.INSTANCE);
-    }
-    if (!recoveryStarted.getAndSet(true)) {
-
-      CompletableFuture<?> _ =
-          Futures.collectAll(
-                  listLiveNodes().stream()
-                      .filter(node -> !node.equals(transport.getLocalNode()))
-                      .map(
-                          node ->
-                              copyEpochs(node)
-                                  .thenAccept(
-                                      ids -> {
-                                        if (!ids.isEmpty()) {
-                                          recovery.complete(Empty.INSTANCE);
-                                        }
-                                      }))
-                      .toList())
-              .whenComplete((_, _) -> recovery.complete(Empty.INSTANCE));
-    }
-    return recovery;
-  }
-
-  /** Copies the epochs of {@code source} if it is the first to list any, and yields their ids. */
-  private CompletableFuture<List<Long>> copyEpochs(NodeId source) {
-    return transport
-        .request(source, LIST, Empty.INSTANCE, LIST_TIMEOUT)
-        .thenCompose(
-            keys ->
-                keys.isEmpty() || recoverySourceChosen.getAndSet(true)
-                    ? CompletableFuture.completedFuture(List.<Long>of())
-                    : Futures.collectAll(
-                        keys.stream()
-                            .map(key -> acceptOffer(source, new Offer(key, true)))
-                            .toList()))
-        .exceptionally(_ -> List.of());
+  List<EpochKey> listActiveEpochs() {
+    return activeEpochs.entrySet().stream()
+        .map(entry -> new EpochKey(entry.getKey(), entry.getValue().epoch.getId()))
+        .toList();
   }
 
   /** Returns {@code request} with the epochs of {@code indices}. A point in time has its own. */
@@ -233,7 +162,7 @@ public final class StatisticsEpochs {
     return epoch.orElseThrow(() -> createMissingError(key));
   }
 
-  private boolean isDownloadDue(EpochKey key) {
+  boolean isDownloadDue(EpochKey key) {
     Long startNanos = downloadStartNanos.get(key);
     return startNanos == null || clock.getNanoTime() - startNanos > SOURCE_SWITCH_DELAY.toNanos();
   }

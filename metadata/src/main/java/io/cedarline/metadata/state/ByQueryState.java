@@ -29,10 +29,15 @@ public record ByQueryState(
    * The completed task answers retries with {@code text} and {@code requestDigest} for {@code
    * retentionMillis}.
    *
-   * @param restoredIndexUuids the task's indices that come from a backup
+   * @param indexUuids the task's indices
+   * @param originalUuids their {@link IndexMetadata#findOriginalUuid}
    */
   public record RequestKey(
-      String text, List<UUID> restoredIndexUuids, String requestDigest, long retentionMillis) {}
+      String text,
+      List<UUID> indexUuids,
+      List<UUID> originalUuids,
+      String requestDigest,
+      long retentionMillis) {}
 
   /**
    * What the client asked for.

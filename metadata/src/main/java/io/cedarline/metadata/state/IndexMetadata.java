@@ -61,6 +61,11 @@ public record IndexMetadata(
    */
   public record RestoreSource(UUID indexUuid, UUID originalUuid, long backupMillis) {}
 
+  /** Returns the first index in the chain of restores that led to this one, or this one. */
+  public UUID findOriginalUuid() {
+    return restoreSource == null ? uuid() : restoreSource.originalUuid;
+  }
+
   public static IndexMetadata create(IndexDefinition definition, long epochMillis) {
     return new IndexMetadata(
         definition,
