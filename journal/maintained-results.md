@@ -94,6 +94,12 @@ It was the default briefly. Then e0d58160 (`auto`) alternated three times with d
 
 The builds also differ in statistics epochs, replica selection and scheduling, so the cause of the loss is unknown. Each needs timing alone.
 
+## The question for separate machines
+
+Sixteen JVMs saturate 32 cores before their compilers finish, and the hit rate needs millions of searches. So one machine cannot say
+whether maintenance gains at a fan-out of 16, or whether the other changes since d2fdf0b1 cost CPU on warm nodes. The smallest cluster that
+can has 16 nodes with one copy of each shard.
+
 ## The independent test
 
 An independent test checked 72,556 answers of four nodes against its own model, under kills, pauses, partitions and lost

@@ -7,7 +7,7 @@ scored `top_hits`, and every search after a failed attempt used the node's own s
 |---|---|
 | Name the epoch in the cluster state | Not built. After a full stop, searches would wait for a collection that reads every term. |
 | Refine the test for requests that use scores | Not built. Inner hits, `top_hits` and `collapse` each score on their own. |
-| **Repeat the request until it is conclusive, and make every search wait** | Built as `EpochRecovery`. It also starts by itself after 5 s. |
+| **Repeat the request until it is conclusive, and make every search wait** | Built as `EpochRecovery`. It starts with the node's first cluster state. |
 
 An answer is conclusive if its node has completed its own recovery, or if a majority of the live nodes has answered within a second.
 The first version required all of them, and four existing tests showed that one paused node then blocked a new cluster's searches.

@@ -116,8 +116,7 @@ public final class SearchService {
     epochs = new StatisticsEpochs(runtime, transport, metadata);
     epochRecovery = new EpochRecovery(transport, metadata, loop, epochs);
     epochPublisher =
-        new EpochPublisher(
-            runtime, transport, metadata, shards, loop, epochs, epochRecovery, memoryBytes / 16);
+        new EpochPublisher(runtime, transport, metadata, shards, loop, epochs, memoryBytes / 16);
     pinnedViews =
         new PinnedViews(
             localNode,

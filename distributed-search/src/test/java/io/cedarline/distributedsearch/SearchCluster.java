@@ -33,6 +33,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.PathMatcher;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -94,6 +95,8 @@ final class SearchCluster implements AutoCloseable {
     }
     nodes.forEach(node -> installViews(node, 1, 0, false));
     publishState(1, false);
+    // The nodes recover their statistics epochs.
+    scheduler.runFor(Duration.ofMillis(20));
   }
 
   /** Each row groups the shards differently. */
@@ -244,6 +247,7 @@ final class SearchCluster implements AutoCloseable {
             new TreeMap<>(),
             new TreeMap<>(),
             new TreeMap<>());
+    nodes.forEach(node -> node.stateListeners.forEach(listener -> listener.accept(state)));
   }
 
   long sumCounter(NodeCounter counter) {

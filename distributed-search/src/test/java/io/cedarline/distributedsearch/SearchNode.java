@@ -44,6 +44,7 @@ final class SearchNode {
   final SearchService service;
   final Transport transport;
   final List<Snapshot> snapshots = new ArrayList<>();
+  final List<Consumer<ClusterState>> stateListeners = new ArrayList<>();
   int openViewCount;
   int acquiredViewCount;
   boolean storeDamaged;
@@ -60,7 +61,7 @@ final class SearchNode {
       Supplier<ClusterState> state) {
     this.id = id;
     runtime = new SimulatedRuntime(scheduler, id.name());
-    MetadataClient metadata = new ReadOnlyMetadata(state, new AtomicLong());
+    MetadataClient metadata = new ReadOnlyMetadata(state, new AtomicLong(), stateListeners);
     transport = network.createTransport(id, runtime);
     service =
         new SearchService(
@@ -168,7 +169,8 @@ final class SearchNode {
     }
   }
 
-  private record ReadOnlyMetadata(Supplier<ClusterState> state, AtomicLong uuidCount)
+  private record ReadOnlyMetadata(
+      Supplier<ClusterState> state, AtomicLong uuidCount, List<Consumer<ClusterState>> listeners)
       implements MetadataClient {
     @Override
     public ClusterState getState() {
@@ -192,7 +194,7 @@ final class SearchNode {
 
     @Override
     public void addListener(Consumer<ClusterState> listener) {
-      throw new UnsupportedOperationException("addListener");
+      listeners.add(listener);
     }
 
     @Override

@@ -218,8 +218,8 @@ class StatisticsEpochTest {
     writeDocuments(0, 60);
     awaitEpochId();
     Map<String, Float> scores = fetchScores(cluster.getProcess(0), QUERY);
+    cluster.getNetwork().isolate(cluster.getNode(5).getId());
     SimulatedNode node = restartWithoutPublishers();
-    cluster.getNetwork().isolate(node.getId());
     assertThatThrownBy(() -> fetchScores(node.getProcess(), QUERY + ",'timeout':'2s'"))
         .isInstanceOf(RuntimeException.class);
     cluster.getNetwork().heal();

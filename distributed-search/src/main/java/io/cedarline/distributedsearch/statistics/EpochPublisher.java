@@ -48,7 +48,6 @@ public final class EpochPublisher {
   private final MetadataClient metadata;
   private final EventLoop loop;
   private final StatisticsEpochs epochs;
-  private final EpochRecovery recovery;
   private final StatisticsCollector collector;
   private final long memoryBytes;
   private final Set<GenerationId> runningChecks = ConcurrentHashMap.newKeySet();
@@ -64,14 +63,12 @@ public final class EpochPublisher {
       ViewSource shards,
       EventLoop loop,
       StatisticsEpochs epochs,
-      EpochRecovery recovery,
       long memoryBytes) {
     this.runtime = runtime;
     this.transport = transport;
     this.metadata = metadata;
     this.loop = loop;
     this.epochs = epochs;
-    this.recovery = recovery;
     this.memoryBytes = memoryBytes;
     collector = new StatisticsCollector(runtime, transport, metadata, shards);
     loop.schedule(CHECK_INTERVAL, this::checkIndices);
@@ -82,7 +79,6 @@ public final class EpochPublisher {
       return;
     }
     loop.schedule(CHECK_INTERVAL, this::checkIndices);
-    recovery.startRecovery();
     ClusterState state = metadata.getState();
     Set<GenerationId> searchedIndices = new HashSet<>();
     for (IndexMetadata index : state.indices().values()) {

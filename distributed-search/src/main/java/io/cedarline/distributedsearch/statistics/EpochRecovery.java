@@ -13,6 +13,7 @@ import io.cedarline.common.transport.Transport;
 import io.cedarline.distributedsearch.statistics.StatisticsEpochs.EpochKey;
 import io.cedarline.distributedsearch.statistics.StatisticsEpochs.Offer;
 import io.cedarline.metadata.group.MetadataClient;
+import io.cedarline.metadata.state.ClusterState;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -67,11 +68,13 @@ public final class EpochRecovery {
         (_, _) ->
             CompletableFuture.completedFuture(
                 new ActiveEpochs(completion.isDone(), epochs.listActiveEpochs())));
+    metadata.addListener(_ -> startRecovery());
   }
 
   /** Starts the recovery unless it has started. Returns false if the cluster has no epochs. */
-  boolean startRecovery() {
-    if (metadata.getState().featureLevel() < FeatureLevel.THIRD) {
+  private boolean startRecovery() {
+    ClusterState state = metadata.getState();
+    if (state.featureLevel() < FeatureLevel.THIRD || state.nodes().isEmpty()) {
       return false;
     }
     if (!started.getAndSet(true)) {
