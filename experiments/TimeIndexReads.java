@@ -26,7 +26,7 @@ import org.apache.lucene.util.IOConsumer;
 
 /**
  * Prints the CPU microseconds of Lucene's searches with and without {@link VerifyingDirectory}. The
- * results are in journal/core-1-search-file-bit-flip.md.
+ * results are in journal/bugs/core-1-search-file-bit-flip.md.
  *
  * <p>Compile it against the Cedarline class path, and run it there with the arguments DIRECTORY
  * and {@code mapped} or {@code verified}.

@@ -96,7 +96,7 @@ Of seeds 0 to 89 (54,000 requests), seed 79 fails: four scores differ in their l
 the same order. The query has a `must` clause and `minimum_should_match: 2`. By Lucene's source, a segment in
 which only that many optional clauses have any match treats them as required, and rounds their sum with the
 required ones once instead of twice. So Lucene's own score of a document depends on its segment, and the
-engine's does not. I did not copy that, and did not loosen the comparison: `-Dcedarline.seeds=80` failed until [J21](J21-last-bit-of-bool-score.md).
+engine's does not. I did not copy that, and did not loosen the comparison: `-Dcedarline.seeds=80` failed until [J21](bugs/J21-last-bit-of-bool-score.md).
 
 `ScoreRoundingTest` later confirmed the cause. It indexes the same 51 documents as one segment and as two. Lucene's
 scores differ between the two; the engine's are equal, and equal to Lucene's for one segment. Copying Lucene would

@@ -113,7 +113,7 @@ checker still required its later events. [The proof](test-changes.md#consumers-w
 
 ### Still open: slow snapshots of pull consumers
 
-[J23](J23-pull-snapshot-starves.md) has since changed the window, as in the last option below.
+[J23](bugs/J23-pull-snapshot-starves.md) has since changed the window, as in the last option below.
 
 At bba20c6c, five of seeds 1 to 100,000 fail `PROGRESS_AFTER_HEALING`: 53686, 61043, 81256, 85744 and 89250. In each, a pull consumer's
 snapshot is unfinished after three minutes, with 63 to 99% of the hash space scanned. Its oldest uncommitted event is 0.6 to 3.4 s old, so the

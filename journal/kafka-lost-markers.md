@@ -40,7 +40,7 @@ With the repair, five copies on ten cores all lost their five markers again, and
 `KafkaLostMarkerIT` fail without it. That test asserts that the markers were lost, so it needs another way to lose them once the
 test broker has the fix.
 
-Not solved here, but [later](J7-lost-commit-marker.md): an abort that follows a lost commit marker in the same partition discards committed records before the relay can
+Not solved here, but [later](bugs/J7-lost-commit-marker.md): an abort that follows a lost commit marker in the same partition discards committed records before the relay can
 see them. Not run on a broker: lost commit markers (only `TransactionOutcomeTest`), ACLs, and `transaction.version` below 2.
 
 After 0.3.0, [another design](kafka-one-unconfirmed-page.md) replaced this one, and ended the remaining cases.

@@ -6,12 +6,12 @@ Kafka 4.4.0 [loses transaction markers](kafka-lost-markers.md). Release 0.3.0 an
 
 | Guess | Result |
 |---|---|
-| A later commit will deliver open records, so the feed may release them | [J7](J7-lost-commit-marker.md): they expired first, and were lost. |
-| Records behind the last stable offset may lack their marker | [clients-68](clients-68-relay-reports-false-loss.md): another producer's transaction caused a false report of loss. |
-| The coordinator's epoch tells the outcome of an open transaction; otherwise exit | [clients-130](clients-130-false-lost-marker.md): a deposed leader's transaction caused a false exit. |
+| A later commit will deliver open records, so the feed may release them | [J7](bugs/J7-lost-commit-marker.md): they expired first, and were lost. |
+| Records behind the last stable offset may lack their marker | [clients-68](bugs/clients-68-relay-reports-false-loss.md): another producer's transaction caused a false report of loss. |
+| The coordinator's epoch tells the outcome of an open transaction; otherwise exit | [clients-130](bugs/clients-130-false-lost-marker.md): a deposed leader's transaction caused a false exit. |
 
-Two more came from trusting brokers: ListOffsets showed whether a topic was empty ([clients-1](clients-1-stale-cursor.md)), and brokers
-before 3.0 were used without the checks ([clients-4](clients-4-late-commit-request.md)).
+Two more came from trusting brokers: ListOffsets showed whether a topic was empty ([clients-1](bugs/clients-1-stale-cursor.md)), and brokers
+before 3.0 were used without the checks ([clients-4](bugs/clients-4-late-commit-request.md)).
 
 ## Design
 

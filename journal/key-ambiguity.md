@@ -3,9 +3,9 @@
 ## Problem
 
 A write through an alias finds its key in a former write index. It is a retry, or the second half of a dual write. Release 0.3.0 decided by the
-times of the switches, after a Bloom filter of aliases had failed. That guess caused retries-11, core-50, [retries-13](retries-13-dual-write-after-second-switch.md),
-[retries-14](retries-14-retry-after-clock-correction.md) and [core-52](core-52-replaced-write-index.md): two histories leave the same stored state, and need opposite answers.
-An item that two bulks send under one header key ([J2](J2-shared-bulk-key.md)) is the same problem.
+times of the switches, after a Bloom filter of aliases had failed. That guess caused retries-11, core-50, [retries-13](bugs/retries-13-dual-write-after-second-switch.md),
+[retries-14](bugs/retries-14-retry-after-clock-correction.md) and [core-52](bugs/core-52-replaced-write-index.md): two histories leave the same stored state, and need opposite answers.
+An item that two bulks send under one header key ([J2](bugs/J2-shared-bulk-key.md)) is the same problem.
 
 ## Decision
 

@@ -14,7 +14,7 @@ At 0f85214b, an equal test passed with 144 s for the writes and 14 s for the bac
 ## 48 nodes
 
 `verify --nodes 48 --max-shards 128 --faults KILL_NODE,KILL_TWO_NODES --memory 30gb --cores 16` first could not reach the split from 64 to 128 shards
-([verify-1](verify-1-max-shards-not-reached.md)).
+([verify-1](bugs/verify-1-max-shards-not-reached.md)).
 
 | Commit | Load | Result |
 |---|---|---|
@@ -36,4 +36,4 @@ checker was too strict.
 All three scripts were [corrected](test-changes.md#scripts-that-failed-or-missed-in-the-long-runs).
 
 At 0f85214b, 405 of 500 scripts passed, and 89 failed as expected. The scripts of cluster-12 and core-32 missed their triggers. The other four showed
-clients-130, operations-47, and probably the rest of core-35 and the pause of [metadata-1](metadata-1-delayed-setting.md).
+clients-130, operations-47, and probably the rest of core-35 and the pause of [metadata-1](bugs/metadata-1-delayed-setting.md).

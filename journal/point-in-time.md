@@ -38,7 +38,7 @@ A scroll is a point in time with `search_after` on the client's sort and `_doc`.
 | Ask the connection: a client gives up on a response by closing it | Built, and removed. `curl` closes every connection, so a correct reusing loop ended with a 400. A loss behind a proxy, or with a lost FIN, stayed silent. It took an RPC, a cache and hooks in the HTTP server. |
 | **Chosen: fail the clearing of the scroll.** | The first request in which the two clients differ: a reusing loop clears the first id, and a client that follows the latest id clears the marked one. |
 
-[J14](J14-retried-last-scroll-page.md) later refused the retry on any other connection. On the same one, a client that never clears its scroll, or ignores that answer, still misses the page silently. By the argument above no server can prevent that, and OpenSearch shares it, for every page.
+[J14](bugs/J14-retried-last-scroll-page.md) later refused the retry on any other connection. On the same one, a client that never clears its scroll, or ignores that answer, still misses the page silently. By the argument above no server can prevent that, and OpenSearch shares it, for every page.
 
 ### Owners
 

@@ -1,6 +1,6 @@
 # Restored sole voters: evidence that was fetched and then ignored
 
-Found by a model tester on real processes, after the [third attempt at J9](J9-undetected-old-disks.md#third-attempt).
+Found by a model tester on real processes, after the [third attempt at J9](bugs/J9-undetected-old-disks.md#third-attempt).
 
 ## The metadata forks
 

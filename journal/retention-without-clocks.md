@@ -35,9 +35,9 @@ replicas need not sweep at the same time. RocksDB's Java API has no compaction f
 
 ## What remains
 
-A coordinator whose clock was more than ten minutes behind a shard's got 503 for writes without a key ([J30](J30-slow-coordinator-clock.md)).
-A clock that was far ahead expired documents early ([J1](J1-expiry-by-one-clock.md)), and the third hole above stayed open
-([leads-3](leads-3-fast-clock-raises-watermarks.md)).
+A coordinator whose clock was more than ten minutes behind a shard's got 503 for writes without a key ([J30](bugs/J30-slow-coordinator-clock.md)).
+A clock that was far ahead expired documents early ([J1](bugs/J1-expiry-by-one-clock.md)), and the third hole above stayed open
+([leads-3](bugs/leads-3-fast-clock-raises-watermarks.md)).
 
 ## A short retention doubled the coordinator's own retries
 

@@ -36,7 +36,7 @@ A node whose state file is damaged in both halves does not know its level, and s
 ## Review of the new formats
 
 A model compared each format change of this release with the decoders of 0.3.0, and found one without a gate. The time of the upgrade
-([J40](J40-switch-under-first-release.md)) was a new field of `LegacyIds`, on the assumption that 0.3.0 never sees a migrated cluster. But that cluster
+([J40](bugs/J40-switch-under-first-release.md)) was a new field of `LegacyIds`, on the assumption that 0.3.0 never sees a migrated cluster. But that cluster
 is at level 2, which 0.3.0 accepts. In `first_level_migration_check.py`, a rollback was then not green within 120 s.
 
 | Option | Verdict |
@@ -55,7 +55,7 @@ The first version of `first_level_migration_check.py` also timed out with the fi
 
 | Build | `verify` of | Duration | Acknowledged writes | Violations |
 |---|---|---|---|---|
-| Before the 409 for [undated keys](J3-undated-key-after-deletion.md) | 0.3.0 | 8 min | 879,982 | None |
+| Before the 409 for [undated keys](bugs/J3-undated-key-after-deletion.md) | 0.3.0 | 8 min | 879,982 | None |
 | With that 409 | 0.3.0 | 4 min | 443,792 | 80 undocumented statuses. Each saved report was that 409. |
 | The same | That build | 4 min | 505,552 | 85, likewise |
 | After `verify` had begun to date those keys | That build | 150 s | 236,813 | None |

@@ -44,7 +44,7 @@ and this model came together, so the rule was not measured alone.
 of the searches, so its service time is in the p99. The last row gives up some of the third's gain to halve the hedges of a healthy cluster.
 
 At three times saturation both designs serve 99% of the capacity. A bound of 1 s for new queues still shed 20 of 6,000 searches in
-[J32](J32-searches-shed-below-capacity.md), and 1.25 s sheds none.
+[J32](bugs/J32-searches-shed-below-capacity.md), and 1.25 s sheds none.
 
 ## Expensive searches
 

@@ -3,7 +3,7 @@
 ## Problem
 
 Each node scored with the statistics of the shards that it searched. They count deleted documents, so a merge or another replica changed scores between
-two pages ([J19](J19-pages-by-relevance.md)). And no node could say what score a changed document has, which a result that the log keeps current needs.
+two pages ([J19](bugs/J19-pages-by-relevance.md)). And no node could say what score a changed document has, which a result that the log keeps current needs.
 
 ## Options
 

@@ -25,7 +25,7 @@ the replica. Its match of `No space left on device`, for the options file, had t
 ## File systems without birth times
 
 The experiment clears `STATX_BTIME` with a preloaded library; no such file system was mounted. The JDK then returns the modification time, which `cp -a` keeps, and ext4 usually reuses
-the inode of a file that was just deleted. A directory that was restored in place thus passed its [fingerprint](identity-1-trusted-copy.md).
+the inode of a file that was just deleted. A directory that was restored in place thus passed its [fingerprint](bugs/identity-1-trusted-copy.md).
 
 `FileSystemDisk` now uses the inode's change time if it is over a second later than that time, but only where the directory's creation and modification times are equal. The ids of
 earlier releases stay valid. Using the change time everywhere was rejected on paper: a `chown` before a reboot would make a sole node wait for its operator. Without birth times it does, which

@@ -5,7 +5,7 @@ The readers found these faults:
 
 - After seed 294 failed, the simulator's `DiskOverride` was made too loose. The seed shows the documented stall J27, so the test was wrong, but the
   correction no longer required a group without a leader at every poll. It does again, after a wait of 3 s.
-- The fix of [history-4](history-4-two-step-alias-switch.md) moved seed 390 into the same stall, with a restarted corrupt voter that had not failed again yet. That wait now
+- The fix of [history-4](bugs/history-4-two-step-alias-switch.md) moved seed 390 into the same stall, with a restarted corrupt voter that had not failed again yet. That wait now
   covers it too. The conditions for trusting a disk are unchanged, but a group that is still without a leader then gets 3 s more to recover.
 - The only CI test of the epoch of an idle shard from level 1 had been deleted. It is now in `PullDeliveryTest`.
 - One relay script accepted any exit with code 1, and the script of J38 ignored node names. Both are stricter now.

@@ -164,7 +164,7 @@ fault or workload changed. `ClientsTest` fails without it.
 closed. That is what a correct `curl` loop does, so the test required [a fault](point-in-time.md#the-retried-last-page). Its replacement
 requires that loop to end normally, and a 400 when a retrying client clears its scroll, even if its connection stayed open.
 
-The fix of [J14](J14-retried-last-scroll-page.md) restored the name and the 400, now for a retry on any other connection. The test keeps
+The fix of [J14](bugs/J14-retried-last-scroll-page.md) restored the name and the 400, now for a retry on any other connection. The test keeps
 the 400 at clearing, and requires the empty page only on the connection that read the last one.
 
 ## A search pool that was only probably stalled
@@ -397,11 +397,11 @@ Each verdict is from a model that had not written the change.
 
 | Test | Change | Verdict |
 |---|---|---|
-| `AliasApiIT.aliasLeavesItsConsumersBehindOnlyIfTheRequestNamesThem` | It asserted [J4](J4-alias-round-trip.md). It expects `left_behind` and `last_error` after the switch back, recreates the consumer, and keeps its last two assertions. | The old test was wrong, and no assertion is weaker. |
+| `AliasApiIT.aliasLeavesItsConsumersBehindOnlyIfTheRequestNamesThem` | It asserted [J4](bugs/J4-alias-round-trip.md). It expects `left_behind` and `last_error` after the switch back, recreates the consumer, and keeps its last two assertions. | The old test was wrong, and no assertion is weaker. |
 | The feed's model: `ModelCluster`, `ModelShard`, `ModelReplica`, `ModelPullClient` | It handles the new commands, and ran at feature level 2 only. | No assertion is weaker, but level 1 lost its coverage. `FeedSimulationTest` now runs both. |
-| `PasswordCheckerTest.servesKnownLoginsWhileTheQueueIsFull` | Its flood omits the known login's own address. | Weaker, and justified: the old assertion required [J37](J37-password-guesses-skip-hash.md). |
+| `PasswordCheckerTest.servesKnownLoginsWhileTheQueueIsFull` | Its flood omits the known login's own address. | Weaker, and justified: the old assertion required [J37](bugs/J37-password-guesses-skip-hash.md). |
 | `BackupIT` | Its unknown format version is 3, because 2 now exists. | As strict. |
-| `StorefrontIT.scrollEndsOnlyIfItsLastPageWasDelivered` | [A 400 in place of an empty page](#the-retry-of-a-scrolls-last-page). The delivered page is followed up on the same connection, no longer on another node. | Stricter for a retry, but weaker for the loop with the first id, which now [fails across connections](search-10-first-id-loop-fails-on-two-pages.md). |
+| `StorefrontIT.scrollEndsOnlyIfItsLastPageWasDelivered` | [A 400 in place of an empty page](#the-retry-of-a-scrolls-last-page). The delivered page is followed up on the same connection, no longer on another node. | Stricter for a retry, but weaker for the loop with the first id, which now [fails across connections](bugs/search-10-first-id-loop-fails-on-two-pages.md). |
 | `LuceneSearchIndexStoreTest.reportsDamageToAnyFileAsCorruption` | Opening alone must fail. | Stricter. |
 | `UpgradeIT` | It has a subclass for each release, and also raises the feature level. | Stricter: the earlier assertions are unchanged. |
 | `HealthTest`, `SearchOverloadTest`, `LoadIT`, `KafkaLostMarkerIT` | Set-up moved to methods with parameters. | As strict: the earlier cases pass their former values. |
@@ -413,14 +413,14 @@ Each verdict is from a model that had not written the change.
 | `UnreadableTableTest` | It expects the subclass `UnreadableDataException`. | Stricter. |
 | `RestartMarkerTest.runThatOutlastsStartsOnACopyStaysCurrent` | Removed with the marker renewal that caused cluster-1. | Justified: it asserted the unsafe behavior. |
 | `InputTest.aDateKeepsItsTimeAndZoneOrIsRejected` | It expects the spelling of 0.2.0 for `UTC` and `GMT`. | As strict. |
-| `MemoryBoundsIT.retriedUpdatesCannotMultiplyALargeSource` | It required the 413 of [leads-4](leads-4-stored-outcome-before-limits.md), and failed after that fix. It requires 200, and bounds the returned bytes. | The old assertion was wrong, and the new bound is stricter. Such a retry still lacks the `get` of its original body. |
+| `MemoryBoundsIT.retriedUpdatesCannotMultiplyALargeSource` | It required the 413 of [leads-4](bugs/leads-4-stored-outcome-before-limits.md), and failed after that fix. It requires 200, and bounds the returned bytes. | The old assertion was wrong, and the new bound is stricter. Such a retry still lacks the `get` of its original body. |
 
 ## J15 and J21
 
 | Test | Change |
 |---|---|
 | `ScoreRoundingTest` | It asserted that Lucene's scores depend on segments, and now asserts that they do not. |
-| `j15_expansions_differ_from_opensearch.py` | It required answers that [differ within OpenSearch itself](J15-expansions-differ.md), so no server could pass. It now merges OpenSearch's segments, and compares only the ids of two fuzzy words. `j15_fuzzy_scores_change_at_restart.py` and `SharedFuzzyTermTest` check those scores. |
+| `j15_expansions_differ_from_opensearch.py` | It required answers that [differ within OpenSearch itself](bugs/J15-expansions-differ.md), so no server could pass. It now merges OpenSearch's segments, and compares only the ids of two fuzzy words. `j15_fuzzy_scores_change_at_restart.py` and `SharedFuzzyTermTest` check those scores. |
 
 ## retries-8
 
@@ -469,7 +469,7 @@ Five tests had lost strictness.
 ## The status of a write without a key
 
 `WorkLimitsIT.updateWhoseSourceFilterTimesOutHasAnUnknownOutcome` expected 504 for an update without a key, which is
-[core-41](core-41-keyless-write-gets-resendable-status.md). It now expects 500, and a new case expects 504 with keys.
+[core-41](bugs/core-41-keyless-write-gets-resendable-status.md). It now expects 500, and a new case expects 504 with keys.
 
 ## The loader's undone rules
 

@@ -1,8 +1,8 @@
 # One decision for every cursor that cannot be verified
 
 Seven bugs had one cause: the cluster lacked the evidence to tell whether a consumer had received some events, and guessed.
-[J5](J5-high-sink-cursor.md), feed-16, feed-27, [operations-33](operations-33-restore-accepts-refused-cursor.md) and clients-56 skipped events
-(in their scripts, 5 of 30, 100 of 100 and 10 of 10). [J6](J6-restore-drops-undelivered-events.md) and backup-10 doubled them (20 of 10, 200 of 100).
+[J5](bugs/J5-high-sink-cursor.md), feed-16, feed-27, [operations-33](bugs/operations-33-restore-accepts-refused-cursor.md) and clients-56 skipped events
+(in their scripts, 5 of 30, 100 of 100 and 10 of 10). [J6](bugs/J6-restore-drops-undelivered-events.md) and backup-10 doubled them (20 of 10, 200 of 100).
 
 Each now stops with an error that prints `POST /_feed/NAME/_resolve?action=adopt`, `replay` or `skip`.
 

@@ -2,11 +2,11 @@
 
 A model tester wrote this report.
 
-- [metadata-9: raising `max_staleness` while a node is down leaves later changes unacknowledged](../metadata-9-raised-staleness-blocks-changes.md)
-- [metadata-10: a `max_staleness` that a rollover lowers does not hold](../metadata-10-rollover-lowers-staleness.md)
-- [metadata-11: with aliases, `load` and `backup` still fail without a metadata majority](../metadata-11-aliases-need-metadata-majority.md)
-- [metadata-12: green while a voter receives nothing from its shard's leader](../metadata-12-green-with-cut-link.md)
-- [metadata-13: an update that returns 12 bytes gets 413 in a large bulk (minor)](../metadata-13-large-bulk-refuses-sources.md)
+- [metadata-9: raising `max_staleness` while a node is down leaves later changes unacknowledged](../bugs/metadata-9-raised-staleness-blocks-changes.md)
+- [metadata-10: a `max_staleness` that a rollover lowers does not hold](../bugs/metadata-10-rollover-lowers-staleness.md)
+- [metadata-11: with aliases, `load` and `backup` still fail without a metadata majority](../bugs/metadata-11-aliases-need-metadata-majority.md)
+- [metadata-12: green while a voter receives nothing from its shard's leader](../bugs/metadata-12-green-with-cut-link.md)
+- [metadata-13: an update that returns 12 bytes gets 413 in a large bulk (minor)](../bugs/metadata-13-large-bulk-refuses-sources.md)
 
 ## Covered
 - History: `history_check.py --nodes 5 --seconds 310 --seed 4171 --faults ordinary,disk,placement --backups 1`; the existing checker found no violation. 35,832 acknowledged writes, 386,490 delivered events, 68 consumers, 30 tasks, 35 faults and 155 sink faults.

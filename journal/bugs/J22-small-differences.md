@@ -1,0 +1,17 @@
+# J22: small wrong answers
+
+**Found by** reviews of several designs; the [list of findings](../findings/README.md) names them.
+
+| Case | Result |
+|---|---|
+| `_shards.total` of a write was 2 with three voters | **Fixed.** `LeaderLog` reported `number_of_replicas` plus one, and now reports the voters if they are more. `j22_shards_total_omits_third_voter.py` failed before, and stays in CI. |
+| `YYYY` alone reads 2020 as 2019-12-30 | **Open.** That is the start of the week-based year, and OpenSearch 3.5 gives the same date. Another reading would make queries miss the documents that are already indexed. |
+| `NOW` may be cached | **No bug**, by the code: `DateFormat` accepts only `now`, which `ClockUse` recognises. |
+| A 429 for a search of many indices that can never fit | **Fixed.** Each of its queries had an account of its own, and counted the others as other requests. `MemoryPool.forRequest` adds them up, and answers 413 (`MemoryPoolTest`). On three idle nodes, eight of eight such searches then got 413. A search near the limit can get it although other timing would have fit. |
+| `pretty` is dropped when memory is short | **Open**, without a test. No fix was tried. |
+| An extra hourly bucket at Lord Howe's clock change | **Fixed.** It was reported for empty buckets, but a comparison showed it for filled ones too. Where a clock change skips the start of a calendar hour, OpenSearch extends the previous bucket; `DateRounding` started one at the change, which is right only for fixed intervals and days. `DateRoundingTest` shows it. 280 histograms across 14 clock changes then equalled those of OpenSearch 3.5. |
+
+## `YYYY`, compared again
+
+OpenSearch 3.5 and Cedarline both index `2020` as 1577664000000 (2019-12-30) and `2021` as 1609718400000 (2021-01-04), and in both a `term` query for `2020` finds its document.
+`Y` is Java's week-based year, so the value is what the pattern asks for. It is a documented limit; `yyyy` is the calendar year.
