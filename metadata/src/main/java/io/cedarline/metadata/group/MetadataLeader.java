@@ -5,6 +5,7 @@ import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.runtime.Clock;
+import io.cedarline.common.runtime.LevelRange;
 import io.cedarline.common.transport.Transport;
 import io.cedarline.metadata.group.MetadataImage.Change;
 import io.cedarline.metadata.group.MetadataImage.Receipt;
@@ -18,9 +19,11 @@ import io.cedarline.metadata.index.ReplaceDefinitions;
 import io.cedarline.metadata.routing.Failures;
 import io.cedarline.metadata.routing.NodeQueries;
 import io.cedarline.metadata.state.ClusterState;
+import io.cedarline.metadata.state.IndexMetadata;
 import io.cedarline.metadata.state.StateDelta;
 import io.cedarline.replication.NotLeaderException;
 import io.cedarline.replication.ReplicatedGroup;
+import io.cedarline.search.mapping.IndexSchema;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -258,7 +261,21 @@ final class MetadataLeader {
     ClusterState fenced =
         FencePlanner.addFences(state, request.command.apply(state, epochMillis), isRequested);
     DefinitionBudget.LOCAL.checkGrowth(state, fenced);
+    checkFieldTypes(state, fenced);
     return new WriteHistoryPlanner(state, fenced, epochMillis).updateHistories();
+  }
+
+  /** Covers every command that stores a definition: creation, mapping update, rollover, restore. */
+  private static void checkFieldTypes(ClusterState previous, ClusterState next) {
+    if (next.featureLevel() >= LevelRange.SUPPORTED.newest()) {
+      return;
+    }
+    for (IndexMetadata index : next.indices().values()) {
+      IndexMetadata stored = previous.indices().get(index.name());
+      index.getDefinitions().stream()
+          .filter(definition -> stored == null || !stored.getDefinitions().contains(definition))
+          .forEach(definition -> IndexSchema.checkFeatureLevel(definition, next.featureLevel()));
+    }
   }
 
   private static CedarlineException createEvictedError() {

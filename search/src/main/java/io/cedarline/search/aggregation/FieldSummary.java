@@ -5,13 +5,13 @@ import io.cedarline.common.codec.BinaryWriter;
 import io.cedarline.common.codec.CorruptDataException;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
-import io.cedarline.search.mapping.BinaryFieldType;
 import io.cedarline.search.mapping.BooleanFieldType;
 import io.cedarline.search.mapping.DateFieldType;
 import io.cedarline.search.mapping.FieldType;
 import io.cedarline.search.mapping.GeoPointFieldType;
 import io.cedarline.search.mapping.IpFieldType;
 import io.cedarline.search.mapping.NumberFieldType;
+import io.cedarline.search.mapping.OpaqueFieldType;
 import io.cedarline.search.mapping.StringFieldType;
 import io.cedarline.search.mapping.VectorFieldType;
 import java.util.EnumSet;
@@ -22,7 +22,7 @@ record FieldSummary(String name, ValueKind kind, @Nullable String datePattern) {
   static FieldSummary of(FieldType type) {
     ValueKind kind =
         switch (type) {
-          case StringFieldType _, BinaryFieldType _, VectorFieldType _ -> ValueKind.KEYWORD;
+          case StringFieldType _, OpaqueFieldType _, VectorFieldType _ -> ValueKind.KEYWORD;
           case IpFieldType _ -> ValueKind.IP;
           case NumberFieldType number -> number.isIntegral() ? ValueKind.LONG : ValueKind.DOUBLE;
           case BooleanFieldType _ -> ValueKind.BOOLEAN;

@@ -3,6 +3,7 @@ package io.cedarline.search.compile;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.runtime.AbortedException;
 import io.cedarline.common.runtime.Cancellation;
+import io.cedarline.common.runtime.MemoryReservation;
 import io.cedarline.search.analysis.AnalysisBudget;
 import io.cedarline.search.query.QueryLimits;
 import java.io.IOException;
@@ -21,6 +22,22 @@ public final class CompileBudget {
   private long characterCount;
   private int fuzzyTermCount;
   private long automatonByteCount;
+  private long percolatedByteCount;
+  private final MemoryReservation memory;
+
+  CompileBudget(MemoryReservation memory) {
+    this.memory = memory;
+  }
+
+  /** Counts and reserves heap that {@code percolate} holds until the request ends. */
+  public void addPercolatedBytes(long byteCount) {
+    percolatedByteCount += byteCount;
+    QueryLimits.checkLimit(
+        "the size in bytes of the analyzed documents of [percolate]",
+        percolatedByteCount,
+        QueryLimits.MAX_PERCOLATED_BYTES);
+    memory.reserve(byteCount);
+  }
 
   /** Counts {@code text}, which is about to be analysed or made an automaton, once per field. */
   void addText(String text, int fieldCount) {

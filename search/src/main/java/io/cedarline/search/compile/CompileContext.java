@@ -2,6 +2,7 @@ package io.cedarline.search.compile;
 
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.runtime.MemoryReservation;
 import io.cedarline.search.mapping.FieldType;
 import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.search.mapping.NestedPaths;
@@ -14,13 +15,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param nowMillis the value of {@code now} in date math, which the coordinator fixes once
  * @param level the path of the nested objects that the query is about, or {@link NestedPaths#ROOT}
+ * @param isSavedQuery whether to refuse what a later mapping update would give another meaning
  */
 public record CompileContext(
     IndexSchema schema,
     IndexSearcher searcher,
     long nowMillis,
     CompileBudget budget,
-    String level) {
+    String level,
+    boolean isSavedQuery) {
   /** A well-formed request that does not fit the index's mappings. */
   public static final ErrorType QUERY_SHARD = new ErrorType(400, "query_shard_exception");
 
@@ -29,11 +32,27 @@ public record CompileContext(
 
   /** Creates the context of a request's root documents. */
   public CompileContext(IndexSchema schema, IndexSearcher searcher, long nowMillis) {
-    this(schema, searcher, nowMillis, new CompileBudget(), NestedPaths.ROOT);
+    this(schema, searcher, nowMillis, _ -> {});
+  }
+
+  /** Likewise, for a request that reserves the documents of {@code percolate} in {@code memory}. */
+  public CompileContext(
+      IndexSchema schema, IndexSearcher searcher, long nowMillis, MemoryReservation memory) {
+    this(schema, searcher, nowMillis, new CompileBudget(memory), NestedPaths.ROOT, false);
+  }
+
+  public CompileContext enterSavedQuery() {
+    return new CompileContext(schema, searcher, nowMillis, budget, level, true);
+  }
+
+  public void rejectInSavedQuery(String feature) {
+    if (isSavedQuery) {
+      throw createError("a saved query does not support " + feature);
+    }
   }
 
   public CompileContext withLevel(String newLevel) {
-    return new CompileContext(schema, searcher, nowMillis, budget, newLevel);
+    return new CompileContext(schema, searcher, nowMillis, budget, newLevel, isSavedQuery);
   }
 
   /**
@@ -55,6 +74,9 @@ public record CompileContext(
     FieldType field = schema.findField(name);
     if (field == null && METADATA_FIELDS.contains(name)) {
       throw createError("metadata field [" + name + "] is not supported in this query or sort");
+    }
+    if (field == null) {
+      rejectInSavedQuery("the unmapped field [" + name + "]");
     }
     return field;
   }

@@ -110,6 +110,7 @@ final class MatchCompiler {
       FieldType field = context.findField(pattern);
       return field == null ? List.of() : List.of(field);
     }
+    context.rejectInSavedQuery("the field pattern [" + pattern + "]; list the [fields]");
     return context.schema().findFields(pattern).stream()
         .filter(field -> field.isSearchable() && !(field instanceof GeoPointFieldType))
         .toList();

@@ -13,6 +13,7 @@ final class NestedQueries {
 
   static Query compile(CompileContext context, QueryNode.Nested nested) {
     if (nested.ignoreUnmapped() && !context.schema().getNestedPaths().isNested(nested.path())) {
+      context.rejectInSavedQuery("the unmapped path [" + nested.path() + "]");
       return MatchNoDocsQuery.INSTANCE;
     }
     return createJoin(

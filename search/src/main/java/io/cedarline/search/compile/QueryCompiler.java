@@ -9,6 +9,7 @@ import io.cedarline.search.mapping.MetadataFields;
 import io.cedarline.search.mapping.NestedPaths;
 import io.cedarline.search.mapping.NumberFieldType;
 import io.cedarline.search.mapping.TextFieldType;
+import io.cedarline.search.matching.PercolateQuery;
 import io.cedarline.search.nested.NestedLevelQuery;
 import io.cedarline.search.query.Fuzziness;
 import io.cedarline.search.query.MinimumShouldMatch;
@@ -86,12 +87,15 @@ public final class QueryCompiler {
                   + " [hybrid] or a function");
       // A search does not compile it, and it has no terms to highlight.
       case QueryNode.LocalKnn _ -> MatchNoDocsQuery.INSTANCE;
-      case QueryNode.ScoredIds ids ->
-          reportErrors(
-              () ->
-                  ScoredIdsQuery.resolveIds(
-                      context.searcher().getIndexReader(),
-                      ids.scoresByIndex().path(context.schema().getDefinition().name())));
+      case QueryNode.ScoredIds ids -> {
+        context.rejectInSavedQuery("[" + QueryNode.ScoredIds.NAME + "]");
+        yield reportErrors(
+            () ->
+                ScoredIdsQuery.resolveIds(
+                    context.searcher().getIndexReader(),
+                    ids.scoresByIndex().path(context.schema().getDefinition().name())));
+      }
+      case QueryNode.Percolate percolate -> PercolateQuery.compileQuery(context, percolate);
       case QueryNode.Term term -> compileTerm(term);
       case QueryNode.Terms terms -> compileTerms(terms);
       case QueryNode.Range range -> compileOnField(range.field(), f -> compileRange(f, range));
@@ -158,7 +162,7 @@ public final class QueryCompiler {
       case QueryNode.DistanceFeature _, QueryNode.RankFeature _ -> false;
       case QueryNode.Knn _, QueryNode.Hybrid _, QueryNode.LocalKnn _, QueryNode.ScoredIds _ ->
           false;
-      case QueryNode.Regexp _, QueryNode.CollapseGroup _ -> true;
+      case QueryNode.Regexp _, QueryNode.CollapseGroup _, QueryNode.Percolate _ -> true;
       case QueryNode.Fuzzy _, QueryNode.MultiMatch _, QueryNode.SimpleQueryString _ -> false;
     };
   }
@@ -254,7 +258,11 @@ public final class QueryCompiler {
               query, node, node.functions().stream().map(this::compileFunction).toList());
     }
     Float minScore = node.minScore();
-    return minScore == null ? query : applyMinScore(query, minScore);
+    if (minScore == null) {
+      return query;
+    }
+    context.rejectInSavedQuery("[min_score]");
+    return applyMinScore(query, minScore);
   }
 
   private ScoreFunctionsQuery.CompiledFunction compileFunction(ScoreFunction function) {
@@ -294,7 +302,12 @@ public final class QueryCompiler {
       case "_source", "_ignored", "_routing" ->
           throw CompileContext.createError(
               "[exists] does not support the metadata field [" + pattern + "]");
-      default -> context.schema().createExistsQuery(pattern);
+      default -> {
+        if (context.schema().findField(pattern) == null) {
+          context.rejectInSavedQuery("[exists] on [" + pattern + "], which is not a mapped field");
+        }
+        yield context.schema().createExistsQuery(pattern);
+      }
     };
   }
 
@@ -318,7 +331,8 @@ public final class QueryCompiler {
         : field.createRangeQuery(range.bounds(), context.nowMillis());
   }
 
-  private static Query createIdQuery(List<JsonNode> ids) {
+  private Query createIdQuery(List<JsonNode> ids) {
+    context.rejectInSavedQuery("[_id], which a percolated document lacks");
     return new TermInSetQuery(
         MetadataFields.ID, ids.stream().map(id -> new BytesRef(id.asText())).toList());
   }

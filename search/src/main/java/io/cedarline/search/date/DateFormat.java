@@ -2,6 +2,7 @@ package io.cedarline.search.date;
 
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.runtime.AbortedException;
 import java.time.DateTimeException;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -11,6 +12,9 @@ import java.util.OptionalLong;
 
 /** A {@code format} parameter: names or patterns separated by {@code ||}. Immutable. */
 public final class DateFormat {
+  /** The value of {@code nowMillis} with which date math refuses {@code now}. */
+  public static final long NO_CLOCK = Long.MIN_VALUE;
+
   static final ErrorType PARSE_ERROR = new ErrorType(400, "parse_exception");
 
   public static final DateFormat DEFAULT = of("strict_date_optional_time||epoch_millis");
@@ -92,6 +96,12 @@ public final class DateFormat {
    */
   public long parseMath(String text, long nowMillis, ZoneId zone, boolean roundUp) {
     if (text.startsWith("now")) {
+      if (nowMillis == NO_CLOCK) {
+        // A lenient query must not swallow this error.
+        throw new AbortedException(
+            new CedarlineException(
+                ErrorType.ILLEGAL_ARGUMENT, "a saved query does not support [now]"));
+      }
       return DateMath.evaluate(nowMillis, text.substring("now".length()), zone, roundUp);
     }
     int separator = text.indexOf("||");

@@ -1,6 +1,7 @@
 package io.cedarline.search.detail;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.json.Json;
@@ -11,11 +12,13 @@ import io.cedarline.search.fetch.FieldReader;
 import io.cedarline.search.fetch.SourceFilter;
 import io.cedarline.search.highlight.Highlighter;
 import io.cedarline.search.mapping.NestedPaths;
+import io.cedarline.search.query.QueryNode;
 import io.cedarline.search.request.HitDetails;
 import io.cedarline.search.request.NestedHits;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -38,6 +41,7 @@ final class DetailWriter {
   private final MemoryReservation memory;
   private final @Nullable Highlighter highlighter;
   private final List<NestedHitsWriter> nestedWriters = new ArrayList<>();
+  private final List<SlotFinder> slotFinders = new ArrayList<>();
 
   DetailWriter(CompileContext context, HitDetails details, MemoryReservation memory)
       throws IOException {
@@ -54,6 +58,9 @@ final class DetailWriter {
         nestedWriters.add(new NestedHitsWriter(context, hits, memory));
       }
     }
+    for (QueryNode.Percolate clause : details.percolateClauses()) {
+      slotFinders.add(new SlotFinder(context, clause, details.percolateClauses().size() == 1));
+    }
     outputSelector = sourceFilter.createSelector();
     Set<String> highlighted = highlighter == null ? Set.of() : highlighter.getFieldNames();
     Set<String> names =
@@ -62,7 +69,7 @@ final class DetailWriter {
             .findSourceNames(
                 Stream.concat(fieldReader.getFieldNames().stream(), highlighted.stream()));
     inputSelector =
-        nestedWriters.isEmpty() && names.size() <= MAX_SELECTED_NAME_COUNT
+        nestedWriters.isEmpty() && slotFinders.isEmpty() && names.size() <= MAX_SELECTED_NAME_COUNT
             ? new SourceFilter(true, List.copyOf(names), List.of()).createSelector()
             : UnaryOperator.identity();
   }
@@ -79,7 +86,9 @@ final class DetailWriter {
     byte[] input = inputSelector.apply(source);
     memory.reserve(source.length + JsonMemory.estimateTreeBytes(input));
     ObjectNode value = parseSource(input);
-    fieldReader.writeFields(json, id, value);
+    Map<String, List<JsonNode>> slots = new HashMap<>();
+    slotFinders.forEach(finder -> finder.addSlots(value, slots));
+    fieldReader.writeFields(json, id, value, slots);
     writeHighlight(json, value);
     writeInnerHits(json, new HitObject(id, document, value, NestedPaths.ROOT, 0, null));
   }

@@ -115,7 +115,8 @@ public final class SearchExecutor implements SegmentWarmer {
                   ? new ResidentIndexSearcher(view, schema, epoch, memory)
                   : new DeterministicSearcher(view.getReader(), epoch);
           searcher.setQueryCache(null);
-          CompileContext context = new CompileContext(schema, searcher, request.nowMillis());
+          CompileContext context =
+              new CompileContext(schema, searcher, request.nowMillis(), memory);
           return action.apply(new HitRenderer(details, context, readers, view.getUnion(), memory));
         });
   }
@@ -147,7 +148,8 @@ public final class SearchExecutor implements SegmentWarmer {
     LuceneEvaluator lucene =
         LuceneEvaluator.create(
             new DeterministicSearcher(union.getReader(), epoch), timeout, memory);
-    CompileContext context = new CompileContext(schema, lucene.searcher(), request.nowMillis());
+    CompileContext context =
+        new CompileContext(schema, lucene.searcher(), request.nowMillis(), memory);
     return new SearchExecution(request, targets, union, context, lucene, memory).search();
   }
 
@@ -165,7 +167,7 @@ public final class SearchExecutor implements SegmentWarmer {
     Evaluator evaluator =
         new BatchEvaluator(
             batches, LuceneEvaluator.create(searcher, timeout, memory), schema, aggregationCache);
-    CompileContext context = new CompileContext(schema, searcher, request.nowMillis());
+    CompileContext context = new CompileContext(schema, searcher, request.nowMillis(), memory);
     QueryResult result =
         new SearchExecution(request, targets, view.getUnion(), context, evaluator, memory).search();
     batches.getFallbackCause().ifPresent(cause -> counters.add(cause, 1));

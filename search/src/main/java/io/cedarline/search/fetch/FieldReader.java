@@ -63,7 +63,14 @@ public final class FieldReader {
 
   /** Writes {@code fields} into an object, unless no selected field has a value. */
   public void writeFields(JsonGenerator json, String id, ObjectNode source) throws IOException {
-    Map<String, List<JsonNode>> fields = new TreeMap<>();
+    writeFields(json, id, source, Map.of());
+  }
+
+  /** Likewise, together with {@code computedFields}. */
+  public void writeFields(
+      JsonGenerator json, String id, ObjectNode source, Map<String, List<JsonNode>> computedFields)
+      throws IOException {
+    Map<String, List<JsonNode>> fields = new TreeMap<>(computedFields);
     if (includesId) {
       fields.put(MetadataFields.ID, List.of(TextNode.valueOf(id)));
     }

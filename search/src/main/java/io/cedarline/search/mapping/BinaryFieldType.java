@@ -4,47 +4,20 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.search.parse.JsonOptions;
 import java.util.Base64;
-import java.util.List;
-import org.apache.lucene.search.Query;
-import org.jspecify.annotations.Nullable;
 
 /** Base64 text that stays in the source. Only its existence is indexed. */
-public final class BinaryFieldType extends FieldType {
+public final class BinaryFieldType extends OpaqueFieldType {
   private final boolean indexesExistence;
 
   BinaryFieldType(String name, JsonOptions parameters) {
-    super(name, parameters, false);
+    super(name, parameters);
     // As in OpenSearch, a value that is kept nowhere but in the source does not count as existing.
     indexesExistence = parameters.getBoolean("doc_values", false) || isStored();
   }
 
   @Override
-  public Query createTermQuery(JsonNode value, long nowMillis) {
-    throw createUnsupportedUseError();
-  }
-
-  @Override
-  public Query createTermsQuery(List<JsonNode> values, long nowMillis) {
-    throw createUnsupportedUseError();
-  }
-
-  @Override
-  public Query createRangeQuery(RangeBounds bounds, long nowMillis) {
-    throw createUnsupportedUseError();
-  }
-
-  @Override
-  public void requireDocValues() {
-    throw createUnsupportedUseError();
-  }
-
-  private CedarlineException createUnsupportedUseError() {
+  CedarlineException createUnsupportedUseError() {
     return createError("binary field [" + getName() + "] supports only the exists query");
-  }
-
-  @Override
-  @Nullable JsonNode getNullValue() {
-    return null;
   }
 
   @Override

@@ -49,6 +49,7 @@ record DefinitionValidator(@Nullable IndexSchema previous) {
     ParsedMappings parsed = ParsedMappings.parse(stored, parser);
     validateNullValues(parsed.fields().values());
     validateVectorFields(settings, parsed);
+    validateRootFields(parsed);
     List<ObjectNode> templateMappings = parsed.dynamicRules().getConstantMappings();
     for (ObjectNode mapping :
         excludeInherited(
@@ -116,7 +117,7 @@ record DefinitionValidator(@Nullable IndexSchema previous) {
       JsonNode nullValue = type.getNullValue();
       if (nullValue != null && !type.isNull(nullValue)) {
         try {
-          type.indexValue(nullValue, new DocumentFields());
+          type.indexValue(nullValue, new DocumentFields(null));
           if (type instanceof DateFieldType date) {
             date.validateNewNullValue(nullValue);
           }
@@ -151,6 +152,17 @@ record DefinitionValidator(@Nullable IndexSchema previous) {
                     settings.isKnnEnabled()
                         ? "cannot be inside a nested object"
                         : "requires [index.knn] to be [true]"));
+      }
+    }
+  }
+
+  private static void validateRootFields(ParsedMappings mappings) {
+    for (FieldType type : mappings.fields().values()) {
+      if (type instanceof PercolatorFieldType
+          && !mappings.nestedPaths().findLevel(type.getName()).equals(NestedPaths.ROOT)) {
+        throw FieldType.createError(
+            "field [%s] of type [%s] cannot be inside a nested object"
+                .formatted(type.getName(), type.getTypeName()));
       }
     }
   }

@@ -20,12 +20,13 @@ final class DocumentBlock implements SourceWalker.Visitor {
   /** An object that the walk is inside. */
   private record Level(String path, Nesting nesting, DocumentFields fields) {}
 
-  private final DocumentFields root = new DocumentFields();
+  private final DocumentFields root;
   private final List<Level> openLevels = new ArrayList<>();
   private final List<List<IndexableField>> documents = new ArrayList<>(1);
   private final Predicate<String> includesField;
 
-  DocumentBlock(Predicate<String> includesField) {
+  DocumentBlock(IndexSchema schema, Predicate<String> includesField) {
+    root = new DocumentFields(schema);
     this.includesField = includesField;
   }
 

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.apache.lucene.document.Field;
 import org.apache.lucene.document.StringField;
@@ -20,18 +21,27 @@ final class DocumentFields {
   private final TermBudget textBudget;
   private final TermBudget normalizedBudget;
 
-  DocumentFields() {
-    this(new TermBudget(), new TermBudget());
+  private final @Nullable IndexSchema schema;
+
+  /** Without {@code schema}, the document cannot have a saved query. */
+  DocumentFields(@Nullable IndexSchema schema) {
+    this(schema, new TermBudget(), new TermBudget());
   }
 
-  private DocumentFields(TermBudget textBudget, TermBudget normalizedBudget) {
+  private DocumentFields(
+      @Nullable IndexSchema schema, TermBudget textBudget, TermBudget normalizedBudget) {
+    this.schema = schema;
     this.textBudget = textBudget;
     this.normalizedBudget = normalizedBudget;
   }
 
   /** Returns another document of the same source, which shares its budgets. */
   DocumentFields createSibling() {
-    return new DocumentFields(textBudget, normalizedBudget);
+    return new DocumentFields(schema, textBudget, normalizedBudget);
+  }
+
+  IndexSchema getSchema() {
+    return Objects.requireNonNull(schema);
   }
 
   /** Returns the budget of keywords with a normalizer, which long text cannot use up. */

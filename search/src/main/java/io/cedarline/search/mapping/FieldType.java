@@ -23,7 +23,7 @@ public abstract sealed class FieldType
         NumericFieldType,
         GeoPointFieldType,
         IpFieldType,
-        BinaryFieldType,
+        OpaqueFieldType,
         VectorFieldType {
   private final String name;
   private final String typeName;

@@ -11,6 +11,7 @@ import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.common.index.IndexSettings;
 import io.cedarline.common.json.Json;
+import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.text.Wildcards;
 import io.cedarline.search.analysis.IndexAnalyzers;
 import io.cedarline.search.source.RawObject;
@@ -40,6 +41,8 @@ import org.jspecify.annotations.Nullable;
 public final class IndexSchema {
   private static final ErrorType INVALID_DEFINITION =
       new ErrorType(400, "invalid_index_definition_exception");
+
+  private static final Set<String> THIRD_LEVEL_TYPES = Set.of("percolator");
 
   /** Keeps even the largest schema cacheable, because every write looks it up. */
   private static final int MAX_SCHEMA_WEIGHT = 8 << 20;
@@ -152,7 +155,20 @@ public final class IndexSchema {
   public String mergeMappings(JsonNode update) {
     MappingNormalizer normalizer = requireUsable().createNormalizer();
     normalizer.mergeRoot(update);
-    return validateMappings(normalizer.build());
+    String merged = validateMappings(normalizer.build());
+    if (MappingChanges.affectSearchAnalyzers(parseMappingsJson(), normalizer.build())) {
+      requireNoSavedQueries("a search analyzer");
+    }
+    return merged;
+  }
+
+  /** Throws a 400 if the index can hold saved queries, which were analyzed with {@code subject}. */
+  public void requireNoSavedQueries(String subject) {
+    if (mappings.fields().values().stream().anyMatch(PercolatorFieldType.class::isInstance)) {
+      throw FieldType.createError(
+          "cannot change %s of index [%s], which has a [percolator] field; use [_rollover]"
+              .formatted(subject, definition.name()));
+    }
   }
 
   /**
@@ -290,8 +306,7 @@ public final class IndexSchema {
               (definition.mappingsJson().length() + definition.settingsJson().length()) / 4);
           return createNormalizer();
         };
-    SourceValidator validator =
-        new SourceValidator(mappings.dynamicRules(), parser, normalizerFactory);
+    SourceValidator validator = new SourceValidator(this, parser, normalizerFactory);
     try {
       SourceWalker.walk(mappings.root(), source, validator);
     } finally {
@@ -303,8 +318,34 @@ public final class IndexSchema {
     return validator.getExtendedMappings().map(this::validateMappings);
   }
 
+  /** Throws a 400 if a value of {@code source} does not fit its field. Ignores unmapped fields. */
+  public void validateMappedValues(ObjectNode source) {
+    SourceWalker.walk(mappings.root(), source, new SourceValidator(this, parser, null));
+  }
+
+  /** Throws a 400 if a node of a cluster at {@code featureLevel} may lack the type of a field. */
+  public static void checkFeatureLevel(IndexDefinition definition, int featureLevel) {
+    if (featureLevel < FeatureLevel.THIRD) {
+      rejectThirdLevelTypes(parseMappingsJson(definition.mappingsJson()), featureLevel);
+    }
+  }
+
+  private static void rejectThirdLevelTypes(JsonNode mapping, int featureLevel) {
+    String type = mapping.path("type").asText();
+    if (THIRD_LEVEL_TYPES.contains(type)) {
+      throw FieldType.createError(
+          "the field type [%s] requires feature level %d, but the cluster is at level %d"
+              .formatted(type, FeatureLevel.THIRD, featureLevel));
+    }
+    Stream.of(
+            mapping.path("properties"),
+            mapping.path("fields"),
+            mapping.path("dynamic_templates").findValues("mapping"))
+        .forEach(children -> children.forEach(child -> rejectThirdLevelTypes(child, featureLevel)));
+  }
+
   AnalysisLosses findAnalysisLosses(ObjectNode source, Predicate<String> includesField) {
-    DocumentBlock block = new DocumentBlock(includesField);
+    DocumentBlock block = new DocumentBlock(this, includesField);
     SourceWalker.walk(mappings.root(), source, block);
     return block.findLosses();
   }
@@ -329,7 +370,7 @@ public final class IndexSchema {
    * validated against older mappings.
    */
   public List<List<IndexableField>> createLuceneDocuments(ObjectNode source) {
-    DocumentBlock block = new DocumentBlock(_ -> true);
+    DocumentBlock block = new DocumentBlock(this, _ -> true);
     SourceWalker.walk(mappings.root(), source, block);
     return block.finish();
   }

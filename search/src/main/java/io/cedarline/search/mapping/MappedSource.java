@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.runtime.AbortedException;
 import io.cedarline.search.analysis.AnalysisBudget;
+import io.cedarline.search.matching.SavedQuery;
 import java.util.Collections;
 import java.util.Map;
 import java.util.Optional;
@@ -23,6 +24,7 @@ public record MappedSource(IndexSchema schema, ObjectNode source) {
    * releases had fewer limits. Too slow for an event loop.
    */
   public void validateAnalysis(Supplier<Optional<MappedSource>> storedFinder) {
+    validateSavedQueries();
     AnalysisLosses losses = findLosses(_ -> true);
     if (losses.reasons().isEmpty()) {
       return;
@@ -38,6 +40,18 @@ public record MappedSource(IndexSchema schema, ObjectNode source) {
     } else if (affectsFields(losses, changedFields)) {
       throw createError(losses);
     }
+  }
+
+  private void validateSavedQueries() {
+    Set<String> fields =
+        schema.findFields("*").stream()
+            .filter(PercolatorFieldType.class::isInstance)
+            .map(FieldType::getName)
+            .collect(Collectors.toSet());
+    schema
+        .readValues(source, fields)
+        .values()
+        .forEach(queries -> SavedQuery.validateQuery(schema, queries.getFirst()));
   }
 
   private AnalysisLosses findLosses(Predicate<String> includesField) {

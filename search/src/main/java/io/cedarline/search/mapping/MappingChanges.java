@@ -3,6 +3,7 @@ package io.cedarline.search.mapping;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Compares two versions of canonical mappings. */
 final class MappingChanges {
@@ -19,6 +20,22 @@ final class MappingChanges {
    */
   static boolean affectExistingSources(JsonNode previous, JsonNode next) {
     return affectObject(previous, next, "true");
+  }
+
+  /** Returns whether a field of {@code previous} has another search analyzer in {@code next}. */
+  static boolean affectSearchAnalyzers(JsonNode previous, JsonNode next) {
+    return Stream.of("search_analyzer", "search_quote_analyzer")
+            .anyMatch(key -> !previous.path(key).equals(next.path(key)))
+        || Stream.of(PROPERTIES, "fields")
+            .anyMatch(
+                section ->
+                    previous
+                        .path(section)
+                        .propertyStream()
+                        .anyMatch(
+                            child ->
+                                affectSearchAnalyzers(
+                                    child.getValue(), next.path(section).path(child.getKey()))));
   }
 
   private static boolean affectObject(JsonNode previous, JsonNode next, String inheritedMode) {

@@ -104,6 +104,7 @@ final class MappingParser {
       case "boolean" -> new BooleanFieldType(path, parameters);
       case "date" -> new DateFieldType(path, parameters);
       case "ip" -> new IpFieldType(path, parameters);
+      case "percolator" -> new PercolatorFieldType(path, parameters);
       case "binary" -> new BinaryFieldType(path, parameters);
       case "knn_vector" -> new VectorFieldType(path, parameters);
       case "rank_feature" -> new RankFeatureFieldType(path, parameters);

@@ -7,6 +7,7 @@ import io.cedarline.common.error.ErrorType;
 import io.cedarline.search.mapping.MappingNode.DynamicMode;
 import io.cedarline.search.mapping.MappingNode.Nesting;
 import io.cedarline.search.mapping.MappingNode.ObjectMapping;
+import io.cedarline.search.matching.SavedQuery;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -32,23 +33,29 @@ final class SourceValidator implements SourceWalker.Visitor {
 
   private static final int MAX_CHARACTER_COUNT = 32 << 20;
 
+  private final IndexSchema schema;
   private final DynamicRules rules;
   private final MappingParser parser;
-  private final Supplier<MappingNormalizer> normalizerFactory;
+  private final @Nullable Supplier<MappingNormalizer> normalizerFactory;
   private final Map<String, MappingNode> addedFields = new HashMap<>();
-  private final List<FieldType> visitedVectors = new ArrayList<>();
+  private final List<FieldType> visitedSingleValuedFields = new ArrayList<>();
   private @Nullable MappingNormalizer extendedMappings;
   private long cost;
   private long characterCount;
   private long estimatedTermCount;
   private int nestedObjectCount;
+  private boolean hasExpensiveQuery;
 
   /** At most this many Lucene documents receive the current value. */
   private int copyCount = 1;
 
+  /** Without {@code normalizerFactory}, unmapped fields are ignored. */
   SourceValidator(
-      DynamicRules rules, MappingParser parser, Supplier<MappingNormalizer> normalizerFactory) {
-    this.rules = rules;
+      IndexSchema schema,
+      MappingParser parser,
+      @Nullable Supplier<MappingNormalizer> normalizerFactory) {
+    this.schema = schema;
+    rules = schema.getDynamicRules();
     this.parser = parser;
     this.normalizerFactory = normalizerFactory;
   }
@@ -62,11 +69,20 @@ final class SourceValidator implements SourceWalker.Visitor {
     }
     try {
       type.validateValue(value);
-      if (type instanceof VectorFieldType) {
-        if (visitedVectors.contains(type)) {
-          throw FieldType.createError("a document can have only one vector in the field");
+      if (type instanceof PercolatorFieldType) {
+        if (PercolatorFieldType.isCheapToCompile(value)) {
+          SavedQuery.validateQuery(schema, value);
+        } else {
+          hasExpensiveQuery = true;
         }
-        visitedVectors.add(type);
+      }
+      if (type instanceof VectorFieldType || type instanceof PercolatorFieldType) {
+        if (visitedSingleValuedFields.contains(type)) {
+          throw FieldType.createError(
+              "a document can have only one %s in the field"
+                  .formatted(type instanceof VectorFieldType ? "vector" : "query"));
+        }
+        visitedSingleValuedFields.add(type);
       }
       if (addedFields.containsKey(type.getName())) {
         requireLosslessType(type, value);
@@ -125,7 +141,7 @@ final class SourceValidator implements SourceWalker.Visitor {
   }
 
   boolean mayExceedAnalysisLimits() {
-    return estimatedTermCount > TermBudget.MAX_TERM_COUNT;
+    return hasExpensiveQuery || estimatedTermCount > TermBudget.MAX_TERM_COUNT;
   }
 
   long getCost() {
@@ -135,6 +151,9 @@ final class SourceValidator implements SourceWalker.Visitor {
   @Override
   public @Nullable MappingNode resolveUnmapped(
       ObjectMapping parent, String name, JsonNode value, DynamicMode mode) {
+    if (normalizerFactory == null) {
+      return null;
+    }
     String path = parent.prefix() + name;
     if (mode == DynamicMode.REFUSE) {
       throw new CedarlineException(

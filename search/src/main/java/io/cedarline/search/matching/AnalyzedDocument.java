@@ -8,7 +8,9 @@ import io.cedarline.common.json.Json;
 import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.search.mapping.MetadataFields;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.lucene.document.Field;
 import org.apache.lucene.document.StringField;
@@ -16,6 +18,7 @@ import org.apache.lucene.index.IndexableField;
 import org.apache.lucene.store.ByteArrayDataInput;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.StringHelper;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a search index holds of some fields of one root document, without positions. Immutable.
@@ -27,10 +30,47 @@ public final class AnalyzedDocument {
   private final List<String> fields;
   private final byte[] bytes;
 
+  /** Null unless {@code fields} are all fields that the document has. */
+  private final @Nullable Map<String, DecodedField> decodedFields;
+
+  /** Where the values of a field are in {@code bytes}, and its numeric doc values. */
+  private record DecodedField(int offset, int length, long[] numbers) {
+    static final DecodedField ABSENT = new DecodedField(0, 0, new long[0]);
+  }
+
   /** {@code bytes} is the {@link #getBytes} of a document that was analysed for {@code fields}. */
   public AnalyzedDocument(List<String> fields, byte[] bytes) {
     this.fields = fields;
     this.bytes = bytes;
+    decodedFields = null;
+  }
+
+  private AnalyzedDocument(Map<String, DecodedField> decodedFields, byte[] bytes) {
+    fields = List.copyOf(decodedFields.keySet());
+    this.bytes = bytes;
+    this.decodedFields = decodedFields;
+  }
+
+  /** Returns a document that many conditions can read, whichever fields they name. */
+  static AnalyzedDocument analyzeAllFields(IndexSchema schema, ObjectNode source) {
+    Map<String, FieldEncoder> encoders = new HashMap<>();
+    for (IndexableField field : schema.createLuceneDocuments(source).getLast()) {
+      encoders.computeIfAbsent(field.name(), _ -> new FieldEncoder()).addField(field);
+    }
+    BinaryWriter output = new BinaryWriter();
+    Map<String, DecodedField> decodedFields = new HashMap<>();
+    encoders.forEach(
+        (name, encoder) -> {
+          byte[] values = encoder.encodeValues();
+          long[] numbers = readNumbers(new BinaryReader(new BinaryReader(values).readBytes()));
+          decodedFields.put(name, new DecodedField(output.size(), values.length, numbers));
+          output.writeRawBytes(values, 0, values.length);
+        });
+    return new AnalyzedDocument(decodedFields, output.toByteArray());
+  }
+
+  List<String> getFields() {
+    return fields;
   }
 
   public static AnalyzedDocument analyze(
@@ -55,7 +95,7 @@ public final class AnalyzedDocument {
     return bytes;
   }
 
-  /** Returns the same value in every process. */
+  /** Returns the same value in every process. The keys of saved queries store it. */
   static int hashTerm(String field, BytesRef term) {
     return StringHelper.murmurhash3_x86_32(term, field.hashCode());
   }
@@ -73,6 +113,10 @@ public final class AnalyzedDocument {
 
   /** Returns the encoded values of {@code field}, which are empty if the document lacks it. */
   private ByteArrayDataInput openField(String field) {
+    if (decodedFields != null) {
+      DecodedField decoded = decodedFields.getOrDefault(field, DecodedField.ABSENT);
+      return new ByteArrayDataInput(bytes, decoded.offset, decoded.length);
+    }
     int index = fields.indexOf(field);
     if (index < 0) {
       throw new IllegalArgumentException("field [" + field + "] is not among " + fields);
@@ -102,6 +146,9 @@ public final class AnalyzedDocument {
 
   /** Returns the numeric doc values of {@code field}, in ascending order. */
   long[] readNumbers(String field) {
+    if (decodedFields != null) {
+      return decodedFields.getOrDefault(field, DecodedField.ABSENT).numbers;
+    }
     return hasField(field) ? readNumbers(openDocValues(field)) : new long[0];
   }
 

@@ -9,6 +9,7 @@ import io.cedarline.search.compile.BoostingQuery;
 import io.cedarline.search.compile.CompileContext;
 import io.cedarline.search.compile.DeterministicSearcher;
 import io.cedarline.search.compile.FieldFunction;
+import io.cedarline.search.compile.MinScoreQuery;
 import io.cedarline.search.compile.QueryCompiler;
 import io.cedarline.search.compile.QueryRewriter;
 import io.cedarline.search.compile.ScoreFunctionsQuery;
@@ -36,6 +37,7 @@ import org.apache.lucene.search.DisjunctionMaxQuery;
 import org.apache.lucene.search.FieldExistsQuery;
 import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.MatchNoDocsQuery;
+import org.apache.lucene.search.MultiPhraseQuery;
 import org.apache.lucene.search.PhraseQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.SynonymQuery;
@@ -132,7 +134,7 @@ public final class ConditionCompiler {
   }
 
   /** The matches of the result score 0. */
-  private Condition translateFilter(Query query) {
+  Condition translateFilter(Query query) {
     return translateQuery(query, 0, false);
   }
 
@@ -146,7 +148,7 @@ public final class ConditionCompiler {
     heapBytes += BYTES_PER_CLAUSE;
     return switch (Objects.requireNonNullElse(MultiTermQueries.unwrap(query), query)) {
       case MatchNoDocsQuery _ -> Conditions.NEVER;
-      case MatchAllDocsQuery _, NestedLevelQuery _ -> _ -> boost;
+      case MatchAllDocsQuery _, NestedLevelQuery _ -> new Conditions.Uniform(boost);
       case BoostQuery boosted ->
           translateQuery(boosted.getQuery(), boosted.getBoost() * boost, isScored);
       case ConstantScoreQuery constant ->
@@ -172,10 +174,7 @@ public final class ConditionCompiler {
             column.getPredicate() instanceof ValuePredicate.Range ? 0 : column.ramBytesUsed();
         yield new Conditions.AnyValue(addField(column.getField()), column.getPredicate(), boost);
       }
-      case FieldExistsQuery exists -> {
-        String field = addField(exists.getField());
-        yield document -> document.hasField(field) ? boost : Condition.NO_MATCH;
-      }
+      case FieldExistsQuery exists -> new Conditions.Exists(addField(exists.getField()), boost);
       case ScoreFunctionsQuery scored ->
           isScored ? translateFunctions(scored, boost) : translateFilter(scored.getInnerQuery());
       case BoostingQuery boosting ->
@@ -184,6 +183,24 @@ public final class ConditionCompiler {
         List<Query> terms = Arrays.stream(phrase.getTerms()).<Query>map(TermQuery::new).toList();
         yield createApproximation(
             new Conditions.Bool(translateAll(terms, 0, false), List.of(), 0, List.of()), isScored);
+      }
+      case MinScoreQuery minimum ->
+          createApproximation(translateFilter(minimum.getInnerQuery()), isScored);
+      case MultiPhraseQuery phrase -> {
+        // The last position may hold a prefix in place of its expansions.
+        List<Condition> positions =
+            Arrays.stream(phrase.getTermArrays())
+                .limit(Math.max(0, phrase.getTermArrays().length - 1))
+                .map(
+                    terms ->
+                        translateTerms(
+                            terms[0].field(),
+                            Arrays.stream(terms).map(Term::bytes).toList(),
+                            0,
+                            false))
+                .toList();
+        yield createApproximation(
+            new Conditions.Bool(positions, List.of(), 0, List.of()), isScored);
       }
       default -> createApproximation(Conditions.UNDECIDED, isScored);
     };

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.util.BytesRef;
@@ -15,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The implementations of {@link Condition}, which round their scores as Lucene's scorers do. */
 final class Conditions {
-  static final Condition NEVER = _ -> Condition.NO_MATCH;
-  static final Condition UNDECIDED = _ -> Condition.UNKNOWN;
+  static final Condition NEVER = new Uniform(Condition.NO_MATCH);
+  static final Condition UNDECIDED = new Uniform(Condition.UNKNOWN);
 
   private Conditions() {}
 
@@ -76,6 +77,21 @@ final class Conditions {
     }
   }
 
+  /** Gives every document the same {@code result}. */
+  record Uniform(float result) implements Condition {
+    @Override
+    public float evaluate(AnalyzedDocument document) {
+      return result;
+    }
+  }
+
+  record Exists(String field, float score) implements Condition {
+    @Override
+    public float evaluate(AnalyzedDocument document) {
+      return document.hasField(field) ? score : NO_MATCH;
+    }
+  }
+
   record AnyValue(String field, ValuePredicate predicate, float score) implements Condition {
     @Override
     public float evaluate(AnalyzedDocument document) {
@@ -108,6 +124,21 @@ final class Conditions {
       int minOptionalCount,
       List<Condition> excluded)
       implements Condition {
+    Bool mapClauses(UnaryOperator<Condition> mapper) {
+      return new Bool(
+          mapAll(required, mapper),
+          mapAll(optional, mapper),
+          minOptionalCount,
+          mapAll(excluded, mapper));
+    }
+
+    private static List<Condition> mapAll(
+        List<Condition> clauses, UnaryOperator<Condition> mapper) {
+      List<Condition> mapped = new ArrayList<>(clauses);
+      mapped.replaceAll(mapper);
+      return mapped;
+    }
+
     /** An unknown clause makes its sum unknown, unless another clause rules the document out. */
     @Override
     public float evaluate(AnalyzedDocument document) {

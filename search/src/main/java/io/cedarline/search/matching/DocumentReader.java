@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * searches.
  */
 final class DocumentReader extends FilterLeafReader {
-  private static final LeafReader EMPTY_DOCUMENT = indexEmptyDocument();
+  static final LeafReader EMPTY_DOCUMENT = indexEmptyDocument();
 
   private final AnalyzedDocument document;
 

@@ -25,6 +25,9 @@ public final class QueryLimits {
   /** The memory of all compiled prefixes and wildcard patterns of a request. */
   public static final int MAX_AUTOMATON_BYTES = 16 << 20;
 
+  /** The memory of the analyzed documents of all {@code percolate} clauses of a request. */
+  public static final int MAX_PERCOLATED_BYTES = 256 << 20;
+
   public static final ErrorType TOO_MANY_CLAUSES = new ErrorType(400, "too_many_clauses");
 
   private QueryLimits() {}

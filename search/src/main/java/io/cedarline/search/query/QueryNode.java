@@ -160,6 +160,9 @@ public sealed interface QueryNode {
     public static final String NAME = "_scored_ids";
   }
 
+  /** Matches the saved queries in {@code field} that match any of {@code documents}. */
+  record Percolate(String field, String name, List<ObjectNode> documents) implements QueryNode {}
+
   record GeoDistance(String field, GeoPoint center, double meters, boolean ignoreUnmapped)
       implements QueryNode {}
 

@@ -88,6 +88,7 @@ public final class QueryParser {
           parseOptions(
               type, body, options -> HybridParser.parseHybrid(query, options, this::parseQuery));
       case QueryNode.ScoredIds.NAME -> HybridParser.parseScoredIds(body);
+      case "percolate" -> parseOptions(type, body, PercolateClauses::parseClause);
       case "geo_distance" -> parseOptions(type, body, GeoQueryParser::parseDistance);
       case "geo_bounding_box" -> parseOptions(type, body, GeoQueryParser::parseBoundingBox);
       default -> throw new CedarlineException(ErrorType.PARSING, "unknown query [" + type + "]");

@@ -4,6 +4,7 @@ import io.cedarline.search.fetch.FieldSelection;
 import io.cedarline.search.fetch.SourceFilter;
 import io.cedarline.search.highlight.HighlightOptions;
 import io.cedarline.search.parse.JsonOptions;
+import io.cedarline.search.query.PercolateClauses;
 import io.cedarline.search.query.QueryNode;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +21,8 @@ public record HitDetails(
     SourceFilter source,
     FieldSelection fields,
     List<HighlightOptions> highlight,
-    List<NestedHits> nestedHits) {
+    List<NestedHits> nestedHits,
+    List<QueryNode.Percolate> percolateClauses) {
 
   /**
    * Reads the keys {@code _source} and {@code highlight}, those that select fields, and the
@@ -32,6 +34,10 @@ public record HitDetails(
     if (postFilter != null) {
       NestedHits.collect(postFilter, nestedHits);
     }
+    List<QueryNode.Percolate> percolateClauses = PercolateClauses.findAll(query);
+    if (!percolateClauses.isEmpty() && options.find("highlight") != null) {
+      throw options.createError("does not support [highlight] with [percolate]");
+    }
     FieldSelection fields = FieldSelection.parse(options);
     return new HitDetails(
         query,
@@ -40,11 +46,15 @@ public record HitDetails(
         fields,
         Objects.requireNonNullElse(
             options.find("highlight", HighlightOptions::parseAll), List.of()),
-        nestedHits);
+        nestedHits,
+        percolateClauses);
   }
 
   /** Returns whether a hit needs nothing but its filtered source. */
   boolean isSourceOnly() {
-    return fields.isEmpty() && highlight.isEmpty() && nestedHits.isEmpty();
+    return fields.isEmpty()
+        && highlight.isEmpty()
+        && nestedHits.isEmpty()
+        && percolateClauses.isEmpty();
   }
 }

@@ -10,6 +10,7 @@ import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.runtime.MemoryReservation;
 import io.cedarline.distributedsearch.SearchResponse;
 import io.cedarline.distributedsearch.SearchResponse.FetchedHit;
+import io.cedarline.search.query.PercolateClauses;
 import io.cedarline.search.query.QueryLimits;
 import io.cedarline.search.query.QueryNode;
 import io.cedarline.search.query.QueryParser;
@@ -63,6 +64,10 @@ final class RankingRounds {
       int featureLevel,
       MemoryReservation memory,
       Function<SearchRequest, CompletableFuture<SearchResponse>> searcher) {
+    if (featureLevel < FeatureLevel.THIRD && !PercolateClauses.findAll(request.query()).isEmpty()) {
+      throw new CedarlineException(
+          ErrorType.ILLEGAL_ARGUMENT, "[percolate] requires feature level " + FeatureLevel.THIRD);
+    }
     int clauseCount = RankedClauses.findAll(request.query()).size();
     if (clauseCount == 0) {
       return searcher.apply(request);
