@@ -1,5 +1,8 @@
 package io.cedarline.distributedsearch;
 
+import io.cedarline.search.matching.SearchCompiler;
+import io.cedarline.search.request.SearchRequest;
+import io.cedarline.search.statistics.StatisticsEpoch;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -10,7 +13,45 @@ final class CachedResult {
   /** Without maintenance, a frequent search would miss about this often. */
   private static final long MISS_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /**
+   * What a result depends on besides its key and the documents. A search with other inputs replaces
+   * the entry.
+   *
+   * @param statisticsEpochId a sum over the indices, and none unless {@code isScored}
+   */
+  record Inputs(
+      boolean isScored, long statisticsEpochId, long clockPeriodMillis, long clockPeriodNumber) {
+    static Inputs of(SearchRequest request) {
+      return of(
+          SearchCompiler.hasScoredHits(request), request.clockPeriodMillis(), request.encode());
+    }
+
+    private static Inputs of(
+        boolean isScored, long clockPeriodMillis, SearchRequest.Encoded search) {
+      long epochId = StatisticsEpoch.NO_ID;
+      if (isScored) {
+        for (long id : search.statisticsEpochIds().values()) {
+          epochId += id;
+        }
+      }
+      return new Inputs(
+          isScored,
+          epochId,
+          clockPeriodMillis,
+          Math.floorDiv(search.nowMillis(), clockPeriodMillis));
+    }
+
+    /** {@code search} has the same body, and so need not be parsed. */
+    boolean holdFor(SearchRequest.Encoded search) {
+      return equals(of(isScored, clockPeriodMillis, search));
+    }
+  }
+
   final ResultCache.Key key;
+  final Inputs inputs;
+
+  /** The sum over the definitions that were searched. */
+  final long definitionVersion;
 
   /** That of the views that were searched. It holds for every later response too. */
   final ResultLease lease;
@@ -27,17 +68,27 @@ final class CachedResult {
   /** Set while {@link #response} reflects every change that the index has applied. */
   volatile @Nullable MaintainedIndex maintainer;
 
-  volatile int maintenanceBytes;
+  /** What the cache counts for the response and for the state of its maintenance. */
+  volatile int weightBytes;
 
   /** When a search last ran, or would have run without maintenance. */
   private volatile long lastUseNanos;
 
   CachedResult(
-      ResultCache.Key key, ResultLease lease, long costNanos, byte[] response, long nowNanos) {
+      ResultCache.Key key,
+      Inputs inputs,
+      long definitionVersion,
+      ResultLease lease,
+      long costNanos,
+      byte[] response,
+      long nowNanos) {
     this.key = key;
+    this.inputs = inputs;
+    this.definitionVersion = definitionVersion;
     this.lease = lease;
     this.costNanos = costNanos;
     this.response = response;
+    weightBytes = response.length;
     lastUseNanos = nowNanos;
   }
 

@@ -60,11 +60,7 @@ final class ChangeStream {
 
   /** The changes to {@code range} up to the log index {@code endIndex}. */
   record Interval(
-      HashRange range,
-      long endIndex,
-      Projection projection,
-      List<StreamedChange> changes,
-      int byteCount) {}
+      HashRange range, long endIndex, Projection projection, StreamedChange.Sequence changes) {}
 
   interface Listener {
     /** Runs {@code task} on the loop, unless the listener has closed. */
@@ -135,7 +131,7 @@ final class ChangeStream {
     return index;
   }
 
-  /** Adopts a change of settings. Returns false if results of the index may have changed. */
+  /** Adopts the next definition. Returns false if all results of the index may have changed. */
   boolean tryFollowDefinition() {
     IndexDefinition current =
         context
@@ -307,8 +303,7 @@ final class ChangeStream {
                 range.range,
                 batch.endIndex(),
                 poll.projection(),
-                StreamedChange.decodeAll(poll.projection(), changes),
-                changes.length));
+                new StreamedChange.Sequence(poll.projection(), changes)));
         range.watermark = batch.endIndex();
       }
       if (batch.endChecksum() != LoggedChanges.NO_CHECKSUM) {

@@ -25,7 +25,7 @@ record ForwardedSearch(
     int generation,
     long stateVersion,
     long elapsedNanos,
-    SearchRequest search) {
+    SearchRequest.Encoded search) {
   static final Codec<Response> RESPONSE_CODEC =
       new Codec<>(
           (response, output) -> output.writeLong(response.queueNanos).writeBytes(response.bytes),
@@ -60,7 +60,7 @@ record ForwardedSearch(
         index.generation(),
         context.stateVersion(),
         context.getElapsedTime().toNanos(),
-        context.request());
+        context.request().encode());
   }
 
   /** Returns the definition that the sender resolved, or fails with {@code INDEX_CHANGED}. */
@@ -84,7 +84,7 @@ record ForwardedSearch(
         input.readVarInt(),
         input.readVarLong(),
         input.readVarLong(),
-        SearchRequest.read(input));
+        SearchRequest.Encoded.read(input));
   }
 
   private void write(BinaryWriter output) {

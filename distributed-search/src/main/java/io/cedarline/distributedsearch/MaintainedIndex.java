@@ -1,5 +1,7 @@
 package io.cedarline.distributedsearch;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.cedarline.common.codec.Empty;
 import io.cedarline.common.id.RangePositions;
 import io.cedarline.common.index.CacheMaintenance;
@@ -35,6 +37,20 @@ import org.jspecify.annotations.Nullable;
 final class MaintainedIndex implements ChangeStream.Listener {
   /** A search runs its queries if the stream is not current by then. */
   private static final Duration MAX_WAIT = Duration.ofMillis(100);
+
+  /**
+   * Behind this many waiters, a search waits for {@link #MAX_BUSY_WAIT}, which outlasts a takeover.
+   * A cluster that relies on its hits would be overloaded if one late range made them all miss.
+   */
+  private static final int BUSY_WAITER_COUNT = 8;
+
+  private static final Duration MAX_BUSY_WAIT = Duration.ofMillis(600);
+
+  /**
+   * The unpublished edits of one batch may be as many as the bytes of the largest entry, divided by
+   * this.
+   */
+  private static final int ENTRY_BYTES_PER_EDIT = 16;
 
   private static final int MAX_FIELD_COUNT = 48;
   private static final int MAX_SOURCE_FILTER_COUNT = 8;
@@ -77,7 +93,11 @@ final class MaintainedIndex implements ChangeStream.Listener {
       List<SourceFilter> sources = use.projection.sources();
       page =
           new MaintainedPage(
-              result, search, fill.request(), sources.isEmpty() ? null : sources.getFirst());
+              result,
+              search,
+              fill.request(),
+              fill.response(),
+              sources.isEmpty() ? null : sources.getFirst());
       registration = matcher.addQuery(search.getCondition(), this);
     }
   }
@@ -88,7 +108,7 @@ final class MaintainedIndex implements ChangeStream.Listener {
 
   private final MaintenanceBudget budget;
 
-  private final SearchCompiler compiler;
+  private SearchCompiler compiler;
   private final ChangeStream stream;
   private final RecentChanges recentChanges;
   private final QueryMatcher<Member> matcher = new QueryMatcher<>();
@@ -101,7 +121,9 @@ final class MaintainedIndex implements ChangeStream.Listener {
   private boolean ignoresCosts;
   private boolean closed;
   private volatile ResultLease lease;
+  private long editCount;
   private volatile int shardCount;
+  private volatile long definitionVersion;
 
   MaintainedIndex(ResultMaintenance owner, ChangeStream.Context context, Fill first) {
     this.owner = owner;
@@ -109,6 +131,7 @@ final class MaintainedIndex implements ChangeStream.Listener {
     counters = context.runtime().getCounters();
     IndexDefinition index = first.index();
     budget = first.budget();
+    definitionVersion = index.version();
     lease = first.result().lease;
     ignoresCosts = ResultMaintenance.getMode(index) == CacheMaintenance.ALWAYS;
     compiler = new SearchCompiler(IndexSchema.of(index));
@@ -123,6 +146,11 @@ final class MaintainedIndex implements ChangeStream.Listener {
   /** Any thread. It holds for each result that is still maintained after this call. */
   ResultLease getLease() {
     return lease;
+  }
+
+  /** Any thread. No result that is still maintained after this call depends on an earlier one. */
+  long getDefinitionVersion() {
+    return definitionVersion;
   }
 
   /** Any thread. */
@@ -141,6 +169,12 @@ final class MaintainedIndex implements ChangeStream.Listener {
 
   /** Starts to maintain the result of {@code fill}, if that is possible. */
   void addResult(Fill fill) {
+    if (fill.index().version() > definitionVersion && !tryFollowDefinition()) {
+      close();
+    }
+    if (closed || !fill.index().mappingsJson().equals(stream.getIndex().mappingsJson())) {
+      return;
+    }
     budget.chargeCost(MaintenanceBudget.REGISTRATION_NANOS);
     SearchRequest request = fill.request();
     CompiledSearch search = compiler.compileSearch(request, fill.statistics());
@@ -170,8 +204,8 @@ final class MaintainedIndex implements ChangeStream.Listener {
     replayIntervals(member, search.getCondition(), missed);
     publishChangedMembers();
     if (!member.isInvalid) {
-      member.result.maintenanceBytes = Math.toIntExact(BYTES_PER_MEMBER + search.getHeapBytes());
       member.result.maintainer = this;
+      owner.updateWeight(member.result, BYTES_PER_MEMBER + member.page.estimateHeapBytes());
     }
   }
 
@@ -191,11 +225,7 @@ final class MaintainedIndex implements ChangeStream.Listener {
     long requiredBits =
         intervals.isEmpty() ? 0 : QueryMatcher.computeSignature(condition.listRequiredTerms());
     for (Interval interval : intervals) {
-      for (StreamedChange change : interval.changes()) {
-        if ((requiredBits & ~change.getSignature()) == 0) {
-          applyChange(member, change);
-        }
-      }
+      interval.changes().forEachMatch(requiredBits, change -> applyChange(member, change));
     }
   }
 
@@ -218,12 +248,16 @@ final class MaintainedIndex implements ChangeStream.Listener {
     long now = context.runtime().getClock().getNanoTime();
     long byteCount = 0;
     for (Interval interval : intervals) {
-      for (StreamedChange change : interval.changes()) {
-        matcher.findCandidates(change.getTermHashes(), member -> applyChange(member, change));
-      }
-      counters.add(NodeCounter.SEARCH_CACHE_CHANGES, interval.changes().size());
+      interval
+          .changes()
+          .forEachMatch(
+              0,
+              change ->
+                  matcher.findCandidates(
+                      change.getTermHashes(), member -> applyChange(member, change)));
+      counters.add(NodeCounter.SEARCH_CACHE_CHANGES, interval.changes().getCount());
       recentChanges.addInterval(interval, now);
-      byteCount += interval.byteCount();
+      byteCount += interval.changes().getByteCount();
     }
     publishChangedMembers();
     budget.chargeCost(
@@ -254,10 +288,15 @@ final class MaintainedIndex implements ChangeStream.Listener {
                 <= searched.findPosition(change.getChange().routingHash()).orElseThrow())) {
       return;
     }
-    boolean wasChanged = member.page.hasDraft();
+    boolean wasChanged = member.page.hasChanged();
+    int previousEditCount = member.page.getEditCount();
     member.isInvalid =
-        !member.page.applyChange(change) || !tryCharge(member, MaintenanceBudget.EVALUATION_NANOS);
-    if (!wasChanged && (member.isInvalid || member.page.hasDraft())) {
+        change.isAmbiguousIn(member.use.projection.fields())
+            || !member.page.applyChange(change)
+            || !tryCharge(member, MaintenanceBudget.EVALUATION_NANOS)
+            || (member.page.getEditCount() > previousEditCount
+                && ++editCount > owner.getMaxEntryBytes() / ENTRY_BYTES_PER_EDIT);
+    if (!wasChanged && (member.isInvalid || member.page.hasChanged())) {
       changedMembers.add(member);
     }
   }
@@ -274,42 +313,66 @@ final class MaintainedIndex implements ChangeStream.Listener {
   private void publishChangedMembers() {
     for (Member member : changedMembers) {
       if (!member.isInvalid
-          && member.page.publishDraft()
+          && member.page.publishEdits(owner.getMaxEntryBytes() - member.result.key.json().length)
           && tryCharge(member, MaintenanceBudget.PATCH_NANOS)) {
         counters.add(NodeCounter.SEARCH_CACHE_PATCHES, 1);
-        owner.updateWeight(member.result);
+        long byteCount = BYTES_PER_MEMBER + member.page.estimateHeapBytes();
+        // The cache counts a write as a use, so the slack keeps edits from making a result popular.
+        if (byteCount > member.result.weightBytes) {
+          owner.updateWeight(member.result, byteCount + byteCount / 16);
+        }
       } else {
         counters.add(NodeCounter.SEARCH_CACHE_INVALIDATIONS, 1);
         removeResult(member.result);
       }
     }
     changedMembers.clear();
+    editCount = 0;
   }
 
   /**
    * Completes {@code future} once the lease is as recent as {@code required}, or after a timeout.
    */
   void awaitLease(ResultLease required, CompletableFuture<Empty> future) {
+    if (!tryFollowDefinition()) {
+      close();
+    }
+    waiters.removeIf(waiter -> waiter.future.isDone());
+    Duration timeout = waiters.size() < BUSY_WAITER_COUNT ? MAX_WAIT : MAX_BUSY_WAIT;
     // A stream that is further behind is unlikely to catch up before the timeout.
-    if (lease.isAsRecentAs(required)
-        || required.expiryNanos() - lease.expiryNanos() > 2 * MAX_WAIT.toNanos()) {
+    if (closed
+        || lease.isAsRecentAs(required)
+        || required.expiryNanos() - lease.expiryNanos() > 2 * timeout.toNanos()) {
       owner.resumeSearch(future);
       return;
     }
     waiters.add(new Waiter(required, future));
-    context.loop().schedule(MAX_WAIT, () -> owner.resumeSearch(future));
-    if (tryFollowDefinition()) {
-      stream.renewAwaitedLeases();
-    } else {
-      close();
-    }
+    context.loop().schedule(timeout, () -> owner.resumeSearch(future));
+    stream.renewAwaitedLeases();
   }
 
   private boolean tryFollowDefinition() {
-    boolean isFollowed = stream.tryFollowDefinition();
-    CacheMaintenance mode = ResultMaintenance.getMode(stream.getIndex());
+    String oldMappings = stream.getIndex().mappingsJson();
+    if (!stream.tryFollowDefinition()) {
+      return false;
+    }
+    IndexDefinition index = stream.getIndex();
+    if (!index.mappingsJson().equals(oldMappings)) {
+      AddedFields added = AddedFields.compareMappings(oldMappings, index.mappingsJson());
+      if (added == null) {
+        return false;
+      }
+      budget.chargeCost(members.size() * MaintenanceBudget.EVALUATION_NANOS);
+      members.keySet().stream()
+          .filter(result -> added.mayAffectSearch(new String(result.key.json().bytes, UTF_8)))
+          .toList()
+          .forEach(this::removeResult);
+      compiler = new SearchCompiler(IndexSchema.of(index));
+    }
+    definitionVersion = index.version();
+    CacheMaintenance mode = ResultMaintenance.getMode(index);
     ignoresCosts = mode == CacheMaintenance.ALWAYS;
-    return isFollowed && mode != CacheMaintenance.OFF;
+    return mode != CacheMaintenance.OFF;
   }
 
   /** Call it periodically. */
@@ -337,7 +400,14 @@ final class MaintainedIndex implements ChangeStream.Listener {
 
   @Override
   public void execute(Runnable task) {
-    context.loop().execute(() -> owner.runTask(this, task));
+    context
+        .loop()
+        .execute(
+            () -> {
+              // A result that is added before a batch needs no replay of it.
+              owner.drainQueues();
+              owner.runTask(this, task);
+            });
   }
 
   @Override

@@ -22,6 +22,9 @@ final class MaintainedPage {
   /** Hits that others displace are kept, to replace those that leave the page later. */
   private static final int MAX_SPARE_HIT_COUNT = 6;
 
+  /** {@code change} removes its document from the hits, inserts {@code newHit}, or both. */
+  private record Edit(StreamedChange change, boolean removesHit, @Nullable Hit newHit) {}
+
   private final CachedResult result;
   private final CompiledSearch search;
   private final @Nullable SourceFilter source;
@@ -33,17 +36,18 @@ final class MaintainedPage {
   /** Null if the hits are all matches. */
   private @Nullable Hit boundary;
 
-  private int[] hitHashes;
+  private int[] hitHashes = {};
   private long matchCount;
 
-  /** The decoded response while it has changes that are not published, or else null. */
-  private @Nullable SearchResponse draft;
+  /** Null unless the hits or the count have changed since the response was published. */
+  private @Nullable List<Edit> edits;
 
   /** {@code source} is null if hits have no documents. */
   MaintainedPage(
       CachedResult result,
       CompiledSearch search,
       SearchRequest request,
+      SearchResponse response,
       @Nullable SourceFilter source) {
     this.result = result;
     this.search = search;
@@ -51,19 +55,52 @@ final class MaintainedPage {
     size = request.size();
     totalHitsLimit = request.totalHitsLimit();
     reportsBestScore = request.sort().getFirst().equals(new SortClause.Score(true));
-    SearchResponse response = ResponseCodec.decode(result.response, 0);
     matchCount = response.matchCount();
     isCountExact = matchCount <= totalHitsLimit;
-    boundary = size > 0 && response.hits().size() == size ? response.hits().getLast().hit() : null;
-    hitHashes = listHashes(response.hits());
+    boundary = size > 0 && response.hits().size() >= size ? response.hits().getLast().hit() : null;
+    storeResponse(response);
   }
 
-  private static int[] listHashes(List<FetchedHit> hits) {
-    return hits.stream().mapToInt(hit -> (int) hit.hit().routingHash()).toArray();
+  /** The addresses of the hits in their views are of no further use, and do not compress. */
+  private void storeResponse(SearchResponse response) {
+    List<FetchedHit> hits = new ArrayList<>(response.hits().size());
+    hitHashes = new int[response.hits().size()];
+    for (FetchedHit fetched : response.hits()) {
+      Hit hit = fetched.hit();
+      hitHashes[hits.size()] = (int) hit.routingHash();
+      hits.add(
+          new FetchedHit(
+              fetched.indexName(),
+              new Hit(
+                  hit.id(),
+                  hit.routingHash(),
+                  hit.score(),
+                  hit.sortValues(),
+                  0,
+                  0,
+                  hit.collapseKey()),
+              fetched.document()));
+    }
+    result.response = ResponseCodec.encodeCompressed(response.withHits(matchCount, hits));
   }
 
-  boolean hasDraft() {
-    return draft != null;
+  long estimateHeapBytes() {
+    return search.getHeapBytes() + (long) Integer.BYTES * hitHashes.length + result.response.length;
+  }
+
+  boolean hasChanged() {
+    return edits != null;
+  }
+
+  int getEditCount() {
+    return edits == null ? 0 : edits.size();
+  }
+
+  private List<Edit> openEdits() {
+    if (edits == null) {
+      edits = new ArrayList<>();
+    }
+    return edits;
   }
 
   /** Returns false if the response can no longer be known. */
@@ -73,15 +110,11 @@ final class MaintainedPage {
     if (effect.isUnknown() || !updateCount(effect)) {
       return false;
     }
-    if (effect.removesHit() && (draft != null || hasHash((int) change.routingHash()))) {
-      openDraft().hits().removeIf(hit -> hit.hit().id().equals(change.id()));
+    if (effect.newHit() != null
+        || (effect.removesHit() && (getEditCount() > 0 || hasHash((int) change.routingHash())))) {
+      openEdits().add(new Edit(streamed, effect.removesHit(), effect.newHit()));
     }
-    Hit newHit = effect.newHit();
-    if (newHit == null) {
-      return true;
-    }
-    Document document = source == null ? null : streamed.findDocument(source);
-    return (source == null || document != null) && insertHit(newHit, document);
+    return true;
   }
 
   /** A count above the limit is a lower bound, which says nothing once it falls to the limit. */
@@ -94,7 +127,7 @@ final class MaintainedPage {
       return matchCount > totalHitsLimit;
     }
     if (effect.minCountChange() != 0) {
-      SearchResponse _ = openDraft();
+      List<Edit> _ = openEdits();
     }
     return effect.isCountExact();
   }
@@ -108,8 +141,20 @@ final class MaintainedPage {
     return false;
   }
 
-  private boolean insertHit(Hit hit, @Nullable Document document) {
-    List<FetchedHit> hits = openDraft().hits();
+  private boolean applyEdit(List<FetchedHit> hits, Edit edit) {
+    if (edit.removesHit) {
+      String id = edit.change.getChange().id();
+      hits.removeIf(other -> other.hit().id().equals(id));
+    }
+    Hit hit = edit.newHit;
+    // An earlier edit may have moved the boundary.
+    if (hit == null || (boundary != null && search.getOrder().compare(hit, boundary) > 0)) {
+      return true;
+    }
+    Document document = source == null ? null : edit.change.findDocument(source);
+    if (source != null && document == null) {
+      return false;
+    }
     if (hits.stream().anyMatch(other -> other.hit().id().equals(hit.id()))) {
       // The replica that was searched differs from the log.
       return false;
@@ -127,24 +172,19 @@ final class MaintainedPage {
     return true;
   }
 
-  private SearchResponse openDraft() {
-    if (draft == null) {
-      SearchResponse response = ResponseCodec.decode(result.response, 0);
-      draft =
-          response.withPage(
-              response.shardCount(),
-              matchCount,
-              response.maxScore(),
-              new ArrayList<>(response.hits()));
+  /**
+   * Replaces the cached response. Only this decodes it, so one page at a time is in memory. Returns
+   * false if too few hits are left, or if the response would exceed {@code maxBytes}.
+   */
+  boolean publishEdits(long maxBytes) {
+    SearchResponse response = ResponseCodec.decodeWithSpareHits(result.response);
+    List<FetchedHit> hits = new ArrayList<>(response.hits());
+    for (Edit edit : openEdits()) {
+      if (!applyEdit(hits, edit)) {
+        return false;
+      }
     }
-    return draft;
-  }
-
-  /** Replaces the cached response by the draft. Returns false if too few hits are left. */
-  boolean publishDraft() {
-    SearchResponse response = openDraft();
-    List<FetchedHit> hits = response.hits();
-    draft = null;
+    edits = null;
     if (boundary != null && hits.size() < size) {
       return false;
     }
@@ -152,11 +192,11 @@ final class MaintainedPage {
     if (reportsBestScore && search.isFirstPage()) {
       maxScore = hits.isEmpty() ? Float.NaN : hits.getFirst().hit().score();
     }
-    hitHashes = listHashes(hits);
-    result.response =
-        ResponseCodec.encode(
-            response.withPage(response.shardCount(), matchCount, maxScore, hits),
-            ResponseCodec.estimateByteCount(response));
+    SearchResponse edited = response.withPage(response.shardCount(), matchCount, maxScore, hits);
+    if (ResponseCodec.estimateByteCount(edited) > maxBytes) {
+      return false;
+    }
+    storeResponse(edited);
     return true;
   }
 }

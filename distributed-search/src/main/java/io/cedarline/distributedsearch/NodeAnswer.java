@@ -85,6 +85,10 @@ final class NodeAnswer {
     return documents.length == hitPlan.hitCount() && documents.length < hitCount;
   }
 
+  boolean hasAllMatches() {
+    return documents.length < hitPlan.hitCount();
+  }
+
   Staleness getStaleness() {
     return response.staleness();
   }

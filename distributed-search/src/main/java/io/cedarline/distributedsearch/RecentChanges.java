@@ -31,9 +31,9 @@ final class RecentChanges {
   }
 
   void addInterval(Interval interval, long nowNanos) {
-    if (!interval.changes().isEmpty()) {
+    if (interval.changes().getCount() > 0) {
       intervals.add(new Retained(interval, nowNanos));
-      byteCount += interval.byteCount();
+      byteCount += interval.changes().getByteCount();
     }
   }
 
@@ -43,10 +43,10 @@ final class RecentChanges {
         && (byteCount > maxBytes
             || nowNanos - intervals.element().arrivalNanos > RETENTION_NANOS)) {
       Interval interval = intervals.remove().interval;
-      byteCount -= interval.byteCount();
+      byteCount -= interval.changes().getByteCount();
       removed =
           removed.mergeByMaximum(
-              RangePositions.of(interval.range(), interval.changes().getLast().getLogIndex()));
+              RangePositions.of(interval.range(), interval.changes().getLastLogIndex()));
     }
     floors = removed.entries().isEmpty() ? floors : floors.mergeByMaximum(removed);
   }

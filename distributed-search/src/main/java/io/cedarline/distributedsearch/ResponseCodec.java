@@ -4,16 +4,63 @@ import io.cedarline.common.codec.BinaryReader;
 import io.cedarline.common.codec.BinaryWriter;
 import io.cedarline.search.execution.Hit;
 import io.cedarline.shard.Document;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.function.IntConsumer;
+import org.apache.lucene.store.ByteArrayDataInput;
+import org.apache.lucene.store.ByteArrayDataOutput;
+import org.apache.lucene.util.compress.LZ4;
 
 /**
  * Encodes a complete {@link SearchResponse} for the cache, and for a node that forwarded the
- * search.
+ * search. From feature level 3 on, a maintained response is compressed: {@link #COMPRESSED_MARKER},
+ * the shard count that overrides the response's, and the length and the LZ4 block of the plain
+ * form.
  */
 final class ResponseCodec {
   private static final int HIT_BYTES = 64;
 
+  private static final int COMPRESSED_MARKER = Integer.MAX_VALUE;
+
   private ResponseCodec() {}
+
+  static byte[] encodeCompressed(SearchResponse response) {
+    byte[] plain = encode(response, estimateByteCount(response));
+    // This is the largest size of an LZ4 block.
+    byte[] block = new byte[plain.length + plain.length / 255 + 16];
+    ByteArrayDataOutput output = new ByteArrayDataOutput(block);
+    try {
+      LZ4.compress(plain, 0, plain.length, output, new LZ4.FastCompressionHashTable());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return startCompressed(response.shardCount(), output.getPosition())
+        .writeVarLong(plain.length)
+        .writeRawBytes(block, 0, output.getPosition())
+        .toByteArray();
+  }
+
+  private static BinaryWriter startCompressed(int shardCount, int byteCount) {
+    return new BinaryWriter(HIT_BYTES + byteCount)
+        .writeVarLong(COMPRESSED_MARKER)
+        .writeVarLong(shardCount);
+  }
+
+  /**
+   * {@code compressed} is a result of {@link #encodeCompressed}, which a split may have followed.
+   */
+  static byte[] replaceShardCount(byte[] compressed, int shardCount) {
+    BinaryReader input = new BinaryReader(compressed);
+    int _ = input.readVarInt();
+    if (input.readVarInt() == shardCount) {
+      return compressed;
+    }
+    int byteCount = input.getRemainingByteCount();
+    return startCompressed(shardCount, byteCount)
+        .writeRawBytes(compressed, compressed.length - byteCount, byteCount)
+        .toByteArray();
+  }
 
   static int estimateByteCount(SearchResponse response) {
     long byteCount = HIT_BYTES;
@@ -44,20 +91,60 @@ final class ResponseCodec {
 
   /** Returns the response to the search of {@code context}, and reserves its memory. */
   static SearchResponse decode(byte[] bytes, SearchContext context) {
-    // The decoded hits and the rendered response each take about twice the bytes.
-    long excessBytes = 4L * bytes.length - SearchOperation.estimateByteCount(context.request());
-    if (excessBytes > 0) {
-      context.memory().reserve(excessBytes);
-    }
-    return decode(bytes, context.getElapsedTime().toMillis());
+    SearchResponse response =
+        decode(
+            bytes,
+            context.getElapsedTime().toMillis(),
+            byteCount -> {
+              // The decoded hits and the rendered response each take about twice the bytes.
+              long excessBytes =
+                  4L * byteCount - SearchOperation.estimateByteCount(context.request());
+              if (excessBytes > 0) {
+                context.memory().reserve(excessBytes);
+              }
+            });
+    int size = context.request().size();
+    return response.hits().size() <= size
+        ? response
+        : response.withHits(response.matchCount(), response.hits().subList(0, size));
   }
 
-  static SearchResponse decode(byte[] bytes, long tookMillis) {
+  static SearchResponse decodeWithSpareHits(byte[] bytes) {
+    return decode(bytes, 0, _ -> {});
+  }
+
+  private static SearchResponse decode(
+      byte[] bytes, long tookMillis, IntConsumer plainSizeListener) {
     BinaryReader input = new BinaryReader(bytes);
+    int shardCount = input.readVarInt();
+    if (shardCount != COMPRESSED_MARKER) {
+      plainSizeListener.accept(bytes.length);
+      return readResponse(input, shardCount, tookMillis);
+    }
+    shardCount = input.readVarInt();
+    int plainLength = input.readVarInt();
+    plainSizeListener.accept(plainLength);
+    byte[] plain = new byte[plainLength];
+    int blockLength = input.getRemainingByteCount();
+    try {
+      LZ4.decompress(
+          new ByteArrayDataInput(bytes, bytes.length - blockLength, blockLength),
+          plainLength,
+          plain,
+          0);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    input = new BinaryReader(plain);
+    int _ = input.readVarInt();
+    return readResponse(input, shardCount, tookMillis);
+  }
+
+  private static SearchResponse readResponse(BinaryReader input, int shardCount, long tookMillis) {
     return new SearchResponse(
         tookMillis,
         false,
-        input.readVarInt(),
+        shardCount,
         List.of(),
         Staleness.NONE,
         input.readVarLong(),

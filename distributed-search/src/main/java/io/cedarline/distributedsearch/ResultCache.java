@@ -14,9 +14,7 @@ import io.cedarline.common.transport.Transport;
 import io.cedarline.distributedsearch.statistics.StatisticsEpochs;
 import io.cedarline.metadata.group.MetadataClient;
 import io.cedarline.metadata.routing.Failures;
-import io.cedarline.search.matching.SearchCompiler;
 import io.cedarline.search.request.SearchRequest;
-import io.cedarline.search.statistics.StatisticsEpoch;
 import io.cedarline.shard.ShardView;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,7 +22,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalInt;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -59,15 +56,13 @@ final class ResultCache {
     static final long NO_QUERY = -1;
   }
 
-  /** {@code statisticsEpochId} is a sum over the indices, and none unless the hits have scores. */
   record Key(
       BytesRef json,
       List<SearchedIndex> indices,
-      long statisticsEpochId,
       @Nullable String preference,
       boolean allowPartialResults) {}
 
-  private record FlightKey(Key key, long revocationCount) {}
+  private record FlightKey(Key key, CachedResult.Inputs inputs, long revocationCount) {}
 
   /** How a search in flight ended. {@code entry} is null if it has no result to repeat. */
   private record Outcome(@Nullable CachedResult entry, @Nullable Throwable failure) {}
@@ -96,13 +91,13 @@ final class ResultCache {
             new ChangeStream.Context(
                 runtime, transport, metadata, revocations, runtime.createEventLoop("result-cache")),
             maxBytes / 16,
+            maxEntryBytes,
             this::updateEntry);
     entries =
         Caffeine.newBuilder()
             .maximumWeight(maxBytes)
             .weigher(
-                (Key key, CachedResult entry) ->
-                    ENTRY_BYTES + key.json.length + entry.response.length + entry.maintenanceBytes)
+                (Key key, CachedResult entry) -> ENTRY_BYTES + key.json.length + entry.weightBytes)
             .expireAfter(
                 Expiry.<Key, CachedResult>writing(
                     (_, entry) -> entry.isRetained ? MAX_UNCHANGED_AGE : ShardView.MAX_CACHE_AGE))
@@ -146,7 +141,7 @@ final class ResultCache {
     if (response != null) {
       return completedFuture(response);
     }
-    if (entry == null || !entry.isRetained) {
+    if (entry == null || !entry.isRetained || !entry.inputs.equals(lookup.inputs)) {
       return lookup.startOrJoinFlight();
     }
     return maintenance
@@ -158,10 +153,51 @@ final class ResultCache {
             });
   }
 
+  /** Returns the encoded response to a search of another node, if it can be repeated at once. */
+  byte @Nullable [] findForwardedResponse(
+      ForwardedSearch forwarded, IndexDefinition index, long startNanos) {
+    SearchRequest.Encoded search = forwarded.search();
+    CachedResult entry =
+        entries.getIfPresent(
+            new Key(new BytesRef(search.json()), List.of(SearchedIndex.of(index)), null, false));
+    return entry == null || !entry.inputs.holdFor(search)
+        ? null
+        : readResponse(
+            entry,
+            index.version(),
+            ResultLease.createRequirement(
+                startNanos, revocations.getCount(index), forwarded.stateVersion()));
+  }
+
+  /** Counts a hit, or returns null if no lease of {@code entry} satisfies {@code required}. */
+  private byte @Nullable [] readResponse(
+      CachedResult entry, long definitionVersion, ResultLease required) {
+    if (entry.definitionVersion == definitionVersion && entry.lease.satisfies(required)) {
+      counters.add(NodeCounter.SEARCH_CACHE_HITS, 1);
+      return entry.response;
+    }
+    // The loop updates or releases a result before it publishes the next lease or definition.
+    MaintainedIndex index = entry.maintainer;
+    if (index == null
+        || index.getDefinitionVersion() != definitionVersion
+        || !index.getLease().satisfies(required)
+        || entry.maintainer == null) {
+      return null;
+    }
+    counters.add(NodeCounter.SEARCH_CACHE_HITS, 1);
+    counters.add(NodeCounter.SEARCH_CACHE_MAINTAINED_HITS, 1);
+    if (entry.recordMaintainedHit(required.expiryNanos())) {
+      index.getBudget().recordSavedMiss(entry.costNanos, required.expiryNanos());
+    }
+    return ResponseCodec.replaceShardCount(entry.response, index.getShardCount());
+  }
+
   /** One search's use of the cache. */
   private final class Lookup {
     final Key key;
+    final CachedResult.Inputs inputs;
     final ResultLease required;
+    private final long definitionVersion;
     private final SearchContext context;
     private final List<IndexDefinition> indices;
     private final boolean isOwner;
@@ -183,49 +219,32 @@ final class ResultCache {
               indices.size() == 1
                   ? List.of(SearchedIndex.of(indices.getFirst()))
                   : indices.stream().map(SearchedIndex::of).toList(),
-              sumEpochIds(context.request(), indices),
               options.preference(),
               options.allowPartialResults());
       // Counts only rise, so their sum rises whenever one does.
       long revocationCount = 0;
+      long versionSum = 0;
       for (IndexDefinition index : indices) {
         revocationCount += revocations.getCount(index);
+        versionSum += index.version();
       }
-      required = ResultLease.createRequirement(context, revocationCount);
+      definitionVersion = versionSum;
+      inputs = CachedResult.Inputs.of(context.request());
+      required =
+          ResultLease.createRequirement(
+              context.startNanos(), revocationCount, context.stateVersion());
     }
 
     @Nullable SearchResponse findResponse(@Nullable CachedResult entry) {
-      if (entry == null) {
-        return null;
-      }
-      if (entry.lease.satisfies(required)) {
-        return decodeResponse(entry, OptionalInt.empty());
-      }
-      // The loop updates or releases a result before it publishes the next lease.
-      MaintainedIndex index = entry.maintainer;
-      if (index == null || !index.getLease().satisfies(required) || entry.maintainer == null) {
-        return null;
-      }
-      counters.add(NodeCounter.SEARCH_CACHE_MAINTAINED_HITS, 1);
-      if (entry.recordMaintainedHit(context.startNanos())) {
-        index.getBudget().recordSavedMiss(entry.costNanos, context.startNanos());
-      }
-      return decodeResponse(entry, OptionalInt.of(index.getShardCount()));
-    }
-
-    private SearchResponse decodeResponse(CachedResult entry, OptionalInt shardCount) {
-      counters.add(NodeCounter.SEARCH_CACHE_HITS, 1);
-      SearchResponse response = ResponseCodec.decode(entry.response, context);
-      int hitCount = Math.min(response.hits().size(), context.request().size());
-      return response.withPage(
-          shardCount.orElse(response.shardCount()),
-          response.matchCount(),
-          response.maxScore(),
-          response.hits().subList(0, hitCount));
+      byte[] response =
+          entry == null || !entry.inputs.equals(inputs)
+              ? null
+              : readResponse(entry, definitionVersion, required);
+      return response == null ? null : ResponseCodec.decode(response, context);
     }
 
     CompletableFuture<SearchResponse> startOrJoinFlight() {
-      FlightKey flightKey = new FlightKey(key, required.revocationCount());
+      FlightKey flightKey = new FlightKey(key, inputs, required.revocationCount());
       CompletableFuture<Outcome> flight = new CompletableFuture<>();
       CompletableFuture<Outcome> running = flights.putIfAbsent(flightKey, flight);
       if (running != null) {
@@ -285,6 +304,8 @@ final class ResultCache {
       CachedResult entry =
           new CachedResult(
               key,
+              inputs,
+              definitionVersion,
               new ResultLease(
                   result.expiryNanos, required.revocationCount(), required.stateVersion()),
               result.answers.stream()
@@ -306,26 +327,12 @@ final class ResultCache {
             indices.getFirst(),
             entry,
             context,
+            SpareHits.extendPage(context.request(), response, result.answers),
             mergeLogIndexes(result.answers),
-            findEpoch(indices.getFirst(), key.statisticsEpochId));
+            epochs.findEpoch(indices.getFirst(), inputs.statisticsEpochId()));
       }
       return entry;
     }
-  }
-
-  private @Nullable StatisticsEpoch findEpoch(IndexDefinition index, long epochId) {
-    StatisticsEpoch epoch = epochs.findEpoch(index);
-    return epoch != null && epoch.getId() == epochId ? epoch : null;
-  }
-
-  private static long sumEpochIds(SearchRequest request, List<IndexDefinition> indices) {
-    long sum = StatisticsEpoch.NO_ID;
-    if (SearchCompiler.hasScoredHits(request)) {
-      for (IndexDefinition index : indices) {
-        sum += request.getStatisticsEpochId(index.uuid());
-      }
-    }
-    return sum;
   }
 
   private static RangePositions mergeLogIndexes(List<NodeAnswer> answers) {

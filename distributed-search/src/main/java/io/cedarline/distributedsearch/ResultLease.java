@@ -8,8 +8,8 @@ package io.cedarline.distributedsearch;
  * @param stateVersion a result of a newer state may have passed a fence that would stop a search
  */
 record ResultLease(long expiryNanos, long revocationCount, long stateVersion) {
-  static ResultLease createRequirement(SearchContext context, long revocationCount) {
-    return new ResultLease(context.startNanos() + 1, revocationCount, context.stateVersion());
+  static ResultLease createRequirement(long startNanos, long revocationCount, long stateVersion) {
+    return new ResultLease(startNanos + 1, revocationCount, stateVersion);
   }
 
   boolean satisfies(ResultLease required) {

@@ -46,6 +46,7 @@ final class ResultMaintenance {
       IndexDefinition index,
       CachedResult result,
       SearchRequest request,
+      SearchResponse response,
       RangePositions logIndexes,
       @Nullable ScoringStatistics statistics,
       MaintenanceBudget budget,
@@ -54,6 +55,7 @@ final class ResultMaintenance {
   private final ChangeStream.Context context;
   private final NodeRuntime runtime;
   private final long maxRecentBytes;
+  private final long maxEntryBytes;
   private final Consumer<CachedResult> updateListener;
   private final Queue<Fill> fills = new ArrayBlockingQueue<>(MAX_QUEUED_FILL_COUNT);
   private final Queue<CachedResult> evictions = new ConcurrentLinkedQueue<>();
@@ -70,9 +72,13 @@ final class ResultMaintenance {
 
   /** Calls {@code updateListener} when the weight or the expiry of a result has changed. */
   ResultMaintenance(
-      ChangeStream.Context context, long maxRecentBytes, Consumer<CachedResult> updateListener) {
+      ChangeStream.Context context,
+      long maxRecentBytes,
+      long maxEntryBytes,
+      Consumer<CachedResult> updateListener) {
     this.context = context;
     this.maxRecentBytes = maxRecentBytes;
+    this.maxEntryBytes = maxEntryBytes;
     this.updateListener = updateListener;
     runtime = context.runtime();
   }
@@ -105,12 +111,20 @@ final class ResultMaintenance {
       IndexDefinition index,
       CachedResult result,
       SearchContext search,
+      SearchResponse response,
       RangePositions logIndexes,
       @Nullable ScoringStatistics statistics) {
     MaintenanceBudget budget = budgets.get(index.uuid());
     if (fills.offer(
         new Fill(
-            index, result, search.request(), logIndexes, statistics, budget, search.client()))) {
+            index,
+            result,
+            search.request(),
+            response,
+            logIndexes,
+            statistics,
+            budget,
+            search.client()))) {
       scheduleTick();
     } else {
       releaseResult(result);
@@ -177,7 +191,7 @@ final class ResultMaintenance {
     }
   }
 
-  private void drainQueues() {
+  void drainQueues() {
     for (int remaining = fills.size(); remaining > 0; remaining--) {
       addResult(fills.remove());
     }
@@ -202,7 +216,6 @@ final class ResultMaintenance {
       releaseResult(fill.result);
     } else {
       maintainedCount.incrementAndGet();
-      updateWeight(fill.result);
     }
   }
 
@@ -225,7 +238,12 @@ final class ResultMaintenance {
             runtime.getClock().getThreadCpuNanos(Thread.currentThread()) - startCpuNanos);
   }
 
-  void updateWeight(CachedResult result) {
+  long getMaxEntryBytes() {
+    return maxEntryBytes;
+  }
+
+  void updateWeight(CachedResult result, long byteCount) {
+    result.weightBytes = Math.toIntExact(byteCount);
     updateListener.accept(result);
   }
 
@@ -236,8 +254,7 @@ final class ResultMaintenance {
     }
     result.maintainer = null;
     result.isRetained = false;
-    result.maintenanceBytes = 0;
-    updateListener.accept(result);
+    updateWeight(result, result.response.length);
   }
 
   /** Thread-safe. */

@@ -79,7 +79,10 @@ final class SearchDispatcher {
     }
     Supplier<CompletableFuture<Result>> execution =
         () -> owner.isPresent() ? executeInBatch(operation) : operation.execute(false);
-    boolean isOwner = load.isHot() || owner.isEmpty() || owner.get().node.equals(localNode);
+    // In busy traffic that hardly repeats, a new body is not worth the cost of its registration.
+    boolean isOwner =
+        (usesClusterOwner || !load.isBusy())
+            && (load.isHot() || owner.isEmpty() || owner.get().node.equals(localNode));
     return usesCache
         ? cache.search(context, indices, isOwner, execution)
         : execution.get().thenApply(Result::response);

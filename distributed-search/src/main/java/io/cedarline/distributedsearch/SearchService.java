@@ -282,18 +282,26 @@ public final class SearchService {
 
   private CompletableFuture<Reply<ForwardedSearch.Response>> serveForwardedSearch(
       ForwardedSearch forwarded) {
+    long startNanos = clock.getNanoTime() - forwarded.elapsedNanos();
+    IndexDefinition index = forwarded.resolveIndex(metadata.getState());
+    byte[] cached = cache.findForwardedResponse(forwarded, index, startNanos);
+    if (cached != null) {
+      return CompletableFuture.completedFuture(
+          new ForwardedSearch.Response(ResultCache.Result.NO_QUERY, cached)
+              .toReply(replies, forwarded.searchId()));
+    }
+    SearchRequest request = forwarded.search().decode();
     MemoryAccount memory = pool.openAccount("coordinating the search of another node", 0);
     return runSearch(
-            forwarded.search(),
+            request,
             new SearchOptions(null, false, true, cancelled.watch(forwarded.searchId())),
             memory,
-            clock.getNanoTime() - forwarded.elapsedNanos(),
+            startNanos,
             () -> {},
             context -> {
               memory.reserve(JsonMemory.estimateTreeBytes(forwarded.search().json()));
               return dispatcher.serveSearch(
-                  context.withStateVersion(forwarded.stateVersion()),
-                  forwarded.resolveIndex(metadata.getState()));
+                  context.withStateVersion(forwarded.stateVersion()), index);
             })
         .thenApply(response -> response.toReply(replies, forwarded.searchId()))
         .whenComplete((_, _) -> memory.close());

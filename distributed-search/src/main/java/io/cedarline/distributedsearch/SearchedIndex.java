@@ -4,11 +4,10 @@ import io.cedarline.common.index.IndexDefinition;
 import java.util.UUID;
 
 /**
- * The part of an index's definition on which results depend. No setting that can change within a
- * generation is among it, so maintained results outlast a reshard.
+ * The identity of an index in the key of a result, which outlasts changes of settings and mappings.
  */
-record SearchedIndex(String name, UUID uuid, int generation, String mappingsJson) {
+record SearchedIndex(String name, UUID uuid, int generation) {
   static SearchedIndex of(IndexDefinition index) {
-    return new SearchedIndex(index.name(), index.uuid(), index.generation(), index.mappingsJson());
+    return new SearchedIndex(index.name(), index.uuid(), index.generation());
   }
 }

@@ -9,24 +9,27 @@ import io.cedarline.search.fetch.SourceFilter;
 import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.search.matching.AnalyzedDocument;
 import io.cedarline.search.matching.DocumentChange;
+import io.cedarline.search.matching.FieldComparison;
 import io.cedarline.search.matching.QueryMatcher;
 import io.cedarline.shard.Document;
 import io.cedarline.shard.LoggedChanges;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One change of a batch. Most match no result, so all but the term hashes is decoded on demand. One
  * thread owns an instance.
  *
- * <p>Layout: log index (varint), the list of term hashes, and the length of the rest: id, routing
- * hash, the nullable analysed versions before and after, and if the latter exists its version,
- * sequence number and one nullable source for each filter of the projection.
+ * <p>Layout: log index (varint), a bit for each ambiguous field of the projection (varint), the
+ * list of term hashes, and the length of the rest: id, routing hash, the nullable analysed versions
+ * before and after, and if the latter exists its version, sequence number and one nullable source
+ * for each filter of the projection.
  */
 final class StreamedChange {
   /** A larger source is left out, so a page that needs it is searched again. */
@@ -35,32 +38,81 @@ final class StreamedChange {
   private final Projection projection;
   private final long logIndex;
   private final int[] termHashes;
-  private final long signature;
-  private final byte[] body;
+  private final long ambiguousFieldBits;
+  private final byte[] bytes;
+  private final int bodyOffset;
+  private final int endOffset;
   private @Nullable DocumentChange change;
   private int versionOffset;
 
-  private StreamedChange(Projection projection, BinaryReader input) {
+  /**
+   * The changes of a batch. It is retained for seconds, and so has no object for each. Immutable.
+   */
+  static final class Sequence {
+    private final Projection projection;
+    private final byte[] bytes;
+    private int[] offsets = {};
+    private long[] signatures = {};
+    private int count;
+
+    Sequence(Projection projection, byte[] bytes) {
+      this.projection = projection;
+      this.bytes = bytes;
+      for (int offset = 0; offset < bytes.length; count++) {
+        StreamedChange change = new StreamedChange(projection, bytes, offset);
+        offsets = ArrayUtil.grow(offsets, count + 1);
+        signatures = ArrayUtil.grow(signatures, count + 1);
+        offsets[count] = offset;
+        signatures[count] = QueryMatcher.computeSignature(change.termHashes);
+        offset = change.endOffset;
+      }
+    }
+
+    int getCount() {
+      return count;
+    }
+
+    int getByteCount() {
+      return bytes.length;
+    }
+
+    long getLastLogIndex() {
+      return new StreamedChange(projection, bytes, offsets[count - 1]).logIndex;
+    }
+
+    /**
+     * Passes on, in order, each change whose {@link QueryMatcher#computeSignature} has {@code
+     * requiredBits}.
+     */
+    void forEachMatch(long requiredBits, Consumer<StreamedChange> consumer) {
+      for (int i = 0; i < count; i++) {
+        if ((requiredBits & ~signatures[i]) == 0) {
+          consumer.accept(new StreamedChange(projection, bytes, offsets[i]));
+        }
+      }
+    }
+  }
+
+  private StreamedChange(Projection projection, byte[] bytes, int offset) {
     this.projection = projection;
+    this.bytes = bytes;
+    BinaryReader input = openReader(offset);
     logIndex = input.readVarLong();
+    ambiguousFieldBits = input.readVarLong();
     termHashes = new int[input.readLength()];
     for (int i = 0; i < termHashes.length; i++) {
       termHashes[i] = input.readInt();
     }
-    signature = QueryMatcher.computeSignature(termHashes);
-    body = input.readBytes();
+    int bodyLength = input.readLength();
+    bodyOffset = bytes.length - input.getRemainingByteCount();
+    endOffset = bodyOffset + bodyLength;
   }
 
-  static List<StreamedChange> decodeAll(Projection projection, byte[] bytes) {
-    List<StreamedChange> changes = new ArrayList<>();
-    for (BinaryReader input = new BinaryReader(bytes); input.getRemainingByteCount() > 0; ) {
-      changes.add(new StreamedChange(projection, input));
-    }
-    return changes;
+  private BinaryReader openReader(int offset) {
+    return new BinaryReader(bytes, offset, bytes.length - offset);
   }
 
-  /** Returns null if a projected field of a document depends on which schema has indexed it. */
-  static byte @Nullable [] encodeAll(Projection projection, HashRange range, LoggedChanges logged) {
+  static byte[] encodeAll(Projection projection, HashRange range, LoggedChanges logged) {
     List<UnaryOperator<byte[]>> selectors =
         projection.sources().stream().map(SourceFilter::createSelector).toList();
     BinaryWriter output = new BinaryWriter();
@@ -85,11 +137,7 @@ final class StreamedChange {
                               after == null ? null : after.source())))
               .toList();
       BinaryWriter body = encodeVersions(variants.getFirst());
-      if (variants.stream()
-          .skip(1)
-          .anyMatch(other -> !encodeVersions(other).toByteBuffer().equals(body.toByteBuffer()))) {
-        return null;
-      }
+
       if (after != null) {
         body.writeVarLong(after.version()).writeVarLong(after.sequence());
         for (UnaryOperator<byte[]> selector : selectors) {
@@ -97,12 +145,38 @@ final class StreamedChange {
           body.writeNullableBytes(source.length <= MAX_SOURCE_BYTES ? source : null);
         }
       }
-      int[] hashes = variants.getFirst().computeTermHashes();
-      output.writeVarLong(each.logIndex()).writeVarLong(hashes.length);
+      int[] hashes =
+          variants.stream()
+              .flatMapToInt(variant -> Arrays.stream(variant.computeTermHashes()))
+              .distinct()
+              .toArray();
+      output
+          .writeVarLong(each.logIndex())
+          .writeVarLong(findAmbiguousFields(projection.fields(), variants))
+          .writeVarLong(hashes.length);
       Arrays.stream(hashes).forEach(output::writeInt);
       output.writeBytes(body.toByteArray());
     }
     return output.toByteArray();
+  }
+
+  private static long findAmbiguousFields(List<String> fields, List<DocumentChange> variants) {
+    DocumentChange first = variants.getFirst();
+    long bits = 0;
+    for (DocumentChange other : variants.subList(1, variants.size())) {
+      for (int i = 0; i < fields.size(); i++) {
+        if (differIn(fields.get(i), first.before(), other.before())
+            || differIn(fields.get(i), first.after(), other.after())) {
+          bits |= 1L << i;
+        }
+      }
+    }
+    return bits;
+  }
+
+  private static boolean differIn(
+      String field, @Nullable AnalyzedDocument first, @Nullable AnalyzedDocument second) {
+    return first != null && second != null && !FieldComparison.areEqual(first, second, field);
   }
 
   private static @Nullable AnalyzedDocument analyzeSource(
@@ -130,13 +204,19 @@ final class StreamedChange {
     return termHashes;
   }
 
-  long getSignature() {
-    return signature;
+  /**
+   * Returns whether the values of any of {@code fields} depend on which schema has indexed them.
+   */
+  boolean isAmbiguousIn(List<String> fields) {
+    return ambiguousFieldBits != 0
+        && fields.stream()
+            .anyMatch(
+                field -> (ambiguousFieldBits & (1L << projection.fields().indexOf(field))) != 0);
   }
 
   DocumentChange getChange() {
     if (change == null) {
-      BinaryReader input = new BinaryReader(body);
+      BinaryReader input = openReader(bodyOffset);
       Function<BinaryReader, AnalyzedDocument> decoder =
           item -> new AnalyzedDocument(projection.fields(), item.readBytes());
       change =
@@ -145,14 +225,14 @@ final class StreamedChange {
               Integer.toUnsignedLong(input.readInt()),
               input.readNullable(decoder),
               input.readNullable(decoder));
-      versionOffset = body.length - input.getRemainingByteCount();
+      versionOffset = bytes.length - input.getRemainingByteCount();
     }
     return change;
   }
 
   /** Returns the new version, or null if its source is too large. Call {@link #getChange} first. */
   @Nullable Document findDocument(SourceFilter filter) {
-    BinaryReader input = new BinaryReader(body, versionOffset, body.length - versionOffset);
+    BinaryReader input = openReader(versionOffset);
     long version = input.readVarLong();
     long sequence = input.readVarLong();
     for (SourceFilter projected : projection.sources()) {

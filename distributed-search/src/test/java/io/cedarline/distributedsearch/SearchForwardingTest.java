@@ -180,7 +180,7 @@ class SearchForwardingTest {
               index.generation(),
               stateVersion,
               0,
-              SearchRequest.parse(TestSchemas.parseJson(BODY), 0));
+              SearchRequest.parse(TestSchemas.parseJson(BODY), 0).encode());
       cluster.scheduler.awaitResult(
           getNextNode(owner)
               .transport

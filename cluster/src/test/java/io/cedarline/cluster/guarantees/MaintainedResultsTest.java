@@ -30,6 +30,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Compares the results that the log keeps current with those of uncached searches. */
@@ -59,6 +60,15 @@ class MaintainedResultsTest {
           "{" + OAK + ",'sort':'price','size':2,'collapse':{'field':'tag'}}",
           "{" + OAK + ",'sort':'price','size':2,'post_filter':{'term':{'tag':'t1'}}}",
           "{" + OAK + ",'size':0}",
+          "{'query':{'function_score':{"
+              + OAK
+              + ",'gauss':{'price':{'origin':40,'scale':9}}}},'size':3}",
+          "{'query':{'function_score':{"
+              + OAK
+              + ",'random_score':{'seed':3,'field':'price'}}},'size':3}",
+          "{"
+              + OAK
+              + ",'sort':'price','size':3,'aggs':{'tags':{'terms':{'field':'tag'}}},'post_filter':{'range':{'price':{'gt':50}}}}",
           "{" + OAK + ",'size':0,'aggs':{'tags':{'terms':{'field':'tag'}}}}",
           "{"
               + OAK
@@ -72,6 +82,7 @@ class MaintainedResultsTest {
   private final Random random = new Random(1);
   private SimulatedCluster cluster;
   private GuaranteeFixture fixture;
+  private long nowMillis;
 
   private void startCluster(int nodeCount, int shardCount, String maintenance) {
     cluster = SimulatedCluster.start(1, nodeCount);
@@ -82,7 +93,8 @@ class MaintainedResultsTest {
             {'settings':{'number_of_shards':%d,'requests.cache.maintenance':'%s',
                'search.statistics.min_documents':0},
              'mappings':{'dynamic':false,'properties':{
-               'title':{'type':'text'},'tag':{'type':'keyword'},'price':{'type':'long'}}}}
+               'title':{'type':'text'},'tag':{'type':'keyword'},'price':{'type':'long'},
+               'day':{'type':'date'}}}}
             """
                 .formatted(shardCount, maintenance));
     cluster.awaitStatus(HealthStatus.GREEN);
@@ -122,8 +134,8 @@ class MaintainedResultsTest {
         .search(state -> IndexNames.resolveAll(state, INDEX, false), request, options, _ -> {});
   }
 
-  private static SearchRequest parseRequest(String body) {
-    return SearchRequest.parse(SimulatedCluster.parseJson(body.replace('\'', '"')), 0);
+  private SearchRequest parseRequest(String body) {
+    return SearchRequest.parse(SimulatedCluster.parseJson(body.replace('\'', '"')), nowMillis);
   }
 
   /** Returns all that a client can see of the response. */
@@ -350,10 +362,123 @@ class MaintainedResultsTest {
   @Test
   void totalIsExactOnAFieldThatOlderDocumentsDoNotIndex() {
     startCluster(3, 2, "always");
+    addColorField();
+    runRounds(List.of("{'query':{'term':{'color':'c1'}},'size':0}"), 20, this::awaitVisibility);
+  }
+
+  @Test
+  void newFieldDropsOnlyTheResultsThatMayReadIt() {
+    startCluster(3, 2, "always");
+    List<String> bodies =
+        Stream.of(
+                "{'term':{'color':'c1'}}",
+                "{'multi_match':{'query':'c1'}}",
+                "{'multi_match':{'query':'c1','fields':['co*']}}",
+                "{'bool':{'must_not':{'exists':{'field':'color'}}}}")
+            .map("{'size':0,'query':%s}"::formatted)
+            .toList();
+    compareAnswers(CHEAPEST);
+    runRounds(bodies, 1, this::awaitVisibility);
+    assertThat(runRounds(bodies, 1, this::awaitVisibility).values()).containsOnly(1);
+    addColorField();
+    assertNewHitNeedsNoQuery(-1);
+    writeDocument("colored", "{'color':'c1'}");
+    awaitVisibility();
+    bodies.forEach(this::compareAnswers);
+    // These edits are ambiguous in the new field, which the stream now carries.
+    runRounds(bodies, 4, this::awaitVisibility);
+    assertThat(sumCounter(NodeCounter.SEARCH_CACHE_RESETS)).isZero();
+  }
+
+  private void addColorField() {
     ObjectNode mappings =
         SimulatedCluster.parseJson("{\"properties\":{\"color\":{\"type\":\"keyword\"}}}");
     cluster.await(fixture.getProcess().getIndices().putMappings(INDEX, mappings, TIMEOUT));
-    runRounds(List.of("{'query':{'term':{'color':'c1'}},'size':0}"), 20, this::awaitVisibility);
+  }
+
+  private void writeDocument(String id, String source) {
+    cluster.await(GuaranteeFixture.startWrite(cluster.getProcess(0), id, null, source));
+  }
+
+  @Test
+  void facetsOutlastEditsOfOtherFields() {
+    startCluster(3, 1, "always");
+    String body = "{" + OAK + ",'sort':'price','aggs':{'tags':{'terms':{'field':'tag'}}}}";
+    List<Boolean> hits = new ArrayList<>();
+    for (String fields :
+        List.of("'tag':'a','price':-1", "'tag':'a','price':-2", "'tag':'b','price':-2")) {
+      writeDocument("edited", "{'title':'oak',%s}".formatted(fields));
+      awaitVisibility();
+      hits.add(compareAnswers(body));
+    }
+    assertThat(hits).containsExactly(false, true, false);
+  }
+
+  @Test
+  void spareHitsOfAMissReplaceDeletedOnes() {
+    startCluster(12, 4, "always");
+    String body = "{'sort':'price','size':12}";
+    int hitCount = 0;
+    for (int i = 0; i < 24; i++) {
+      String id =
+          cluster.await(startSearch(0, parseRequest(body), UNCACHED)).hits().getFirst().hit().id();
+      cluster.await(
+          TestDocuments.write(
+              cluster.getProcess(0), new WriteItem(INDEX, id, new Operation.Delete(), null, null)));
+      awaitVisibility();
+      hitCount += compareAnswers(body) ? 1 : 0;
+      // A node returns one hit of this page, so its second is unknown.
+      assertThat(compareAnswers("{'sort':'price','size':1}")).isFalse();
+    }
+    assertThat(hitCount).isGreaterThan(12);
+  }
+
+  @Test
+  void resultThatOutgrowsTheEntryLimitIsDropped() {
+    startCluster(3, 1, "always");
+    String body = "{'query':{'term':{'tag':'large'}},'sort':'_id','size':1000}";
+    compareAnswers(body);
+    for (int i = 0; i < 100; i++) {
+      writeDocument("large" + i, "{'tag':'large','note':'%s'}".formatted("x".repeat(8000)));
+    }
+    awaitVisibility();
+    assertThat(compareAnswers(body)).isFalse();
+    assertThat(sumCounter(NodeCounter.SEARCH_CACHE_INVALIDATIONS)).isOne();
+  }
+
+  @Test
+  void searchWithRoundedDateMathRunsOnceInEachPeriod() {
+    startCluster(3, 1, "always");
+    String body = "{'query':{'range':{'day':{'gte':'now/d'}}},'size':0}";
+    List<Boolean> hits = new ArrayList<>();
+    for (int hour : new int[] {24, 47, 48, 49}) {
+      nowMillis = Duration.ofHours(hour).toMillis();
+      writeDocument("hour" + hour, "{'day':'1970-01-02'}");
+      awaitVisibility();
+      hits.add(compareAnswers(body));
+    }
+    assertThat(hits).containsExactly(false, true, false, true);
+  }
+
+  @Test
+  void lateStreamDelaysABurstInsteadOfRunningIt() {
+    startCluster(3, 1, "always");
+    List<SearchRequest> requests =
+        IntStream.range(0, 60)
+            .mapToObj("{'query':{'term':{'price':%d}},'size':0}"::formatted)
+            .map(this::parseRequest)
+            .toList();
+    requests.forEach(request -> startSearch(0, request, SearchOptions.DEFAULT));
+    awaitVisibility();
+    long missCount = sumCounter(NodeCounter.SEARCH_CACHE_MISSES);
+    setMaxPoolDelay(WorkerPool.READ, 400);
+    for (int round = 0; round < 10; round++) {
+      editDocuments(1);
+      refreshIndex();
+      requests.forEach(request -> startSearch(0, request, SearchOptions.DEFAULT));
+      awaitVisibility();
+    }
+    assertThat(sumCounter(NodeCounter.SEARCH_CACHE_MISSES) - missCount).isLessThan(30);
   }
 
   @Test

@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -143,6 +144,44 @@ class StatisticsEpochTest {
     assertThat(thirdId).isGreaterThan(secondId);
     cluster.runFor(Duration.ofSeconds(25));
     assertThat(awaitEpochId()).isGreaterThan(thirdId);
+  }
+
+  @Test
+  void queriesMoveToAPeriodicEpochOneByOneOnEveryNode() {
+    createIndex("2h");
+    writeDocuments(0, 50);
+    long firstId = awaitEpochId();
+    List<Float> oldScores = fetchScoresOfManyQueries(0);
+    writeDocuments(50, 55);
+    setInterval("8s");
+    assertThat(awaitEpochId()).isGreaterThan(firstId);
+    setInterval("3h");
+    cluster.getNode(5).kill();
+    cluster.getNode(5).start();
+    cluster.runFor(CHECK_DURATION);
+    List<Float> mixedScores = fetchScoresOfManyQueries(0);
+    assertThat(mixedScores.stream().filter(oldScores::contains).count()).isBetween(2L, 10L);
+    assertThat(fetchScoresOfManyQueries(5)).isEqualTo(mixedScores);
+    cluster.await(cluster.getProcess(0).getSearch().getEpochPublisher().beginEpoch(getIndex()));
+    assertThat(fetchScoresOfManyQueries(0)).doesNotContainAnyElementsOf(oldScores);
+  }
+
+  private void setInterval(String interval) {
+    cluster.await(
+        cluster
+            .getProcess(0)
+            .getIndices()
+            .updateSettings(
+                INDEX,
+                SimulatedCluster.parseJson("{}").put("search.statistics.interval", interval),
+                CHECK_DURATION));
+  }
+
+  private List<Float> fetchScoresOfManyQueries(int node) {
+    return IntStream.rangeClosed(1, 12)
+        .mapToObj("'size':1000,'query':{'match':{'title':{'query':'oak','boost':%d}}}"::formatted)
+        .map(body -> fetchScores(cluster.getProcess(node), body).get("d1"))
+        .toList();
   }
 
   @Test

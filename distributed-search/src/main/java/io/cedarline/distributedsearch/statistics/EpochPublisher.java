@@ -141,7 +141,7 @@ public final class EpochPublisher {
       return;
     }
     CompletableFuture<?> _ =
-        publishIf(index, totals -> isEpochDue(index, settings, totals))
+        publishIf(index, totals -> isEpochDue(index, settings, totals), /* isRequested= */ false)
             .whenComplete(
                 (_, failure) -> {
                   runningChecks.remove(index);
@@ -178,22 +178,28 @@ public final class EpochPublisher {
                     id,
                     totals ->
                         totals.getLiveDocumentCount() >= minCount
-                            || epochs.findActiveEpoch(id) != null));
+                            || epochs.findActiveEpoch(id) != null,
+                    /* isRequested= */ true));
   }
 
   private CompletableFuture<List<Long>> publishIf(
-      GenerationId index, Predicate<IndexStatistics> isDue) {
+      GenerationId index, Predicate<IndexStatistics> isDue, boolean isRequested) {
     return collector
         .collectStatistics(index, 0)
         .thenCompose(
             totals ->
                 isDue.test(totals)
-                    ? publishEpoch(index)
+                    ? publishEpoch(index, !isRequested && isActiveEpochAccurate(index, totals))
                     : CompletableFuture.completedFuture(List.of()));
   }
 
+  private boolean isActiveEpochAccurate(GenerationId index, IndexStatistics totals) {
+    TimedEpoch active = epochs.findActiveEpoch(index);
+    return active != null && !active.epoch().getStatistics().isOutdatedBy(totals);
+  }
+
   /** Every node holds the epoch before any names it in a search, so that no query is refused. */
-  private CompletableFuture<List<Long>> publishEpoch(GenerationId index) {
+  private CompletableFuture<List<Long>> publishEpoch(GenerationId index, boolean isGradual) {
     long millis =
         Math.max(
             runtime.getClock().getEpochMillis(),
@@ -201,7 +207,10 @@ public final class EpochPublisher {
     EpochKey key =
         new EpochKey(
             index,
-            (millis << RANDOM_BIT_COUNT) | runtime.createRandom().nextInt(1 << RANDOM_BIT_COUNT));
+            (millis << RANDOM_BIT_COUNT)
+                | (runtime.createRandom().nextInt(1 << RANDOM_BIT_COUNT)
+                    & ~StatisticsEpochs.GRADUAL_ID_BIT)
+                | (isGradual ? StatisticsEpochs.GRADUAL_ID_BIT : 0));
     long shareBytes = memoryBytes / (epochs.countOtherIndices(index) + 1);
     return collector
         .collectStatistics(

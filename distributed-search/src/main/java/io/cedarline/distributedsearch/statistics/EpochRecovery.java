@@ -12,6 +12,7 @@ import io.cedarline.common.transport.Rpc;
 import io.cedarline.common.transport.Transport;
 import io.cedarline.distributedsearch.statistics.StatisticsEpochs.EpochKey;
 import io.cedarline.distributedsearch.statistics.StatisticsEpochs.Offer;
+import io.cedarline.distributedsearch.statistics.StatisticsEpochs.TransitionState;
 import io.cedarline.metadata.group.MetadataClient;
 import io.cedarline.metadata.state.ClusterState;
 import java.time.Duration;
@@ -37,10 +38,18 @@ public final class EpochRecovery {
           Empty.CODEC,
           new Codec<>(
               (active, output) ->
-                  output.writeBoolean(active.isRecovered).writeList(active.keys, EpochKey::write),
-              input -> new ActiveEpochs(input.readBoolean(), input.readList(EpochKey::read))));
+                  output
+                      .writeBoolean(active.isRecovered)
+                      .writeList(active.keys, EpochKey::write)
+                      .writeList(active.transitions, TransitionState::write),
+              input ->
+                  new ActiveEpochs(
+                      input.readBoolean(),
+                      input.readList(EpochKey::read),
+                      input.readList(TransitionState::read))));
 
-  private record ActiveEpochs(boolean isRecovered, List<EpochKey> keys) {}
+  private record ActiveEpochs(
+      boolean isRecovered, List<EpochKey> keys, List<TransitionState> transitions) {}
 
   private enum CopyResult {
     COPIED,
@@ -67,7 +76,8 @@ public final class EpochRecovery {
         LIST,
         (_, _) ->
             CompletableFuture.completedFuture(
-                new ActiveEpochs(completion.isDone(), epochs.listActiveEpochs())));
+                new ActiveEpochs(
+                    completion.isDone(), epochs.listActiveEpochs(), epochs.listTransitions())));
     metadata.addListener(_ -> startRecovery());
   }
 
@@ -132,10 +142,16 @@ public final class EpochRecovery {
     if (!active.keys.stream().allMatch(epochs::isDownloadDue)) {
       return CompletableFuture.completedFuture(CopyResult.DUPLICATE);
     }
+    CompletableFuture<?> transitions =
+        Futures.collectAll(
+            active.transitions.stream()
+                .map(state -> epochs.continueTransition(source, state))
+                .toList());
     return Futures.collectAll(
             active.keys.stream()
                 .map(key -> epochs.acceptOffer(source, new Offer(key, true)))
                 .toList())
+        .thenCompose(_ -> transitions)
         .thenApply(
             _ -> {
               if (active.isRecovered) {

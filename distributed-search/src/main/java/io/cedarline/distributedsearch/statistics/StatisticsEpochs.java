@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -67,6 +68,17 @@ public final class StatisticsEpochs {
 
   private static final int MAX_INACTIVE_COUNT = 3;
 
+  /**
+   * Queries move to an epoch with this bit in its id one by one, so that cached results do not all
+   * miss at once.
+   */
+  static final long GRADUAL_ID_BIT = 1;
+
+  /** It is shorter than {@link #RETENTION} by more than the default timeout of a search. */
+  private static final Duration MAX_TRANSITION = Duration.ofMinutes(4);
+
+  private static final int TRANSITIONS_PER_INTERVAL = 360;
+
   /** After this, a query starts a download from another source. */
   private static final Duration SOURCE_SWITCH_DELAY = Duration.ofSeconds(2);
 
@@ -85,6 +97,19 @@ public final class StatisticsEpochs {
   /** {@code sinceNanos} is when the epoch became active, or inactive. */
   record TimedEpoch(StatisticsEpoch epoch, long sinceNanos) {}
 
+  private record Transition(long oldId, long newId, long startNanos) {}
+
+  /** A {@link Transition} as another node can continue it. */
+  record TransitionState(EpochKey oldEpoch, long newId, long elapsedNanos) {
+    static TransitionState read(BinaryReader input) {
+      return new TransitionState(EpochKey.read(input), input.readLong(), input.readLong());
+    }
+
+    void write(BinaryWriter output) {
+      oldEpoch.write(output).writeLong(newId).writeLong(elapsedNanos);
+    }
+  }
+
   private final Transport transport;
   private final MetadataClient metadata;
   private final Clock clock;
@@ -97,6 +122,7 @@ public final class StatisticsEpochs {
   /** When the latest running download of each epoch started. */
   private final Map<EpochKey, Long> downloadStartNanos = new ConcurrentHashMap<>();
 
+  private final Map<GenerationId, Transition> transitions = new ConcurrentHashMap<>();
   private final AtomicInteger nextSourceIndex = new AtomicInteger();
 
   /** Registers its handlers with {@code transport}. */
@@ -132,16 +158,68 @@ public final class StatisticsEpochs {
         .toList();
   }
 
+  List<TransitionState> listTransitions() {
+    return transitions.entrySet().stream()
+        .map(
+            entry ->
+                new TransitionState(
+                    new EpochKey(entry.getKey(), entry.getValue().oldId),
+                    entry.getValue().newId,
+                    clock.getNanoTime() - entry.getValue().startNanos))
+        .filter(
+            state ->
+                state.elapsedNanos < MAX_TRANSITION.toNanos()
+                    && findHeldEpoch(state.oldEpoch).isPresent())
+        .toList();
+  }
+
+  CompletableFuture<Void> continueTransition(NodeId source, TransitionState state) {
+    Transition transition =
+        new Transition(
+            state.oldEpoch.epochId, state.newId, clock.getNanoTime() - state.elapsedNanos);
+    return acceptOffer(source, new Offer(state.oldEpoch, false))
+        .thenRun(() -> transitions.put(state.oldEpoch.index, transition));
+  }
+
   /** Returns {@code request} with the epochs of {@code indices}. A point in time has its own. */
   public SearchRequest assignEpochs(SearchRequest request, List<IndexDefinition> indices) {
     Map<UUID, Long> epochIds = new TreeMap<>();
     for (IndexDefinition index : indices) {
       StatisticsEpoch epoch = findEpoch(index);
       if (epoch != null && request.pointInTime() == null) {
-        epochIds.put(index.uuid(), epoch.getId());
+        epochIds.put(index.uuid(), chooseEpochId(request, index, epoch.getId()));
       }
     }
     return request.withStatisticsEpochIds(epochIds);
+  }
+
+  /** The rounds of one search have different queries, so those move to a new epoch at once. */
+  private long chooseEpochId(SearchRequest request, IndexDefinition index, long activeId) {
+    Transition transition = transitions.get(GenerationId.of(index));
+    if (transition == null
+        || transition.newId != activeId
+        || request.hasInternalOptions()
+        || request.collapse() != null) {
+      return activeId;
+    }
+    double durationMillis =
+        Math.min(
+            MAX_TRANSITION.toMillis(),
+            IndexSchema.of(index).getSettings().getStatisticsInterval().toMillis()
+                / TRANSITIONS_PER_INTERVAL);
+    double delayMillis = durationMillis * new SplittableRandom(request.queryHash()).nextDouble();
+    return Duration.ofNanos(clock.getNanoTime() - transition.startNanos).toMillis()
+                < (long) delayMillis
+            && findEpoch(index, transition.oldId) != null
+        ? transition.oldId
+        : activeId;
+  }
+
+  /** Returns the epoch with {@code epochId}, if this node holds it. */
+  public @Nullable StatisticsEpoch findEpoch(IndexDefinition index, long epochId) {
+    return epochId == StatisticsEpoch.NO_ID
+        ? null
+        : findHeldEpoch(new EpochKey(GenerationId.of(index), epochId)).orElse(null);
   }
 
   /**
@@ -259,6 +337,10 @@ public final class StatisticsEpochs {
 
   private synchronized void activateEpoch(GenerationId index, StatisticsEpoch epoch) {
     if (epoch.getId() > getActiveId(index)) {
+      if ((epoch.getId() & GRADUAL_ID_BIT) != 0 && activeEpochs.containsKey(index)) {
+        transitions.put(
+            index, new Transition(getActiveId(index), epoch.getId(), clock.getNanoTime()));
+      }
       removeInactiveEpoch(index, epoch);
       TimedEpoch replaced = activeEpochs.put(index, new TimedEpoch(epoch, clock.getNanoTime()));
       if (replaced != null) {
@@ -273,6 +355,7 @@ public final class StatisticsEpochs {
         (index, active) -> {
           if (!searchedIndices.contains(index)) {
             activeEpochs.remove(index);
+            transitions.remove(index);
             retainEpoch(index, active.epoch);
           }
         });

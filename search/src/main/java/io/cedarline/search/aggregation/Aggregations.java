@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.common.json.Json;
 import io.cedarline.common.runtime.MemoryReservation;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.apache.lucene.search.Query;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The parsed {@code aggs} of a search request. Immutable. It needs no schema, so that nodes whose
@@ -42,20 +44,29 @@ public final class Aggregations {
     return new Aggregations(group, nowMillis, parser.listAggregations(), options);
   }
 
-  /** Returns true only if the result is a function of the fields of the query's matches. */
-  public boolean dependOnlyOnMatches() {
-    return allAggregations.stream()
-        .allMatch(
-            aggregation ->
-                switch (aggregation) {
-                  case TermsAggregation terms -> terms.minDocumentCount() > 0;
-                  case RangeAggregation _, HistogramAggregation _, MetricAggregation _ -> true;
-                  case CardinalityAggregation _,
-                      ExtendedStatsAggregation _,
-                      PercentilesAggregation _ ->
-                      true;
-                  default -> false;
-                });
+  /**
+   * Returns the fields of the matches on which the results depend, or null if they depend on more.
+   */
+  public @Nullable List<String> findFieldsOfMatches() {
+    List<String> fields = new ArrayList<>();
+    for (Aggregation aggregation : allAggregations) {
+      ValueOptions values =
+          switch (aggregation) {
+            case TermsAggregation terms when terms.minDocumentCount() > 0 -> terms.values();
+            case RangeAggregation range -> range.values();
+            case HistogramAggregation histogram -> histogram.values();
+            case MetricAggregation metric -> metric.values();
+            case CardinalityAggregation cardinality -> cardinality.values();
+            case ExtendedStatsAggregation extended -> extended.stats().values();
+            case PercentilesAggregation percentiles -> percentiles.values();
+            default -> null;
+          };
+      if (values == null) {
+        return null;
+      }
+      fields.add(values.field());
+    }
+    return fields;
   }
 
   public boolean hasTopHits() {

@@ -38,7 +38,21 @@ public final class CompiledSearch {
     static final Effect UNKNOWN = new Effect(true, 0, false, false, null);
   }
 
+  /** The documents that aggregations collect, and the fields that they read. */
+  record Aggregated(Condition condition, List<String> fields) {
+    boolean isAffectedBy(@Nullable AnalyzedDocument before, @Nullable AnalyzedDocument after) {
+      float oldScore = before == null ? Condition.NO_MATCH : condition.evaluate(before);
+      float newScore = after == null ? Condition.NO_MATCH : condition.evaluate(after);
+      if (before != null && after != null && oldScore >= 0 && newScore >= 0) {
+        return !fields.stream()
+            .allMatch(field -> FieldComparison.haveEqualDocValues(before, after, field));
+      }
+      return oldScore != Condition.NO_MATCH || newScore != Condition.NO_MATCH;
+    }
+  }
+
   private final Condition condition;
+  private final @Nullable Aggregated aggregated;
   private final DocumentSort sort;
   private final boolean isScored;
   private final Scope scope;
@@ -47,12 +61,14 @@ public final class CompiledSearch {
 
   CompiledSearch(
       Condition condition,
+      @Nullable Aggregated aggregated,
       DocumentSort sort,
       boolean isScored,
       Scope scope,
       List<String> fields,
       long heapBytes) {
     this.condition = condition;
+    this.aggregated = aggregated;
     this.sort = sort;
     this.isScored = isScored;
     this.scope = scope;
@@ -60,8 +76,9 @@ public final class CompiledSearch {
     this.heapBytes = heapBytes;
   }
 
+  /** Returns a condition that matches each document on which the result depends. */
   public Condition getCondition() {
-    return condition;
+    return aggregated == null ? condition : aggregated.condition;
   }
 
   /** Returns the sorted names of the fields for which documents must be analysed. */
@@ -86,6 +103,9 @@ public final class CompiledSearch {
   public Effect computeEffect(DocumentChange change, @Nullable Hit boundary) {
     AnalyzedDocument before = change.before();
     AnalyzedDocument after = change.after();
+    if (aggregated != null && aggregated.isAffectedBy(before, after)) {
+      return Effect.UNKNOWN;
+    }
     float oldScore = before == null ? Condition.NO_MATCH : condition.evaluate(before);
     float newScore = after == null ? Condition.NO_MATCH : condition.evaluate(after);
     if (oldScore < 0 && newScore < 0) {

@@ -9,6 +9,7 @@ import io.cedarline.search.query.QueryNode;
 import io.cedarline.search.request.SearchRequest;
 import io.cedarline.search.sort.SortClause;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,10 +38,12 @@ public final class SearchCompiler {
   public @Nullable CompiledSearch compileSearch(
       SearchRequest request, @Nullable ScoringStatistics statistics) {
     Aggregations aggregations = request.aggregations();
+    List<String> aggregatedNames =
+        aggregations == null ? List.of() : aggregations.findFieldsOfMatches();
     if (request.mayReadClock()
         || request.rescore() != null
         || request.minScore() != null
-        || (aggregations != null && !aggregations.dependOnlyOnMatches())) {
+        || aggregatedNames == null) {
       return null;
     }
     QueryNode postFilter = request.postFilter();
@@ -50,20 +53,28 @@ public final class SearchCompiler {
     if (condition == null) {
       return null;
     }
+    List<String> aggregatedFields =
+        aggregatedNames.stream()
+            .map(schema::findField)
+            .filter(Objects::nonNull)
+            .map(field -> field.getName().intern())
+            .toList();
+    compiler.getFields().addAll(aggregatedFields);
+    CompiledSearch.Aggregated aggregated =
+        aggregations == null ? null : new CompiledSearch.Aggregated(condition, aggregatedFields);
     if (postFilter != null) {
       Condition filter = compiler.compileQuery(postFilter, false);
       if (filter == null) {
         return null;
       }
-      if (aggregations == null) {
-        condition = new Conditions.Bool(List.of(condition, filter), List.of(), 0, List.of());
-      }
+      condition = new Conditions.Bool(List.of(condition, filter), List.of(), 0, List.of());
     }
     try {
       DocumentSort sort = sorts.get(request.sort());
       compiler.getFields().addAll(sort.getFields());
       return new CompiledSearch(
           condition,
+          aggregated,
           sort,
           isScored,
           findScope(request),
@@ -79,18 +90,24 @@ public final class SearchCompiler {
   }
 
   private static Scope findScope(SearchRequest request) {
-    if (request.aggregations() != null
-        || (request.trackScores() && !request.isSortedByRelevance())) {
+    if (request.trackScores() && !request.isSortedByRelevance()) {
       return Scope.ALL_MATCHES;
     }
     if (request.size() == 0) {
       return Scope.NO_MATCHES;
     }
-    return request.from() == 0
-            && request.searchAfter().isEmpty()
-            && request.collapse() == null
-            && request.details() == null
-        ? Scope.FIRST_PAGE
-        : Scope.LEADING_MATCHES;
+    return isFirstPage(request) ? Scope.FIRST_PAGE : Scope.LEADING_MATCHES;
+  }
+
+  /**
+   * Returns whether the hits are the first matches, and depend on nothing but their own documents.
+   */
+  public static boolean isFirstPage(SearchRequest request) {
+    return request.size() > 0
+        && request.from() == 0
+        && request.searchAfter().isEmpty()
+        && request.collapse() == null
+        && request.rescore() == null
+        && request.details() == null;
   }
 }

@@ -21,11 +21,20 @@ public final class QueryParser {
   private int clauseCount;
   private int depth;
 
-  private QueryParser() {}
+  private final boolean isFromClient;
+
+  private QueryParser(boolean isFromClient) {
+    this.isFromClient = isFromClient;
+  }
 
   /** Parses an object such as {@code {"term": {"status": "active"}}}. */
   public static QueryNode parse(JsonNode query) {
-    return new QueryParser().parseQuery(query);
+    return parse(query, /* isFromClient= */ true);
+  }
+
+  /** Unless {@code isFromClient}, it also accepts {@link QueryNode.ScoredIds}. */
+  public static QueryNode parse(JsonNode query, boolean isFromClient) {
+    return new QueryParser(isFromClient).parseQuery(query);
   }
 
   private QueryNode parseQuery(JsonNode query) {
@@ -87,10 +96,11 @@ public final class QueryParser {
       case "hybrid" ->
           parseOptions(
               type, body, options -> HybridParser.parseHybrid(query, options, this::parseQuery));
-      case QueryNode.ScoredIds.NAME -> HybridParser.parseScoredIds(body);
       case "percolate" -> parseOptions(type, body, PercolateClauses::parseClause);
       case "geo_distance" -> parseOptions(type, body, GeoQueryParser::parseDistance);
       case "geo_bounding_box" -> parseOptions(type, body, GeoQueryParser::parseBoundingBox);
+      case String _ when !isFromClient && type.equals(QueryNode.ScoredIds.NAME) ->
+          HybridParser.parseScoredIds(body);
       default -> throw new CedarlineException(ErrorType.PARSING, "unknown query [" + type + "]");
     };
   }

@@ -1,37 +1,78 @@
 package io.cedarline.search.request;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
-/** Finds out whether the result of a search can depend on the time at which it runs. */
+/** Finds out how the result of a search can depend on the time at which it runs. */
 final class ClockUse {
-  /** Without a seed or an origin, these functions take theirs from the clock. */
-  private static final Set<String> CLOCK_FUNCTIONS =
-      Set.of("random_score", "gauss", "exp", "linear");
+  static final long UNROUNDED = 1;
+  static final long UNUSED = Long.MAX_VALUE;
+
+  private static final Set<String> DECAY_FUNCTIONS = Set.of("gauss", "exp", "linear");
+
+  /** The values of these keys are parsed whole, and are no part of a sort. */
+  private static final Set<String> BOUND_KEYS =
+      Set.of("gt", "gte", "lt", "lte", "from", "to", "origin");
+
+  /** The group has the operations up to the first rounding. */
+  private static final Pattern ROUNDED_DATE_MATH =
+      Pattern.compile("now((?:[+-]\\d{0,10}[yMwdhHm]){0,8}/[yMwdhHm])");
 
   private ClockUse() {}
 
-  /** It errs towards true: any text that starts with {@code now} may be date math. */
-  static boolean mayReadClock(JsonNode json) {
-    if (json.isTextual()) {
-      return json.textValue().startsWith("now");
+  /**
+   * Returns a period, counted from 1970, within which the result is constant. It errs towards
+   * {@link #UNROUNDED}: any text that starts with {@code now} may be date math.
+   */
+  static long computePeriodMillis(JsonNode body) {
+    long periodMillis = computePeriodMillis("", body);
+    return periodMillis != UNUSED && body.findValue("time_zone") != null ? UNROUNDED : periodMillis;
+  }
+
+  /** Each period divides all longer ones, so the shortest holds for all values. */
+  private static long computePeriodMillis(String key, JsonNode json) {
+    if (json.isTextual() && json.textValue().startsWith("now")) {
+      return BOUND_KEYS.contains(key) ? computeRoundingMillis(json.textValue()) : UNROUNDED;
     }
+    if (usesClockByDefault(key, json) || mayEmbedDateMath(key, json)) {
+      return UNROUNDED;
+    }
+    long periodMillis = UNUSED;
     if (json.isArray()) {
       for (JsonNode element : json) {
-        if (mayReadClock(element)) {
-          return true;
-        }
+        periodMillis = Math.min(periodMillis, computePeriodMillis("", element));
       }
     }
     for (Map.Entry<String, JsonNode> property : json.properties()) {
-      if (CLOCK_FUNCTIONS.contains(property.getKey())
-          || mayEmbedDateMath(property.getKey(), property.getValue())
-          || mayReadClock(property.getValue())) {
-        return true;
-      }
+      periodMillis =
+          Math.min(periodMillis, computePeriodMillis(property.getKey(), property.getValue()));
     }
-    return false;
+    return periodMillis;
+  }
+
+  private static long computeRoundingMillis(String dateMath) {
+    Matcher matcher = ROUNDED_DATE_MATH.matcher(dateMath);
+    if (!matcher.lookingAt()) {
+      return UNROUNDED;
+    }
+    String operations = matcher.group(1);
+    if (operations.contains("m")) {
+      return Duration.ofMinutes(1).toMillis();
+    }
+    return Duration.ofHours(operations.contains("h") || operations.contains("H") ? 1 : 24)
+        .toMillis();
+  }
+
+  /** Without a seed or an origin, a function takes its own from the clock. */
+  private static boolean usesClockByDefault(String key, JsonNode options) {
+    return key.equals("random_score")
+        ? !options.hasNonNull("seed")
+        : DECAY_FUNCTIONS.contains(key)
+            && options.valueStream().noneMatch(shape -> shape.hasNonNull("origin"));
   }
 
   /**

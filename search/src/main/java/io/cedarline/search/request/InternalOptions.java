@@ -23,7 +23,7 @@ public record InternalOptions(
     CollectionOptions collection,
     @Nullable KnnOptions knn) {
   static final String KEY = "_internal";
-  static final InternalOptions NONE = new InternalOptions(null, CollectionOptions.DEFAULT);
+  public static final InternalOptions NONE = new InternalOptions(null, CollectionOptions.DEFAULT);
 
   /** A node of release 0.3.0 aggregates as at feature level 1 unless this key is true. */
   private static final String SECOND_LEVEL_KEY = "hash_numbers_by_value";

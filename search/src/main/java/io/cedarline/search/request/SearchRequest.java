@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param nowMillis the value of {@code now} on every node
  * @param queryHash equal for requests whose {@code query} is equal, on every node
- * @param mayReadClock false only if the result does not depend on {@code nowMillis}
+ * @param clockPeriodMillis the result depends on {@code nowMillis} only through its quotient by
+ *     this
  * @param searchAfter empty, or one value for each element of {@code sort}
  * @param hasExactSearchAfter whether a number of {@code searchAfter} keeps its value, instead of
  *     being rounded to the type of its field. It is no part of {@code json}.
@@ -43,7 +44,7 @@ public record SearchRequest(
     long nowMillis,
     QueryNode query,
     int queryHash,
-    boolean mayReadClock,
+    long clockPeriodMillis,
     @Nullable QueryNode postFilter,
     @Nullable Float minScore,
     @Nullable Aggregations aggregations,
@@ -87,20 +88,50 @@ public record SearchRequest(
     return SearchRequestParser.parse(body, json, nowMillis, /* isFromClient= */ true);
   }
 
+  /** A search as it is on the wire, which suffices to look up its result. */
+  public record Encoded(
+      Map<UUID, Long> statisticsEpochIds, byte[] parsedForm, long nowMillis, byte[] json) {
+    public static Encoded read(BinaryReader input) {
+      Map<UUID, Long> epochIds = new TreeMap<>();
+      long nowMillis = input.readLong();
+      for (; nowMillis == EPOCH_MARKER; nowMillis = input.readLong()) {
+        epochIds.put(input.readUuid(), input.readLong());
+      }
+      byte[] parsedForm = ParsedForm.NONE;
+      if (nowMillis == PARSED_FORM_MARKER) {
+        parsedForm = input.readBytes();
+        nowMillis = input.readLong();
+      }
+      return new Encoded(epochIds, parsedForm, nowMillis, input.readBytes());
+    }
+
+    public void write(BinaryWriter output) {
+      statisticsEpochIds.forEach(
+          (indexUuid, epochId) ->
+              output.writeLong(EPOCH_MARKER).writeUuid(indexUuid).writeLong(epochId));
+      if (parsedForm.length > 0) {
+        output.writeLong(PARSED_FORM_MARKER).writeBytes(parsedForm);
+      }
+      output.writeLong(nowMillis).writeBytes(json);
+    }
+
+    public SearchRequest decode() {
+      SearchRequest search =
+          (parsedForm.length == 0
+                  ? Optional.<SearchRequest>empty()
+                  : ParsedForm.CODEC.tryDecode(parsedForm))
+              .orElseGet(() -> parseReceivedJson(json, nowMillis));
+      return search.createCopy(
+          json, search.from, search.size, false, statisticsEpochIds, ParsedForm.NONE);
+    }
+  }
+
+  public Encoded encode() {
+    return new Encoded(statisticsEpochIds, parsedForm, nowMillis, json);
+  }
+
   public static SearchRequest read(BinaryReader input) {
-    Map<UUID, Long> epochIds = new TreeMap<>();
-    long nowMillis = input.readLong();
-    for (; nowMillis == EPOCH_MARKER; nowMillis = input.readLong()) {
-      epochIds.put(input.readUuid(), input.readLong());
-    }
-    Optional<SearchRequest> parsed = Optional.empty();
-    if (nowMillis == PARSED_FORM_MARKER) {
-      parsed = ParsedForm.CODEC.tryDecode(input.readBytes());
-      nowMillis = input.readLong();
-    }
-    byte[] json = input.readBytes();
-    SearchRequest search = parsed.isPresent() ? parsed.get() : parseReceivedJson(json, nowMillis);
-    return search.createCopy(json, search.from, search.size, false, epochIds, ParsedForm.NONE);
+    return Encoded.read(input).decode();
   }
 
   private static SearchRequest parseReceivedJson(byte[] json, long nowMillis) {
@@ -113,21 +144,28 @@ public record SearchRequest(
   }
 
   public void write(BinaryWriter output) {
-    statisticsEpochIds.forEach(
-        (indexUuid, epochId) ->
-            output.writeLong(EPOCH_MARKER).writeUuid(indexUuid).writeLong(epochId));
-    if (parsedForm.length > 0) {
-      output.writeLong(PARSED_FORM_MARKER).writeBytes(parsedForm);
-    }
-    output.writeLong(nowMillis).writeBytes(json);
+    encode().write(output);
   }
 
   /** Returns the search of {@code json} with {@code options}, which become part of it. */
   public SearchRequest withInternalOptions(InternalOptions options) {
-    ObjectNode body = Json.parseObject(json, ErrorType.INTERNAL, "search request");
-    body.set(InternalOptions.KEY, options.toJson());
-    return SearchRequestParser.parse(body, Json.toBytes(body), nowMillis, /* isFromClient= */ false)
+    return parseDerived(Json.parseObject(json, ErrorType.INTERNAL, "search request"), options)
         .withStatisticsEpochIds(statisticsEpochIds);
+  }
+
+  /**
+   * Parses a search that a coordinator has built from this one, and that may have internal queries.
+   */
+  public SearchRequest parseDerived(ObjectNode body, InternalOptions options) {
+    ObjectNode derived = body.objectNode().setAll(body);
+    derived.set(InternalOptions.KEY, options.toJson());
+    return SearchRequestParser.parse(
+        derived, Json.toBytes(derived), nowMillis, /* isFromClient= */ false);
+  }
+
+  /** Returns false only if the result is the same at any {@code nowMillis} of one clock period. */
+  public boolean mayReadClock() {
+    return clockPeriodMillis == ClockUse.UNROUNDED;
   }
 
   /** Returns how many of its best hits each node must return. */
@@ -186,7 +224,7 @@ public record SearchRequest(
         nowMillis,
         query,
         queryHash,
-        mayReadClock,
+        clockPeriodMillis,
         postFilter,
         minScore,
         aggregations,

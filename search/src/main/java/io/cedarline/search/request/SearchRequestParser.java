@@ -48,7 +48,8 @@ final class SearchRequestParser {
     QueryNode query =
         internal.restrictQuery(
             Objects.requireNonNullElse(
-                options.find("query", QueryParser::parse), new QueryNode.MatchAll()));
+                options.find("query", value -> QueryParser.parse(value, isFromClient)),
+                new QueryNode.MatchAll()));
     options.find("search_pipeline", pipeline -> RankFusion.resolveFusion(query, pipeline));
     QueryNode postFilter = options.find("post_filter", QueryParser::parse);
     HitDetails details = HitDetails.parse(options, query, postFilter);
@@ -61,7 +62,7 @@ final class SearchRequestParser {
             query,
             (internal.knn() == null ? body.path("query") : body.path(InternalOptions.KEY))
                 .hashCode(),
-            ClockUse.mayReadClock(body),
+            ClockUse.computePeriodMillis(body),
             postFilter,
             minScore == null ? null : minScore.floatValue(),
             parseAggregations(options, nowMillis, internal.collection()),
@@ -82,7 +83,7 @@ final class SearchRequestParser {
                 ? null
                 : details,
             options.find("pit", PointInTimeReference::parse),
-            !internal.equals(InternalOptions.NONE),
+            body.has(InternalOptions.KEY),
             Map.of(),
             ParsedForm.NONE);
     options.rejectUnreadKeys();

@@ -234,12 +234,26 @@ class NeighborSearchTest {
     QueryNode fused =
         QueryParser.parse(
             TestSchemas.parseJson(
-                "{'bool':{'filter':{'match_all':{}},'should':{'_scored_ids':{}}}}"));
+                "{'bool':{'filter':{'match_all':{}},'should':{'_scored_ids':{}}}}"),
+            /* isFromClient= */ false);
     assertThat(compiler.compileQuery(new QueryNode.MatchAll(), true)).isNotNull();
     assertThat(
             compiler.compileQuery(createRequest("{'match_all':{}}", createVector(0)).query(), true))
         .isNull();
     assertThat(compiler.compileQuery(fused, true)).isNull();
+  }
+
+  @Test
+  void clientCannotSendResolvedScores() {
+    for (String key : List.of("query", "post_filter")) {
+      assertThatThrownBy(
+              () ->
+                  SearchRequest.parse(
+                      TestSchemas.parseJson(
+                          "{'%s':{'bool':{'must':{'_scored_ids':{}}}}}".formatted(key)),
+                      0))
+          .hasMessageContaining("unknown query [_scored_ids]");
+    }
   }
 
   private SearchIndex loadIndex(LuceneOptions options, int documentCount) {

@@ -130,9 +130,8 @@ final class CollapseExpansion {
     bool.set("must", body.get("query"));
     if (key.isNull()) {
       bool.putObject("must_not").putObject("exists").put("field", collapse.field());
-      return SearchRequest.parse(search, request.nowMillis());
+      return request.parseDerived(search, InternalOptions.NONE);
     }
-    return SearchRequest.parse(search, request.nowMillis())
-        .withInternalOptions(InternalOptions.ofCollapseGroup(collapse.field(), key));
+    return request.parseDerived(search, InternalOptions.ofCollapseGroup(collapse.field(), key));
   }
 }

@@ -105,8 +105,7 @@ final class RankingRounds {
 
   private SearchRequest createLocalKnn(ObjectNode search, QueryNode.Knn knn) {
     search.set("query", getParameters(knn).get("filter"));
-    return SearchRequest.parse(search, request.nowMillis())
-        .withInternalOptions(InternalOptions.ofKnn(knn.options()));
+    return request.parseDerived(search, InternalOptions.ofKnn(knn.options()));
   }
 
   private static ObjectNode getParameters(QueryNode.Knn knn) {
@@ -129,7 +128,7 @@ final class RankingRounds {
         .thenCompose(
             _ ->
                 searcher.apply(
-                    SearchRequest.parse(body.without("search_pipeline"), request.nowMillis())))
+                    request.parseDerived(body.without("search_pipeline"), InternalOptions.NONE)))
         .thenApply(
             response ->
                 earlierResponses.stream().reduce(response, SearchResponse::withEarlierRound));
@@ -190,7 +189,7 @@ final class RankingRounds {
               .set("query", addFilter(queries.get(i), filter));
       steps =
           steps
-              .thenCompose(_ -> findHits(SearchRequest.parse(search, request.nowMillis())))
+              .thenCompose(_ -> findHits(request.parseDerived(search, InternalOptions.NONE)))
               .thenAccept(
                   hits -> {
                     for (int rank = 1; rank <= hits.size(); rank++) {

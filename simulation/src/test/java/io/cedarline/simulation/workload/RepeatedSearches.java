@@ -1,17 +1,21 @@
 package io.cedarline.simulation.workload;
 
+import static io.cedarline.common.simulation.InvariantViolation.check;
 import static io.cedarline.simulation.cluster.Environment.REQUEST_TIMEOUT;
 import static io.cedarline.simulation.workload.Clients.INDEX;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.json.Json;
 import io.cedarline.distributedsearch.SearchOptions;
 import io.cedarline.distributedsearch.SearchResponse;
 import io.cedarline.metadata.state.IndexNames;
+import io.cedarline.search.aggregation.ResponseStyle;
 import io.cedarline.search.request.SearchRequest;
 import io.cedarline.simulation.cluster.Environment;
 import io.cedarline.simulation.history.History;
+import io.cedarline.simulation.history.Invariant;
 import io.cedarline.simulation.history.PageQuery;
 import io.cedarline.simulation.history.PageRecord;
 import io.cedarline.simulation.history.WriteRecord;
@@ -20,11 +24,18 @@ import java.util.Map;
 
 /** Repeats a few filtered, sorted searches, so that most are answered by maintained results. */
 public final class RepeatedSearches {
+  /** Its page has all matches, so its hits must add up to its aggregation. */
+  private static final PageQuery SUMMED_QUERY =
+      new PageQuery("field_3", 120, "field_1", false, 1000);
+
+  private static final String SUMMED_FIELD = "field_2";
+
   private static final List<PageQuery> QUERIES =
       List.of(
           new PageQuery("field_1", 100, WriteRecord.NUMBER_FIELD, true, 3),
           new PageQuery("field_2", 60, "field_3", false, 2),
-          new PageQuery("field_4", 150, "field_4", true, 20));
+          new PageQuery("field_4", 150, "field_4", true, 20),
+          SUMMED_QUERY);
 
   private final Environment environment;
   private final History history;
@@ -51,7 +62,11 @@ public final class RepeatedSearches {
   }
 
   private void sendSearch(PageQuery query, long earliestNanos) {
-    SearchRequest request = SearchRequest.parse(query.toJson(), environment.getEpochMillis());
+    ObjectNode body = query.toJson();
+    if (query.equals(SUMMED_QUERY)) {
+      body.withObject("/aggs/total/sum").put("field", SUMMED_FIELD);
+    }
+    SearchRequest request = SearchRequest.parse(body, environment.getEpochMillis());
     environment.call(
         node ->
             node.getSearch()
@@ -60,15 +75,39 @@ public final class RepeatedSearches {
                     request,
                     SearchOptions.DEFAULT,
                     _ -> {}),
-        response ->
-            history.pages.add(
-                new PageRecord(
-                    query,
-                    response.hits().stream().map(RepeatedSearches::parseHit).toList(),
-                    response.matchCount(),
-                    earliestNanos,
-                    environment.getScheduler().getNanoTime())),
+        response -> {
+          checkSum(request, response);
+          history.pages.add(
+              new PageRecord(
+                  query,
+                  response.hits().stream().map(RepeatedSearches::parseHit).toList(),
+                  response.matchCount(),
+                  earliestNanos,
+                  environment.getScheduler().getNanoTime()));
+        },
         _ -> {});
+  }
+
+  private static void checkSum(SearchRequest request, SearchResponse response) {
+    if (request.aggregations() == null || response.hits().size() == request.size()) {
+      return;
+    }
+    long expected =
+        response.hits().stream()
+            .mapToLong(hit -> parseHit(hit).getValue().path(SUMMED_FIELD).asLong())
+            .sum();
+    long actual =
+        request
+            .aggregations()
+            .render(response.aggregations(), new ResponseStyle(false, false), _ -> {})
+            .at("/total/value")
+            .asLong();
+    check(
+        actual == expected,
+        Invariant.PAGES_EQUAL_EXHAUSTIVE_EVALUATION,
+        "the aggregation is {}, but the hits add up to {}",
+        actual,
+        expected);
   }
 
   private static Map.Entry<String, JsonNode> parseHit(SearchResponse.FetchedHit hit) {
