@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.common.runtime.Cancellation;
 import io.cedarline.search.compile.CompileContext;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.apache.lucene.internal.hppc.IntObjectHashMap;
@@ -20,12 +19,9 @@ public final class DocumentBatch {
   private static final int BYTES_PER_DISTINCT_HASH = 64;
   private static final int BYTES_PER_FIELD = 128;
 
-  /** For more slots, the next hash of the whole batch is a cheaper bound than the exact one. */
-  private static final int MAX_SEARCHED_SLOT_COUNT = 32;
-
   private final AnalyzedDocument[] documents;
   private final int[][] hashesBySlot;
-  private final int[] allHashes;
+
   private final IntObjectHashMap<FixedBitSet> slotsByHash = new IntObjectHashMap<>();
   private final LuceneVerifier verifier;
 
@@ -40,7 +36,7 @@ public final class DocumentBatch {
       AnalyzedDocument document =
           AnalyzedDocument.analyzeAllFields(context.schema(), sources.get(slot));
       documents[slot] = document;
-      hashesBySlot[slot] = QueryKeys.listHashes(document);
+      hashesBySlot[slot] = QueryKeys.listHashes(context.schema(), document);
       context
           .budget()
           .addPercolatedBytes(
@@ -59,8 +55,6 @@ public final class DocumentBatch {
         slots.set(slot);
       }
     }
-    allHashes = slotsByHash.keys().toArray();
-    Arrays.sort(allHashes);
   }
 
   FixedBitSet createAllSlots() {
@@ -74,27 +68,9 @@ public final class DocumentBatch {
     return slotsByHash.get(hash);
   }
 
-  /**
-   * Returns a value above {@code hash}, such that no document of {@code slots} has a hash between
-   * the two. Returns 0 only if they have no greater hash.
-   */
-  int findNextHash(FixedBitSet slots, int hash) {
-    if (slots.cardinality() > MAX_SEARCHED_SLOT_COUNT) {
-      return findSuccessor(allHashes, hash);
-    }
-    int next = 0;
-    for (int slot = findNextSlot(slots, 0);
-        slot < documents.length;
-        slot = findNextSlot(slots, slot + 1)) {
-      next = Math.min(next, findSuccessor(hashesBySlot[slot], hash));
-    }
-    return next;
-  }
-
-  private static int findSuccessor(int[] sortedHashes, int hash) {
-    int found = Arrays.binarySearch(sortedHashes, hash + 1);
-    int index = found < 0 ? -found - 1 : found;
-    return index < sortedHashes.length ? sortedHashes[index] : 0;
+  /** The caller must not change the result. */
+  int[][] getHashesBySlot() {
+    return hashesBySlot;
   }
 
   private static int findNextSlot(FixedBitSet slots, int start) {

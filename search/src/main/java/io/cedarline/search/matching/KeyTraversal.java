@@ -2,28 +2,21 @@ package io.cedarline.search.matching;
 
 import io.cedarline.common.runtime.Cancellation;
 import java.io.IOException;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.Iterator;
 import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.FixedBitSet;
+import org.apache.lucene.util.StringHelper;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Iterates over the terms of one segment whose {@linkplain QueryKeys key} is a subset of the hashes
- * of some document, and seeks past the other branches of the trie. One thread owns an instance.
+ * of some document. One thread owns an instance.
  */
 final class KeyTraversal {
-  /** A seek costs about as much as reading this many terms in order. */
-  private static final int REJECTIONS_PER_SEEK = 6;
-
   /** What a term counts towards a check for cancellation. */
   private static final int WORK_PER_TERM = 64;
-
-  private static final VarHandle BIG_ENDIAN_INT =
-      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
   private final DocumentBatch batch;
   private final TermsEnum terms;
@@ -32,27 +25,42 @@ final class KeyTraversal {
   /** Element i, up to {@code depth}, has the slots with all of the first i {@code hashes}. */
   private final FixedBitSet[] slotsByDepth = new FixedBitSet[QueryKeys.MAX_HASH_COUNT + 1];
 
-  private final BytesRef seekTarget = new BytesRef(QueryKeys.MAX_HASH_COUNT * Integer.BYTES);
+  private final Iterator<BytesRef> prefixes;
+  private @Nullable BytesRef prefix;
   private int depth;
 
-  KeyTraversal(DocumentBatch batch, TermsEnum terms) {
+  KeyTraversal(DocumentBatch batch, TermsEnum terms, KeyEnumerator enumerator) {
     this.batch = batch;
     this.terms = terms;
+    prefixes = enumerator.listTermPrefixes(batch.getHashesBySlot()).iterator();
     Arrays.setAll(slotsByDepth, _ -> batch.createAllSlots());
   }
 
   /** Returns the bytes after the key of the next such term, or null at the end. */
   @Nullable BytesRef findNextCandidate() throws IOException {
-    int rejectionCount = 0;
-    BytesRef term = terms.next();
-    while (term != null && !matchKey(term)) {
-      term = ++rejectionCount % REJECTIONS_PER_SEEK == 0 ? seekNextBranch() : terms.next();
+    for (BytesRef term = readNextTerm(); term != null; term = readNextTerm()) {
+      Cancellation.countWork(WORK_PER_TERM);
+      if (matchKey(term)) {
+        int keyLength = depth * Integer.BYTES + 1;
+        return new BytesRef(term.bytes, term.offset + keyLength, term.length - keyLength);
+      }
     }
-    Cancellation.countWork(WORK_PER_TERM);
-    int keyLength = depth * Integer.BYTES + 1;
-    return term == null
-        ? null
-        : new BytesRef(term.bytes, term.offset + keyLength, term.length - keyLength);
+    return null;
+  }
+
+  private @Nullable BytesRef readNextTerm() throws IOException {
+    BytesRef term = prefix == null ? null : terms.next();
+    while (term == null || !StringHelper.startsWith(term, prefix)) {
+      if (!prefixes.hasNext()) {
+        return null;
+      }
+      prefix = prefixes.next();
+      if (terms.seekCeil(prefix) == TermsEnum.SeekStatus.END) {
+        return null;
+      }
+      term = terms.term();
+    }
+    return term;
   }
 
   /** Returns the slots that have the key of the current candidate. */
@@ -60,11 +68,11 @@ final class KeyTraversal {
     return slotsByDepth[depth];
   }
 
-  /** If it returns false, {@code hashes[depth]} is the hash that leaves no slot. */
+  /** Reuses the slots of the hashes that {@code term} shares with the previous term. */
   private boolean matchKey(BytesRef term) {
     int index = 0;
-    for (int offset = term.offset; term.bytes[offset] != 0; offset += Integer.BYTES, index++) {
-      int hash = (int) BIG_ENDIAN_INT.get(term.bytes, offset);
+    for (; QueryKeys.hasHash(term, index); index++) {
+      int hash = QueryKeys.readHash(term, index);
       if (index < depth && hashes[index] == hash) {
         continue;
       }
@@ -88,21 +96,5 @@ final class KeyTraversal {
       union |= child[i];
     }
     return union != 0;
-  }
-
-  private @Nullable BytesRef seekNextBranch() throws IOException {
-    Cancellation.countWork(WORK_PER_TERM);
-    for (; depth >= 0; depth--) {
-      int nextHash = batch.findNextHash(slotsByDepth[depth], hashes[depth]);
-      if (nextHash != 0) {
-        hashes[depth] = nextHash;
-        for (int i = 0; i <= depth; i++) {
-          BIG_ENDIAN_INT.set(seekTarget.bytes, i * Integer.BYTES, hashes[i]);
-        }
-        seekTarget.length = (depth + 1) * Integer.BYTES;
-        return terms.seekCeil(seekTarget) == TermsEnum.SeekStatus.END ? null : terms.term();
-      }
-    }
-    return null;
   }
 }

@@ -67,8 +67,11 @@ public final class PercolateQuery extends Query {
   private DocIdSet findMatches(LeafReader segment) throws IOException {
     DocIdSetBuilder matches = new DocIdSetBuilder(segment.maxDoc());
     DocIdSetBuilder deferred = new DocIdSetBuilder(segment.maxDoc());
-    TermsEnum terms = Terms.getTerms(segment, field).iterator();
-    KeyTraversal traversal = new KeyTraversal(batch, terms);
+    Terms allTerms = Terms.getTerms(segment, field);
+    TermsEnum terms = allTerms.iterator();
+    KeyTraversal traversal =
+        new KeyTraversal(
+            batch, terms, new KeyEnumerator(KeyFilter.getFilter(segment, field), allTerms.size()));
     PostingsEnum postings = null;
     for (BytesRef inline = traversal.findNextCandidate();
         inline != null;

@@ -1,6 +1,10 @@
 package io.cedarline.search.matching;
 
+import io.cedarline.search.column.GeoBox;
+import io.cedarline.search.column.GeoCircle;
 import io.cedarline.search.column.ValuePredicate;
+import io.cedarline.search.mapping.GeoPointFieldType;
+import io.cedarline.search.mapping.IndexSchema;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -9,7 +13,9 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.lucene.document.LongPoint;
+import org.apache.lucene.internal.hppc.IntHashSet;
 import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The terms under which saved queries are indexed. A key is an ascending list of term hashes, and
@@ -27,6 +33,11 @@ final class QueryKeys {
 
   private static final int MAX_INLINE_BYTES = 512;
   private static final int MAX_TOTAL_INLINE_BYTES = 2048;
+
+  /** Grid cells span 2 to these powers of encoded latitudes: from 300 m to 1,250 km. */
+  private static final int[] CELL_SHIFTS = {16, 18, 20, 22, 24, 26, 28};
+
+  private static final int MAX_CELLS_PER_AREA = 4;
 
   private QueryKeys() {}
 
@@ -60,39 +71,95 @@ final class QueryKeys {
     return extended;
   }
 
-  /** Like {@link Condition#listRequiredTerms}, but a listed number also counts as a term. */
+  /**
+   * Like {@link Condition#listRequiredTerms}, but listed numbers and grid cells also count as
+   * terms.
+   */
   static List<int[]> listRequiredHashes(Condition condition) {
     return replaceNumbersWithTerms(condition).listRequiredTerms();
   }
 
   private static Condition replaceNumbersWithTerms(Condition condition) {
-    if (condition instanceof Conditions.AnyValue value && value.predicate().isValueList()) {
-      LongStream numbers =
-          value.predicate() instanceof ValuePredicate.AnyOf list
-              ? Arrays.stream(list.getValues())
-              : LongStream.of(((ValuePredicate.Range) value.predicate()).minimum());
-      return new Conditions.AnyTerm(
-          value.field(), numbers.mapToObj(QueryKeys::encodeNumber).toArray(byte[][]::new), 0, null);
+    if (condition instanceof Conditions.AnyValue value) {
+      LongStream numbers = streamRequiredNumbers(value.predicate());
+      return numbers == null
+          ? condition
+          : new Conditions.AnyTerm(
+              value.field(),
+              numbers.mapToObj(QueryKeys::encodeNumber).toArray(byte[][]::new),
+              0,
+              null);
     }
     return condition instanceof Conditions.Bool bool
         ? bool.mapClauses(QueryKeys::replaceNumbersWithTerms)
         : condition;
   }
 
+  /** Returns numbers or cells of which each match has one, or null if there are too many. */
+  private static @Nullable LongStream streamRequiredNumbers(ValuePredicate predicate) {
+    return switch (predicate) {
+      case ValuePredicate.AnyOf list -> Arrays.stream(list.getValues());
+      case ValuePredicate.Range range ->
+          range.isValueList() ? LongStream.of(range.minimum()) : null;
+      case GeoCircle circle -> streamCells(circle.bounds());
+      case GeoBox box -> streamCells(box);
+    };
+  }
+
+  private static @Nullable LongStream streamCells(GeoBox box) {
+    if (box.crossesDateLine() || box.south() > box.north() || box.west() > box.east()) {
+      return null;
+    }
+    for (int shift : CELL_SHIFTS) {
+      int south = box.south() >> shift;
+      int west = box.west() >> shift;
+      int columnCount = (box.east() >> shift) - west + 1;
+      long cellCount = ((box.north() >> shift) - south + 1L) * columnCount;
+      if (cellCount <= MAX_CELLS_PER_AREA) {
+        return IntStream.range(0, (int) cellCount)
+            .mapToLong(i -> encodeCell(shift, south + i / columnCount, west + i % columnCount));
+      }
+    }
+    return null;
+  }
+
+  private static long encodeCell(int shift, int row, int column) {
+    return ((long) shift << 32) | ((row & 0xFFFFL) << 16) | (column & 0xFFFF);
+  }
+
   private static byte[] encodeNumber(long number) {
     return LongPoint.pack(number).bytes;
   }
 
-  /** Returns the marked hashes of the terms and numbers of {@code document}, in ascending order. */
-  static int[] listHashes(AnalyzedDocument document) {
-    IntStream.Builder hashes = IntStream.builder();
-    document.streamTermHashes().forEach(hashes);
+  /**
+   * Returns the distinct marked hashes of the terms, numbers and cells of {@code document}, in
+   * ascending order.
+   */
+  static int[] listHashes(IndexSchema schema, AnalyzedDocument document) {
+    IntHashSet hashes = new IntHashSet();
+    document.streamTermHashes().forEach(hash -> hashes.add(markHash(hash)));
     for (String field : document.getFields()) {
+      boolean isPoint = schema.findField(field) instanceof GeoPointFieldType;
       for (long number : document.readNumbers(field)) {
-        hashes.add(AnalyzedDocument.hashTerm(field, new BytesRef(encodeNumber(number))));
+        if (isPoint) {
+          for (int shift : CELL_SHIFTS) {
+            hashes.add(
+                hashNumber(
+                    field,
+                    encodeCell(shift, (int) (number >> 32) >> shift, (int) number >> shift)));
+          }
+        } else {
+          hashes.add(hashNumber(field, number));
+        }
       }
     }
-    return hashes.build().map(QueryKeys::markHash).sorted().toArray();
+    int[] sorted = hashes.toArray();
+    Arrays.sort(sorted);
+    return sorted;
+  }
+
+  private static int hashNumber(String field, long number) {
+    return markHash(AnalyzedDocument.hashTerm(field, new BytesRef(encodeNumber(number))));
   }
 
   /** Sets the top bit, which tells a hash from the end of a key. */
@@ -102,6 +169,15 @@ final class QueryKeys {
 
   static boolean canInline(int keyCount, int byteCount) {
     return byteCount <= MAX_INLINE_BYTES && (long) keyCount * byteCount <= MAX_TOTAL_INLINE_BYTES;
+  }
+
+  /** The key of {@code term} must have all hashes before {@code index}. */
+  static boolean hasHash(BytesRef term, int index) {
+    return term.bytes[term.offset + index * Integer.BYTES] != 0;
+  }
+
+  static int readHash(BytesRef term, int index) {
+    return ByteBuffer.wrap(term.bytes).getInt(term.offset + index * Integer.BYTES);
   }
 
   static BytesRef encodeTerm(int[] key, byte[] inlineQuery) {

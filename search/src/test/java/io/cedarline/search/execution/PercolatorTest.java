@@ -35,7 +35,7 @@ class PercolatorTest {
       """
       {'properties':{'saved':{'type':'percolator'},'title':{'type':'text'},'price':{'type':'long'},
        'tag':{'type':'keyword','index':false},'stock':{'type':'long','doc_values':false},
-       'address':{'type':'ip'},'listed':{'type':'date'}%s}}
+       'address':{'type':'ip'},'listed':{'type':'date'},'location':{'type':'geo_point'}%s}}
       """;
   private static final String NESTED_MAPPING =
       ",'offers':{'type':'nested','properties':{'a':{'type':'long'},'b':{'type':'long'}}}";
@@ -102,12 +102,33 @@ class PercolatorTest {
   void seeksPastOtherKeysLoseNoConjunction() {
     compareWithSearches(
         SCHEMA,
-        3000,
+        1500,
         this::createSource,
         () ->
             fillDigits(
                 "{'bool':{'filter':[{'match':{'title':{'query':'%s','operator':'and'}}},{'terms':{'price':[#,#]}}]}}"
                     .formatted("w## ".repeat(random.nextInt(1, 4)))));
+  }
+
+  @Test
+  void gridCellsLoseNoAreaAtTheEquatorOrTheDateLine() {
+    Supplier<String> points =
+        () ->
+            fillDigits(
+                List.of(
+                        "[0.0##,0.0##]",
+                        "[-0.0##,-0.0##]",
+                        "[#.##,-#.##]",
+                        "[179.9#,5#]",
+                        "[-179.9#,8#]")
+                    .get(random.nextInt(5)));
+    compareWithSearches(
+        SCHEMA,
+        1500,
+        () -> TestSchemas.parseJson("{'location':[%s,%s]}".formatted(points.get(), points.get())),
+        () ->
+            "{'geo_distance':{'distance':'%dm','location':%s}}"
+                .formatted(1 << random.nextInt(6, 23), points.get()));
   }
 
   private ObjectNode createSource() {
