@@ -16,6 +16,7 @@ import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from threading import Thread
 
 MAX_SHARDS_PER_INDEX = 1024
 INDEX_PREFIX = "control-plane-"
@@ -99,12 +100,26 @@ def measure_idle_cluster(options: argparse.Namespace) -> None:
         send_request(f"{urls[-1]}/{INDEX_PREFIX}small-{number}", "DELETE")
 
 
+def time_election(url: str, former_leader: str) -> None:
+    """The result also covers the last successful request, and so is an upper bound."""
+    confirmation_time = time.monotonic()
+    while True:
+        request_time = time.monotonic()
+        with suppress(OSError, StopIteration):
+            if find_metadata_leader(url) != former_leader:
+                print(f"a new leader after {time.monotonic() - confirmation_time:.2f} s")
+                return
+            confirmation_time = request_time
+        time.sleep(0.1)
+
+
 def measure_failover(options: argparse.Namespace) -> None:
     leader = find_metadata_leader(options.urls[-1])
     url = next(url for url in reversed(options.urls) if get_node_name(url) != leader)
     index_url = f"{url}/{INDEX_PREFIX}failover"
     send_request(index_url, "PUT")
     print(f"the metadata leader is {leader}", flush=True)
+    Thread(target=time_election, args=(url, leader), daemon=True).start()
     times = [time.monotonic()]
     if options.kill_command:
         subprocess.run(options.kill_command.replace("{}", leader), shell=True, check=True)

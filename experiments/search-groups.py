@@ -51,6 +51,11 @@ def wait_for_success(node: int, path: str) -> None:
             time.sleep(0.2)
 
 
+def set_group_count(count: int) -> None:
+    for index in send_request(0, "GET", "/_cat/indices?format=json"):
+        send_request(0, "PUT", f"/{index['index']}/_settings", {"number_of_search_replicas": count})
+
+
 class Cluster:
     def __init__(self, options: argparse.Namespace, bench_options: list[str], stack: ExitStack):
         self.options = options
@@ -118,9 +123,7 @@ class Cluster:
             cores = self.search_cores[offset : offset + self.options.search_cores]
             self.start_node(node, cores, "--roles=search", f"--cluster-uuid={uuid}")
         wait_for_success(0, f"/_cluster/health?wait_for_nodes={nodes.stop}")
-        for index in send_request(0, "GET", "/_cat/indices?format=json"):
-            settings = {"number_of_search_replicas": end_group}
-            send_request(0, "PUT", f"/{index['index']}/_settings", settings)
+        set_group_count(end_group)
         wait_for_success(0, "/_cluster/health?wait_for_status=green")
         seconds = time.monotonic() - start_time
         print(f"{len(nodes)} empty search nodes: green after {seconds:.0f} s", flush=True)
@@ -131,6 +134,12 @@ class Cluster:
                 process.kill()
                 process.wait()
                 shutil.move(self.directory / f"n{node}", tempfile.mkdtemp(dir=self.directory))
+
+    def remove_groups(self, first_group: int) -> None:
+        set_group_count(first_group)
+        for node in self.list_search_nodes(first_group, self.options.groups):
+            send_request(0, "POST", f"/_nodes/n{node}/_drain")
+        self.destroy_groups(first_group)
 
     def run_bench(
         self, nodes: range, arguments: list[str], events: Iterator[None] | None = None
@@ -174,7 +183,7 @@ def measure_scaling(cluster: Cluster) -> None:
     group_count, warmup_seconds = options.groups, options.warmup
     while group_count > 0:
         print(f"{group_count} groups", flush=True)
-        cluster.destroy_groups(group_count)
+        cluster.remove_groups(group_count)
         nodes = cluster.list_search_nodes(0, group_count)
         arguments = ["slice", f"--warmup={warmup_seconds}s", f"--duration={options.duration}s"]
         arguments += [f"--concurrency={12 * options.search_cores * len(nodes)}"]
