@@ -47,8 +47,9 @@ final class BalancePlanner {
                     PlacementPlan.isCandidate(group, node, role)
                         && !node.lacksCapacityFor(group.size()))
             .sorted(
-                Comparator.comparing(
-                    PlacementNode::id, loadOrder.thenComparing(Comparator.naturalOrder())))
+                Comparator.comparing(PlacementNode::id, loadOrder)
+                    .thenComparingInt(node -> plan.countExcessPeers(group, node))
+                    .thenComparing(PlacementNode::id))
             .toList();
     for (PlacementNode target : targets) {
       for (NodeId source : sources) {

@@ -3,7 +3,9 @@ package io.cedarline.metadata.placement;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.NodeId;
+import io.cedarline.common.id.ReplicaId;
 import io.cedarline.common.id.ShardId;
+import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.metadata.group.MetadataClient;
 import io.cedarline.metadata.state.ClusterState;
 import io.cedarline.metadata.state.InitialMember;
@@ -23,7 +25,8 @@ import java.util.UUID;
 /**
  * Places the shards of a new index. Each shard gets one replica per row before any row gets two.
  * Within a row, the nodes take shards in turns; row {@code r} starts its {@code k}-th turn at node
- * {@code r * k}, so two nodes rarely share more than one shard and a failed node's load spreads.
+ * {@code r * k}, so a failed node's load spreads. Nodes that have enough {@linkplain PeerGraph
+ * peers} share further shards with those.
  */
 public final class InitialPlacement {
   /** A node with its counts: of the new index, and of all earlier ones. */
@@ -52,8 +55,9 @@ public final class InitialPlacement {
       return chosen.stream().filter(slots::contains).count();
     }
 
-    Slot chooseSlot(List<Slot> chosen) {
-      Comparator<Slot> byTurn = Comparator.comparingInt(slot -> slot.replicaCount);
+    /** {@code preference} takes precedence over the turns. */
+    Slot chooseSlot(List<Slot> chosen, Comparator<Slot> preference) {
+      Comparator<Slot> byTurn = preference.thenComparingInt(slot -> slot.replicaCount);
       return slots.stream()
           .filter(slot -> !chosen.contains(slot))
           .min(
@@ -66,6 +70,7 @@ public final class InitialPlacement {
   }
 
   private final List<Row> rows = new ArrayList<>();
+  private final PeerGraph peers = new PeerGraph();
   private final int nodeCount;
 
   private InitialPlacement(List<ShardRoute> existingRoutes, Collection<NodeMetadata> candidates) {
@@ -81,10 +86,11 @@ public final class InitialPlacement {
     nodeCount = slots.size();
   }
 
-  private static void countExistingRoute(ShardRoute route, Map<NodeId, Slot> slots) {
+  private void countExistingRoute(ShardRoute route, Map<NodeId, Slot> slots) {
     if (route.shardId().equals(ShardId.METADATA)) {
       return;
     }
+    peers.addShard(route.membership().voters().stream().map(ReplicaId::node).toList());
     for (NodeId node : route.getNodes()) {
       Slot slot = slots.get(node);
       if (slot != null) {
@@ -144,7 +150,11 @@ public final class InitialPlacement {
     }
     List<List<Slot>> shards = new ArrayList<>();
     for (int i = 0; i < shardCount; i++) {
-      shards.add(placement.placeShard(Math.min(copyCount, placement.nodeCount)));
+      shards.add(
+          placement.placeShard(
+              Math.min(copyCount, placement.nodeCount),
+              shardCount,
+              state.featureLevel() >= FeatureLevel.THIRD));
     }
     balanceLeaders(shards);
     List<HashRange> ranges = HashRange.ALL.divide(shardCount);
@@ -158,21 +168,29 @@ public final class InitialPlacement {
   }
 
   /** Returns the nodes of one shard, the leader first. */
-  private List<Slot> placeShard(int copyCount) {
+  private List<Slot> placeShard(int copyCount, int shardCount, boolean limitsPeers) {
     List<Slot> chosen = new ArrayList<>();
+    List<NodeId> chosenNodes = new ArrayList<>();
     while (chosen.size() < copyCount) {
-      Slot slot =
+      Row nextRow =
           rows.stream()
               .filter(row -> row.countChosen(chosen) < row.slots.size())
               .min(
                   Comparator.comparingLong((Row row) -> row.countChosen(chosen))
                       .thenComparingDouble(Row::getReplicasPerNode)
                       .thenComparingDouble(Row::getExistingReplicasPerNode))
-              .orElseThrow()
-              .chooseSlot(chosen);
+              .orElseThrow();
+      // Every node of the row reaches this count, so the order in which they do is free.
+      int minCount = copyCount == rows.size() ? shardCount / nextRow.slots.size() : 0;
+      Comparator<Slot> byPeers =
+          Comparator.comparingInt((Slot slot) -> Math.max(slot.replicaCount + 1, minCount))
+              .thenComparingInt(slot -> peers.countExcessPeers(slot.node.id(), chosenNodes));
+      Slot slot = nextRow.chooseSlot(chosen, limitsPeers ? byPeers : (_, _) -> 0);
       slot.replicaCount++;
       chosen.add(slot);
+      chosenNodes.add(slot.node.id());
     }
+    peers.addShard(chosenNodes);
     chosen.sort(
         Comparator.comparingInt((Slot slot) -> slot.leaderCount)
             .thenComparingInt(slot -> slot.existingLeaderCount));

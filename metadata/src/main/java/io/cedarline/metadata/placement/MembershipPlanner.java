@@ -111,8 +111,8 @@ record MembershipPlanner(PlacementPlan plan, BiPredicate<ShardId, ReplicaId> los
                 .thenComparingLong(node -> plan.countVotersInRow(group, node.row()))
                 .thenComparing(node -> node.lacksCapacityFor(group.size()))
                 .thenComparing(PlacementNode::slow)
-                .thenComparing(
-                    PlacementNode::id, plan.replicaLoads.createOrder(group.getShardId())))
+                .thenComparing(PlacementNode::id, plan.replicaLoads.createOrder(group.getShardId()))
+                .thenComparingInt(node -> plan.countExcessPeers(group, node)))
         .ifPresent(target -> plan.tryAddJoin(group, target.id()));
   }
 }

@@ -29,6 +29,7 @@ final class PlacementPlan {
   private final Map<NodeId, Integer> searchCopyCounts = new HashMap<>();
 
   private final List<PlacementAction> actions = new ArrayList<>();
+  private final PeerGraph peers = new PeerGraph();
 
   /** {@code pendingActions} were sent in earlier steps, and the reports do not show them yet. */
   PlacementPlan(
@@ -42,6 +43,7 @@ final class PlacementPlan {
     leaderLoads = new NodeLoads(weights);
     for (LedGroup group : groups) {
       leaderLoads.add(group.getShardId(), group.getLeaderNode(), 1);
+      peers.addShard(group.getVoters().stream().map(ReplicaId::node).toList());
       group.getVoters().forEach(voter -> replicaLoads.add(group.getShardId(), voter.node(), 1));
       group
           .getMembership()
@@ -129,6 +131,16 @@ final class PlacementPlan {
 
   static boolean isCandidate(LedGroup group, PlacementNode node, NodeRole role) {
     return !group.hasMemberOn(node.id()) && node.canJoin(group.getShardId(), role);
+  }
+
+  /** Counts for a new voter on {@code target}, which replaces any voter in its row. */
+  int countExcessPeers(LedGroup group, PlacementNode target) {
+    return peers.countExcessPeers(
+        target.id(),
+        group.getVoters().stream()
+            .map(ReplicaId::node)
+            .filter(node -> getNode(node).row() != target.row())
+            .toList());
   }
 
   Collection<PlacementNode> listNodes() {

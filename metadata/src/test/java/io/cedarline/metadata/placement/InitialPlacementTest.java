@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cedarline.common.id.NodeId;
+import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.metadata.state.ClusterState;
 import io.cedarline.metadata.state.ClusterStateBuilder;
 import io.cedarline.metadata.state.NodeInfo;
@@ -16,6 +17,7 @@ import io.cedarline.replication.DiskIncarnation;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -28,7 +30,7 @@ class InitialPlacementTest {
   private static final UUID INDEX = new UUID(1, 1);
 
   private static ClusterState createState(int nodeCount) {
-    ClusterState state = ClusterState.EMPTY;
+    ClusterState state = ClusterState.EMPTY.toBuilder().setFeatureLevel(FeatureLevel.THIRD).build();
     for (int i = 0; i < nodeCount; i++) {
       NodeInfo info =
           new NodeInfo(
@@ -71,6 +73,36 @@ class InitialPlacementTest {
           .hasSize(1 + 8);
     }
     assertThat(countPerNode(state.nodes().keySet(), getLeaders(routes))).containsOnly(1L, 2L);
+  }
+
+  private static LongSummaryStatistics countPeers(int featureLevel) {
+    ClusterState state = createState(200).toBuilder().setFeatureLevel(featureLevel).build();
+    for (int i = 1; i <= 4; i++) {
+      ClusterStateBuilder builder = state.toBuilder();
+      InitialPlacement.placeIndex(state, state.nodes().values(), new UUID(1, i), 1024, 3)
+          .forEach(builder::putRoute);
+      state = builder.build();
+    }
+    List<List<NodeId>> shards = state.routes().values().stream().map(ShardRoute::getNodes).toList();
+    return state.nodes().keySet().stream()
+        .mapToLong(
+            node ->
+                shards.stream()
+                        .filter(nodes -> nodes.contains(node))
+                        .flatMap(List::stream)
+                        .distinct()
+                        .count()
+                    - 1)
+        .summaryStatistics();
+  }
+
+  @Test
+  void nodesWithManyReplicasShareThemWithFewPeers() {
+    LongSummaryStatistics peerCounts = countPeers(FeatureLevel.THIRD);
+    assertThat(peerCounts.getMin()).isGreaterThanOrEqualTo(6);
+    assertThat(peerCounts.getMax()).isLessThanOrEqualTo(20);
+    // The previous release applies the same command, and must compute the same routes.
+    assertThat(countPeers(FeatureLevel.SECOND).getAverage()).isGreaterThan(70);
   }
 
   @Property(seed = "1", tries = 300)
