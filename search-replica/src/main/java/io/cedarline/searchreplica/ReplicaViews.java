@@ -67,6 +67,10 @@ public final class ReplicaViews {
   private @Nullable Generations knownGenerations;
   private @Nullable Confirmation lastConfirmation;
   private long lastRefreshNanos;
+
+  /** The applied index at the last periodic confirmation. */
+  private long confirmedIndex;
+
   private volatile Summary summary = new Summary(true, 0, 0, false);
 
   /** Calls {@code progressListener} after each step that has indexed log entries. */
@@ -165,8 +169,25 @@ public final class ReplicaViews {
               }
               lastRefreshNanos = refreshes ? now : lastRefreshNanos;
               // The lease has the settings that were applied while the ReadIndex waited.
-              return computeConfirmationDelay(context.getState().generations().getSettings());
+              return alignIfIdle(
+                  computeConfirmationDelay(context.getState().generations().getSettings()));
             });
+  }
+
+  /**
+   * Shortens an idle shard's {@code delay} so that it ends at a multiple of itself. The idle shards
+   * of a node then confirm together, and share their messages.
+   */
+  private Duration alignIfIdle(Duration delay) {
+    long previousIndex = confirmedIndex;
+    confirmedIndex = context.getState().appliedIndex();
+    if (confirmedIndex != previousIndex) {
+      return delay;
+    }
+    long periodNanos = delay.toNanos();
+    // The next refresh must become due earlier too, or it would be a whole period late.
+    lastRefreshNanos -= Math.floorMod(lastRefreshNanos, periodNanos);
+    return delay.minusNanos(Math.floorMod(context.getNanoTime(), periodNanos));
   }
 
   /** Returns a delay that renews the lease in time, and divides the refresh interval evenly. */

@@ -3,6 +3,7 @@ package io.cedarline.cluster.health;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarline.cluster.simulation.SimulatedCluster;
+import io.cedarline.common.index.IndexSettings;
 import java.time.Duration;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -22,12 +23,12 @@ class IdleTrafficTest {
 
   private record Traffic(double messagesPerSecond, double bytesPerSecond) {}
 
-  private static Traffic measureTrafficPerNode(int nodeCount) {
+  private static Traffic measureTrafficPerNode(int nodeCount, int shardsPerNode) {
     SimulatedCluster cluster = SimulatedCluster.start(1, nodeCount);
-    for (int i = 0; i < Integer.getInteger("shardsPerNode", 1); i++) {
-      cluster.createIndex("items-" + i, nodeCount);
+    for (int count = nodeCount * shardsPerNode; count > 0; count -= IndexSettings.MAX_SHARD_COUNT) {
+      cluster.createIndex("items-" + count, Math.min(count, IndexSettings.MAX_SHARD_COUNT));
     }
-    cluster.runFor(Duration.ofSeconds(2));
+    cluster.runFor(Duration.ofSeconds(3));
     Map<String, LongSummaryStatistics> sizesByRpc = new TreeMap<>();
     cluster
         .getNetwork()
@@ -46,13 +47,23 @@ class IdleTrafficTest {
           LOG.warn("{} nodes, {}: {}", nodeCount, name, toTraffic.apply(sizes));
           total.combine(sizes);
         });
+    LOG.warn("{} nodes, total: {}", nodeCount, toTraffic.apply(total));
     return toTraffic.apply(total);
   }
 
   @Test
+  void idleShardsShareTheirMessages() {
+    int heartbeatsPerSecond = 20;
+    int peerCount = 2;
+    assertThat(measureTrafficPerNode(1 + peerCount, 10).messagesPerSecond)
+        .isLessThan(3 * peerCount * heartbeatsPerSecond);
+  }
+
+  @Test
   void trafficPerNodeDoesNotGrowWithTheCluster() {
-    Traffic small = measureTrafficPerNode(Integer.getInteger("smallNodeCount", 6));
-    Traffic large = measureTrafficPerNode(Integer.getInteger("largeNodeCount", 24));
+    int shardsPerNode = Integer.getInteger("shardsPerNode", 1);
+    Traffic small = measureTrafficPerNode(Integer.getInteger("smallNodeCount", 6), shardsPerNode);
+    Traffic large = measureTrafficPerNode(Integer.getInteger("largeNodeCount", 24), shardsPerNode);
 
     assertThat(large.messagesPerSecond).isLessThan(2 * small.messagesPerSecond);
     assertThat(large.bytesPerSecond).isLessThan(2 * small.bytesPerSecond);

@@ -8,8 +8,12 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
-/** Collects the messages of one loop turn into one batch per node. The loop owns it. */
+/**
+ * Collects the messages of one loop turn, and deferred ones, into one batch per node. The loop owns
+ * it.
+ */
 final class Outbox {
   private static final int MAX_BATCH_BYTES = 1 << 20;
 
@@ -22,13 +26,18 @@ final class Outbox {
   private final Rpc<MessageBatch, ?> rpc;
   private final Map<NodeId, Batch> batches = new LinkedHashMap<>();
 
+  /** The batches that hold only deferred messages. No node is in both maps. */
+  private final Map<NodeId, Batch> deferredBatches = new LinkedHashMap<>();
+
   Outbox(NodeContext context, Rpc<MessageBatch, ?> rpc) {
     this.rpc = rpc;
     this.context = context;
   }
 
   void add(NodeId target, Envelope envelope) {
-    Batch batch = batches.computeIfAbsent(target, _ -> new Batch());
+    Batch batch =
+        batches.computeIfAbsent(
+            target, _ -> Objects.requireNonNullElseGet(deferredBatches.remove(target), Batch::new));
     batch.envelopes.add(envelope);
     if (envelope.message() instanceof RaftMessage.Append append) {
       for (LogEntry entry : append.entries()) {
@@ -39,6 +48,19 @@ final class Outbox {
       batches.remove(target);
       sendBatch(target, batch);
     }
+  }
+
+  /** Adds a message that waits for another to the same node, or for {@link #releaseDeferred}. */
+  void addDeferred(NodeId target, Envelope envelope) {
+    (batches.containsKey(target) ? batches : deferredBatches)
+        .computeIfAbsent(target, _ -> new Batch())
+        .envelopes
+        .add(envelope);
+  }
+
+  void releaseDeferred() {
+    batches.putAll(deferredBatches);
+    deferredBatches.clear();
   }
 
   void flush() {

@@ -65,6 +65,7 @@ public final class Replica {
 
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private @Nullable StateMachineRunner runner;
+  private @Nullable RaftMessage lastResponse;
   private boolean keepAliveResponseDue;
   private long ticksSinceAppend;
   private volatile boolean stopped;
@@ -313,6 +314,14 @@ public final class Replica {
     if (keepAliveResponseDue && message instanceof RaftMessage.AppendResponse) {
       keepAliveResponseDue = false;
       loop.sendKeepAlive(target.node(), envelope);
+    }
+    if (message.equals(lastResponse)) {
+      // It only shows that this follower is alive, so it can share a heartbeat's packet.
+      loop.sendDeferred(target.node(), envelope);
+      return;
+    }
+    if (message instanceof RaftMessage.AppendResponse) {
+      lastResponse = message;
     }
     loop.send(target.node(), envelope);
   }

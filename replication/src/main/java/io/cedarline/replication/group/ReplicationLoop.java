@@ -51,6 +51,11 @@ public final class ReplicationLoop {
     outbox.add(target, envelope);
   }
 
+  /** Sends with the next message to {@code target}, at the latest with the next tick. */
+  void sendDeferred(NodeId target, Envelope envelope) {
+    outbox.addDeferred(target, envelope);
+  }
+
   void sendKeepAlive(NodeId target, Envelope envelope) {
     keepAliveOutbox.add(target, envelope);
   }
@@ -80,6 +85,7 @@ public final class ReplicationLoop {
   private void runTick() {
     tickScheduled = false;
     scheduleTick();
+    outbox.releaseDeferred();
     List.copyOf(replicas).forEach(Replica::tick);
   }
 
