@@ -111,7 +111,7 @@ final class Verification {
   }
 
   void run(FaultSource faults) throws IOException, InterruptedException {
-    operator.createResources();
+    operator.createResources(options.searchReplicaCount);
     Workers feedReaders = startFeedReaders();
     try {
       runLoad(faults);

@@ -33,6 +33,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.Spec;
 
 /** {@code cedarline verify}. */
@@ -48,6 +49,7 @@ public final class VerifyCommand implements Callable<Integer> {
   private static final List<String> LOCAL_OPTIONS =
       List.of(
           "--nodes",
+          "--search-nodes",
           "--base-port",
           "--faults",
           "--fault-interval",
@@ -82,6 +84,14 @@ public final class VerifyCommand implements Callable<Integer> {
   @Option(names = "--nodes", paramLabel = "N", description = "Nodes of the local cluster.")
   private int nodeCount = MIN_NODE_COUNT;
 
+  @Option(
+      names = "--search-nodes",
+      paramLabel = "N",
+      description =
+          "Its further nodes, which have only the role search. --search-replicas then defaults to"
+              + " half of them.")
+  private int searchNodeCount;
+
   @Option(names = "--base-port", paramLabel = "P", description = "Its first port.")
   private int basePort = 19_400;
 
@@ -90,7 +100,7 @@ public final class VerifyCommand implements Callable<Integer> {
       paramLabel = "FAULT",
       split = ",",
       showDefaultValue = Visibility.NEVER,
-      description = "Some of ${COMPLETION-CANDIDATES}. Default: all.")
+      description = "Some of ${COMPLETION-CANDIDATES}. Default: all that apply.")
   private Set<Fault> faults = EnumSet.allOf(Fault.class);
 
   @Option(
@@ -112,6 +122,9 @@ public final class VerifyCommand implements Callable<Integer> {
       return ExitCode.OK;
     }
     validateOptions();
+    if (nodeUrls == null) {
+      resolveSearchOptions();
+    }
     String index = "verify-" + System.currentTimeMillis();
     Path directory = Files.createDirectories(outputDirectory.resolve(index)).toAbsolutePath();
     output.println("Seed " + workload.seed + "; the record is in " + directory);
@@ -147,6 +160,25 @@ public final class VerifyCommand implements Callable<Integer> {
     }
   }
 
+  private void resolveSearchOptions() {
+    ParseResult arguments = spec.commandLine().getParseResult();
+    if (searchNodeCount < workload.searchReplicaCount) {
+      throw new ParameterException(
+          spec.commandLine(),
+          "--search-nodes is %d, but must be at least --search-replicas, which is %d"
+              .formatted(searchNodeCount, workload.searchReplicaCount));
+    }
+    if (!arguments.hasMatchedOption("--search-replicas")) {
+      workload.searchReplicaCount = Math.ceilDiv(searchNodeCount, 2);
+    }
+    if (searchNodeCount == 0
+        && faults.removeIf(Fault::needsSearchNodes)
+        && arguments.hasMatchedOption("--faults")) {
+      throw new ParameterException(
+          spec.commandLine(), "--faults names a fault of search nodes, but --search-nodes is 0");
+    }
+  }
+
   private boolean verifyExistingCluster(Target target, RunLog log)
       throws IOException, InterruptedException {
     Verification verification =
@@ -167,12 +199,15 @@ public final class VerifyCommand implements Callable<Integer> {
     LocalCluster cluster =
         new LocalCluster(
             new ClusterSpec(
-                nodeCount,
+                nodeCount + searchNodeCount,
+                searchNodeCount,
                 directory,
                 basePort,
-                resources.createPlan(nodeCount),
+                resources.createPlan(nodeCount + searchNodeCount),
                 runtimeDirectory,
-                resources.getJvmOptions()),
+                resources.getJvmOptions(),
+                /* secure= */ false,
+                /* allNodesStopped= */ false),
             faults.stream().anyMatch(Fault::isPartition) ? proxies : null);
     Foreground.closeOnExit(cluster);
     boolean hasPassed;
@@ -186,6 +221,7 @@ public final class VerifyCommand implements Callable<Integer> {
       FaultInjector injector =
           new FaultInjector(
               cluster,
+              nodeCount,
               proxies,
               runtimeDirectory,
               verification.getHistory(),

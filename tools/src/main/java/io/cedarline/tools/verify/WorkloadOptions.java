@@ -33,10 +33,20 @@ final class WorkloadOptions {
       description = "The index starts with 2 shards, and doubles up to this number.")
   int maxShardCount = 16;
 
+  @Option(
+      names = "--search-replicas",
+      paramLabel = "N",
+      description = "The index's number_of_search_replicas.")
+  int searchReplicaCount;
+
   void validate() {
     if (documentCount < Client.MAX_BATCH_SIZE) {
       throw new IllegalArgumentException(
           "--documents is " + documentCount + ", but must be at least " + Client.MAX_BATCH_SIZE);
+    }
+    if (searchReplicaCount < 0) {
+      throw new IllegalArgumentException(
+          "--search-replicas is " + searchReplicaCount + ", but must not be negative");
     }
     if (bulkClientCount < 1 || maxWriteRate < 1 || !duration.isPositive()) {
       throw new IllegalArgumentException("--clients, --rate and --duration must be positive");

@@ -44,7 +44,7 @@ public final class Operator {
     session = new Session(target.nodeUrls(), target.access().nodeSettings(), random, findings);
   }
 
-  public void createResources() throws IOException, InterruptedException {
+  public void createResources(int searchReplicaCount) throws IOException, InterruptedException {
     Reply reply = session.sendUntilAnswered("PUT", "/" + target.index(), INDEX_BODY);
     // The name is new, so an existing index is the result of an ambiguous attempt.
     if (!reply.hasErrorType("resource_already_exists_exception")) {
@@ -54,6 +54,10 @@ public final class Operator {
     // A cluster below feature level 3 has no epochs.
     if (reply.status() != 400) {
       requireSuccess(reply);
+    }
+    if (searchReplicaCount > 0) {
+      String body = "{\"number_of_search_replicas\": %d}".formatted(searchReplicaCount);
+      requireSuccess(session.sendUntilAnswered("PUT", "/" + target.index() + "/_settings", body));
     }
     for (Feed feed : Feed.values()) {
       ObjectNode body = Json.MAPPER.createObjectNode().put("index", target.index());

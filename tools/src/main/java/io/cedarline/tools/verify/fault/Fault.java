@@ -1,5 +1,7 @@
 package io.cedarline.tools.verify.fault;
 
+import java.util.EnumSet;
+
 /** The faults that a local run injects. The target node usually leads a shard. */
 public enum Fault {
   KILL_NODE,
@@ -28,9 +30,19 @@ public enum Fault {
   /** Cuts one node off from the others. Clients still reach it. */
   ISOLATE_NODE,
   /** Cuts off the largest minority, which from five nodes on holds the majority of some shard. */
-  ISOLATE_MINORITY;
+  ISOLATE_MINORITY,
+  /** Kills all nodes that have only the role {@code search}. */
+  KILL_SEARCH_NODES,
+  WIPE_SEARCH_NODES,
+  PAUSE_SEARCH_NODE,
+  ISOLATE_SEARCH_NODE,
+  OLD_SEARCH_DISK;
+
+  public boolean needsSearchNodes() {
+    return EnumSet.range(KILL_SEARCH_NODES, OLD_SEARCH_DISK).contains(this);
+  }
 
   public boolean isPartition() {
-    return this == ISOLATE_NODE || this == ISOLATE_MINORITY;
+    return this == ISOLATE_NODE || this == ISOLATE_MINORITY || this == ISOLATE_SEARCH_NODE;
   }
 }

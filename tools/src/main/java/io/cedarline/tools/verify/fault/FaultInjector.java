@@ -26,6 +26,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Injects one fault at a time, heals it, and waits until the cluster is green. Every kind of fault
@@ -39,6 +40,7 @@ public final class FaultInjector {
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
 
   private final LocalCluster cluster;
+  private final int dataNodeCount;
   private final LinkProxies proxies;
   private final NodeDisks disks;
   private final History history;
@@ -49,9 +51,13 @@ public final class FaultInjector {
   private final List<Fault> upcomingFaults = new ArrayList<>();
   private final Map<Fault, Integer> counts = new EnumMap<>(Fault.class);
 
-  /** {@code clientFactory} creates a client that talks to one node only. */
+  /**
+   * {@code clientFactory} creates a client that talks to one node only. The nodes after the first
+   * {@code dataNodeCount} have only the role {@code search}.
+   */
   public FaultInjector(
       LocalCluster cluster,
+      int dataNodeCount,
       LinkProxies proxies,
       Path runtimeDirectory,
       History history,
@@ -60,6 +66,7 @@ public final class FaultInjector {
       SplittableRandom random,
       Consumer<String> log) {
     this.cluster = cluster;
+    this.dataNodeCount = dataNodeCount;
     this.proxies = proxies;
     disks = new NodeDisks(runtimeDirectory);
     this.history = history;
@@ -112,6 +119,8 @@ public final class FaultInjector {
     List<ManagedProcess> nodes = drawTargetNodes();
     ManagedProcess targetNode = nodes.getFirst();
     List<ManagedProcess> allButOne = nodes.subList(0, nodes.size() - 1);
+    List<ManagedProcess> searchNodes = cluster.getNodes().stream().skip(dataNodeCount).toList();
+    List<ManagedProcess> allNodes = Stream.concat(nodes.stream(), searchNodes.stream()).toList();
     switch (fault) {
       case KILL_NODE -> killTemporarily(List.of(targetNode));
       case KILL_TWO_NODES -> killTemporarily(nodes.subList(0, 2));
@@ -139,18 +148,18 @@ public final class FaultInjector {
         killTemporarily(List.of(nodes.get(1)));
       }
       case REBOOT_NODE -> reboot(List.of(targetNode));
-      case REBOOT_ALL -> reboot(nodes);
-      case WIPE_DISK -> {
-        kill(List.of(targetNode));
-        disks.wipe(targetNode);
-        log.accept("wiped " + targetNode.getName());
-        start(List.of(targetNode));
-      }
+      case REBOOT_ALL -> reboot(allNodes);
+      case WIPE_DISK -> wipeDisks(List.of(targetNode));
       case OLD_DISK -> restoreOldDisk(targetNode);
       case ISOLATE_NODE -> isolateTemporarily(List.of(targetNode));
       case ISOLATE_MINORITY -> isolateTemporarily(drawMinority(nodes));
+      case KILL_SEARCH_NODES -> killTemporarily(searchNodes);
+      case WIPE_SEARCH_NODES -> wipeDisks(searchNodes);
+      case PAUSE_SEARCH_NODE -> pauseTemporarily(drawNode(searchNodes));
+      case ISOLATE_SEARCH_NODE -> isolateTemporarily(List.of(drawNode(searchNodes)));
+      case OLD_SEARCH_DISK -> restoreOldDisk(drawNode(searchNodes));
       case ROLLING_RESTART -> {
-        for (ManagedProcess node : nodes) {
+        for (ManagedProcess node : allNodes) {
           log.accept("SIGTERM " + node.getName());
           node.checkAlive();
           node.requestStop();
@@ -161,9 +170,23 @@ public final class FaultInjector {
     }
   }
 
-  /** Returns the nodes in random order. Three times in four, the first one leads a shard. */
+  private ManagedProcess drawNode(List<ManagedProcess> nodes) {
+    return nodes.get(random.nextInt(nodes.size()));
+  }
+
+  private void wipeDisks(List<ManagedProcess> targetNodes)
+      throws IOException, InterruptedException {
+    kill(targetNodes);
+    for (ManagedProcess targetNode : targetNodes) {
+      disks.wipe(targetNode);
+      log.accept("wiped " + targetNode.getName());
+    }
+    start(targetNodes);
+  }
+
+  /** Returns the data nodes in random order. Three times in four, the first one leads a shard. */
   private List<ManagedProcess> drawTargetNodes() throws InterruptedException {
-    List<ManagedProcess> nodes = new ArrayList<>(cluster.getNodes());
+    List<ManagedProcess> nodes = new ArrayList<>(cluster.getNodes().subList(0, dataNodeCount));
     Collections.shuffle(nodes, random);
     JsonNode replicas = listReplicas(nodes.getFirst());
     if (random.nextInt(4) != 0) {
