@@ -69,7 +69,7 @@ public final class NodeSize {
     }
   }
 
-  private static IndexSchema createSchema(Workload workload) {
+  static IndexSchema createSchema(Workload workload) {
     ObjectNode json = Json.MAPPER.createObjectNode().put("index.requests.cache.enable", false);
     workload.profile().getGenerator().adjustSettings(json);
     IndexSettings settings = IndexSettings.parse(json);
@@ -137,7 +137,7 @@ public final class NodeSize {
             SearchRequest request = SearchRequest.parse(body, System.currentTimeMillis());
             long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
             try (MemoryAccount memory = pool.openAccount("the search", 0)) {
-              executor.execute(request, schema, targets, () -> false, memory);
+              executor.execute(request, schema, null, targets, () -> false, memory);
             }
             cpuNanos.add(ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos);
           }
