@@ -8,6 +8,7 @@ changes. Kill the metadata leader meanwhile, or pass --kill-command.
 """
 
 import argparse
+import itertools
 import json
 import re
 import statistics
@@ -65,7 +66,9 @@ def create_indices(options: argparse.Namespace) -> None:
 
 def sample_cpu_seconds(url: str) -> tuple[float, float]:
     match = re.search(
-        r"^process_cpu_seconds_total (\S+)", send_request(f"{url}/_metrics"), re.M
+        r"^process_cpu_seconds_total (\S+)",
+        send_request(f"{url}/_metrics"),
+        re.MULTILINE,
     )
     if match is None:
         raise SystemExit(f"{url}/_metrics lacks process_cpu_seconds_total")
@@ -150,7 +153,7 @@ def measure_failover(options: argparse.Namespace) -> None:
             times.append(time.monotonic())
         time.sleep(0.1)
     times.append(time.monotonic())
-    gaps = [end - start for start, end in zip(times, times[1:], strict=False)]
+    gaps = [end - start for start, end in itertools.pairwise(times)]
     print_distribution(
         "seconds between acknowledged changes, with a delay of 0.1", gaps
     )
