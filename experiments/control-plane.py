@@ -25,26 +25,19 @@ INDEX_PREFIX = "control-plane-"
 
 def send_request(url: str, method: str = "GET", body: object = None) -> str:
     data = None if body is None else json.dumps(body).encode()
-    request = urllib.request.Request(
-        url, data, {"Content-Type": "application/json"}, method=method
-    )
+    request = urllib.request.Request(url, data, {"Content-Type": "application/json"}, method=method)
     with urllib.request.urlopen(request, timeout=330) as response:
         return str(response.read().decode())
 
 
 def print_distribution(label: str, values: list[float]) -> None:
     median = statistics.median(values)
-    print(
-        f"{label}: min {min(values):.3f}, median {median:.3f}, max {max(values):.3f}",
-        flush=True,
-    )
+    print(f"{label}: min {min(values):.3f}, median {median:.3f}, max {max(values):.3f}", flush=True)
 
 
 def create_index(url: str, name: str, shard_count: int) -> None:
     start_time = time.monotonic()
-    send_request(
-        f"{url}/{name}", "PUT", {"settings": {"number_of_shards": shard_count}}
-    )
+    send_request(f"{url}/{name}", "PUT", {"settings": {"number_of_shards": shard_count}})
     created_seconds = time.monotonic() - start_time
     send_request(f"{url}/{name}/_doc/1?refresh=true", "PUT", {})
     written_seconds = time.monotonic() - start_time
@@ -66,9 +59,7 @@ def create_indices(options: argparse.Namespace) -> None:
 
 def sample_cpu_seconds(url: str) -> tuple[float, float]:
     match = re.search(
-        r"^process_cpu_seconds_total (\S+)",
-        send_request(f"{url}/_metrics"),
-        re.MULTILINE,
+        r"^process_cpu_seconds_total (\S+)", send_request(f"{url}/_metrics"), re.MULTILINE
     )
     if match is None:
         raise SystemExit(f"{url}/_metrics lacks process_cpu_seconds_total")
@@ -76,9 +67,7 @@ def sample_cpu_seconds(url: str) -> tuple[float, float]:
 
 
 def find_metadata_leader(url: str) -> str:
-    nodes = json.loads(
-        send_request(f"{url}/_cat/nodes?format=json&h=name,cluster_manager")
-    )
+    nodes = json.loads(send_request(f"{url}/_cat/nodes?format=json&h=name,cluster_manager"))
     return str(next(node["name"] for node in nodes if node["cluster_manager"] == "*"))
 
 
@@ -104,13 +93,9 @@ def measure_idle_cluster(options: argparse.Namespace) -> None:
         after = list(pool.map(sample_cpu_seconds, urls))
     cores = [(b[1] - a[1]) / (b[0] - a[0]) for a, b in zip(before, after, strict=True)]
     print_distribution("idle cores of a node, with the JIT compiler", cores)
-    print(
-        f"idle cores of the metadata leader {leader}: {cores[names.index(leader)]:.3f}"
-    )
+    print(f"idle cores of the metadata leader {leader}: {cores[names.index(leader)]:.3f}")
     for label in ("first", "second", "third"):
-        print_distribution(
-            f"{label} health request, ms", list(map(time_health_millis, urls[-20:]))
-        )
+        print_distribution(f"{label} health request, ms", list(map(time_health_millis, urls[-20:])))
     print("health:", json.loads(send_request(f"{urls[-1]}/_cluster/health"))["status"])
     for number in range(3):
         create_index(urls[-1], f"{INDEX_PREFIX}small-{number}", 64)
@@ -125,9 +110,7 @@ def time_election(url: str, former_leader: str) -> None:
         request_time = time.monotonic()
         with suppress(OSError, StopIteration):
             if find_metadata_leader(url) != former_leader:
-                print(
-                    f"a new leader after {time.monotonic() - confirmation_time:.2f} s"
-                )
+                print(f"a new leader after {time.monotonic() - confirmation_time:.2f} s")
                 return
             confirmation_time = request_time
         time.sleep(0.1)
@@ -142,39 +125,27 @@ def measure_failover(options: argparse.Namespace) -> None:
     Thread(target=time_election, args=(url, leader), daemon=True).start()
     times = [time.monotonic()]
     if options.kill_command:
-        subprocess.run(
-            options.kill_command.replace("{}", leader), shell=True, check=True
-        )
+        subprocess.run(options.kill_command.replace("{}", leader), shell=True, check=True)
     while time.monotonic() < times[0] + options.seconds:
         with suppress(OSError):
-            send_request(
-                f"{index_url}/_settings", "PUT", {"max_result_window": len(times)}
-            )
+            send_request(f"{index_url}/_settings", "PUT", {"max_result_window": len(times)})
             times.append(time.monotonic())
         time.sleep(0.1)
     times.append(time.monotonic())
     gaps = [end - start for start, end in itertools.pairwise(times)]
-    print_distribution(
-        "seconds between acknowledged changes, with a delay of 0.1", gaps
-    )
+    print_distribution("seconds between acknowledged changes, with a delay of 0.1", gaps)
     print(f"the metadata leader is {find_metadata_leader(url)}")
     send_request(index_url, "DELETE")
 
 
 def main() -> None:
-    steps = {
-        "create": create_indices,
-        "idle": measure_idle_cluster,
-        "failover": measure_failover,
-    }
+    steps = {"create": create_indices, "idle": measure_idle_cluster, "failover": measure_failover}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("step", choices=steps)
     parser.add_argument("urls", nargs="+")
     parser.add_argument("--shards", type=int, default=4096)
     parser.add_argument("--seconds", type=int, default=30, help="of idle and failover")
-    parser.add_argument(
-        "--kill-command", help="a shell command; {} becomes the leader's name"
-    )
+    parser.add_argument("--kill-command", help="a shell command; {} becomes the leader's name")
     options = parser.parse_args()
     steps[options.step](options)
 

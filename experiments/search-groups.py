@@ -53,47 +53,25 @@ def wait_for_success(node: int, path: str) -> None:
 
 def set_group_count(count: int) -> None:
     for index in send_request(0, "GET", "/_cat/indices?format=json"):
-        send_request(
-            0,
-            "PUT",
-            f"/{index['index']}/_settings",
-            {"number_of_search_replicas": count},
-        )
+        send_request(0, "PUT", f"/{index['index']}/_settings", {"number_of_search_replicas": count})
 
 
 class Cluster:
-    def __init__(
-        self, options: argparse.Namespace, bench_options: list[str], stack: ExitStack
-    ):
+    def __init__(self, options: argparse.Namespace, bench_options: list[str], stack: ExitStack):
         self.options = options
         self.bench_options = bench_options
         self.stack = stack
         self.directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        self.runtime_directory = stack.enter_context(
-            tempfile.TemporaryDirectory(dir="/dev/shm")
-        )
+        self.runtime_directory = stack.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm"))
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         self.search_cores = sorted(os.sched_getaffinity(0))
-        self.driver_cores = [
-            self.search_cores.pop() for _ in range(options.driver_cores)
-        ]
+        self.driver_cores = [self.search_cores.pop() for _ in range(options.driver_cores)]
         self.data_cores = [self.search_cores.pop() for _ in range(options.data_cores)]
-        if (
-            len(self.search_cores)
-            < options.groups * options.group_size * options.search_cores
-        ):
-            raise SystemExit(
-                f"only {len(self.search_cores)} cores are left for search nodes"
-            )
+        if len(self.search_cores) < options.groups * options.group_size * options.search_cores:
+            raise SystemExit(f"only {len(self.search_cores)} cores are left for search nodes")
 
     def create_command(self, cores: list[int], *arguments: str) -> list[str]:
-        return [
-            "taskset",
-            "-c",
-            ",".join(map(str, cores)),
-            self.options.server,
-            *arguments,
-        ]
+        return ["taskset", "-c", ",".join(map(str, cores)), self.options.server, *arguments]
 
     def start_process(self, name: str, command: list[str]) -> subprocess.Popen[bytes]:
         with (self.directory / f"{name}.log").open("a") as log:
@@ -108,53 +86,33 @@ class Cluster:
         return process
 
     def start_node(self, node: int, cores: list[int], *arguments: str) -> None:
-        seeds = ",".join(
-            f"n{i}=127.0.0.1:{BASE_PORT + 100 + i}" for i in range(DATA_NODE_COUNT)
-        )
-        command = self.create_command(
-            cores, "node", "start", f"--name=n{node}", *arguments
-        )
+        seeds = ",".join(f"n{i}=127.0.0.1:{BASE_PORT + 100 + i}" for i in range(DATA_NODE_COUNT))
+        command = self.create_command(cores, "node", "start", f"--name=n{node}", *arguments)
         command += [f"--port={BASE_PORT + node}", f"--seeds={seeds}"]
         command += [f"--runtime-directory={self.runtime_directory}"]
         self.processes[node] = self.start_process(f"n{node}", command)
 
     def load_index(self) -> None:
-        queue_command = self.create_command(
-            self.driver_cores, "queue", f"--port={QUEUE_PORT}"
-        )
+        queue_command = self.create_command(self.driver_cores, "queue", f"--port={QUEUE_PORT}")
         self.start_process("queue", queue_command)
         for node in range(DATA_NODE_COUNT):
             self.start_node(node, self.data_cores, "--roles=cluster_manager,data")
         for node in range(DATA_NODE_COUNT):
             wait_for_success(node, "/")
-        bootstrap_command = [
-            self.options.server,
-            "cluster",
-            "bootstrap",
-            f"--url={get_url(0)}",
-        ]
+        bootstrap_command = [self.options.server, "cluster", "bootstrap", f"--url={get_url(0)}"]
         subprocess.run(bootstrap_command, check=True, stdout=subprocess.DEVNULL)
         self.pin_data_nodes(self.data_cores + self.search_cores)
-        self.run_bench(
-            range(DATA_NODE_COUNT), ["slice", "--rounds=0", "--checked-searches=1"]
-        )
+        self.run_bench(range(DATA_NODE_COUNT), ["slice", "--rounds=0", "--checked-searches=1"])
         self.pin_data_nodes(self.data_cores)
 
     def pin_data_nodes(self, cores: list[int]) -> None:
         for node in range(DATA_NODE_COUNT):
-            command = [
-                "taskset",
-                "-apc",
-                ",".join(map(str, cores)),
-                str(self.processes[node].pid),
-            ]
+            command = ["taskset", "-apc", ",".join(map(str, cores)), str(self.processes[node].pid)]
             subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
 
     def list_search_nodes(self, first_group: int, end_group: int) -> range:
         size = self.options.group_size
-        return range(
-            DATA_NODE_COUNT + first_group * size, DATA_NODE_COUNT + end_group * size
-        )
+        return range(DATA_NODE_COUNT + first_group * size, DATA_NODE_COUNT + end_group * size)
 
     def start_groups(self, first_group: int, end_group: int) -> None:
         start_time = time.monotonic()
@@ -168,18 +126,14 @@ class Cluster:
         set_group_count(end_group)
         wait_for_success(0, "/_cluster/health?wait_for_status=green")
         seconds = time.monotonic() - start_time
-        print(
-            f"{len(nodes)} empty search nodes: green after {seconds:.0f} s", flush=True
-        )
+        print(f"{len(nodes)} empty search nodes: green after {seconds:.0f} s", flush=True)
 
     def destroy_groups(self, first_group: int) -> None:
         for node in self.list_search_nodes(first_group, self.options.groups):
             if process := self.processes.pop(node, None):
                 process.kill()
                 process.wait()
-                shutil.move(
-                    self.directory / f"n{node}", tempfile.mkdtemp(dir=self.directory)
-                )
+                shutil.move(self.directory / f"n{node}", tempfile.mkdtemp(dir=self.directory))
 
     def remove_groups(self, first_group: int) -> None:
         set_group_count(first_group)
@@ -192,19 +146,12 @@ class Cluster:
     ) -> None:
         """Prints each measured phase, and advances `events` after each quiet one."""
         report_file = self.directory / "report.json"
-        command = self.create_command(
-            self.driver_cores, "bench", *arguments, *self.bench_options
-        )
+        command = self.create_command(self.driver_cores, "bench", *arguments, *self.bench_options)
         command += ["--url=" + ",".join(map(get_url, nodes)), f"--json={report_file}"]
         command += [f"--queue-url=http://127.0.0.1:{QUEUE_PORT}", "--bulk-size=1"]
-        command += [
-            f"--state={self.directory / 'state'}",
-            f"--listings={self.options.listings}",
-        ]
+        command += [f"--state={self.directory / 'state'}", f"--listings={self.options.listings}"]
         command += [f"--driver-threads={max(1, len(self.driver_cores) - 2)}"]
-        command += [
-            "--pid=" + ",".join(str(node.pid) for node in self.processes.values())
-        ]
+        command += ["--pid=" + ",".join(str(node.pid) for node in self.processes.values())]
         lines = []
         with subprocess.Popen(
             command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
@@ -242,11 +189,7 @@ def measure_scaling(cluster: Cluster) -> None:
         print(f"{group_count} groups", flush=True)
         cluster.remove_groups(group_count)
         nodes = cluster.list_search_nodes(0, group_count)
-        arguments = [
-            "slice",
-            f"--warmup={warmup_seconds}s",
-            f"--duration={options.duration}s",
-        ]
+        arguments = ["slice", f"--warmup={warmup_seconds}s", f"--duration={options.duration}s"]
         arguments += [f"--concurrency={12 * options.search_cores * len(nodes)}"]
         cluster.run_bench(nodes, [*arguments, "--checked-searches=100"])
         group_count, warmup_seconds = group_count // 2, 6
@@ -255,11 +198,7 @@ def measure_scaling(cluster: Cluster) -> None:
 def run_steady_load(cluster: Cluster, events: Iterator[None]) -> None:
     """The data nodes coordinate, so that no request goes to a killed node."""
     options = cluster.options
-    arguments = [
-        "steady",
-        f"--warmup={options.warmup}s",
-        f"--duration={options.duration}s",
-    ]
+    arguments = ["steady", f"--warmup={options.warmup}s", f"--duration={options.duration}s"]
     arguments += [f"--rounds={options.phases}", "--checked-searches=100"]
     cluster.run_bench(range(DATA_NODE_COUNT), arguments, events)
 
@@ -297,20 +236,12 @@ def main() -> None:
     parser.add_argument("--listings", type=int, default=1_000_000)
     parser.add_argument("--groups", type=int, default=4)
     parser.add_argument("--group-size", type=int, default=1, help="nodes in a group")
-    parser.add_argument(
-        "--search-cores", type=int, default=4, help="of each search node"
-    )
-    parser.add_argument(
-        "--data-cores", type=int, default=8, help="that the data nodes share"
-    )
-    parser.add_argument(
-        "--driver-cores", type=int, default=8, help="of the driver and the queue"
-    )
+    parser.add_argument("--search-cores", type=int, default=4, help="of each search node")
+    parser.add_argument("--data-cores", type=int, default=8, help="that the data nodes share")
+    parser.add_argument("--driver-cores", type=int, default=8, help="of the driver and the queue")
     parser.add_argument("--heap", default="6g", help="of each process")
     parser.add_argument("--warmup", type=int, default=60, help="in seconds")
-    parser.add_argument(
-        "--duration", type=int, default=10, help="of each phase, in seconds"
-    )
+    parser.add_argument("--duration", type=int, default=10, help="of each phase, in seconds")
     parser.add_argument("--phases", type=int, default=6, help="of outage and join")
     options, bench_options = parser.parse_known_args()
     with ExitStack() as stack:
